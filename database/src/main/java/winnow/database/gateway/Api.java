@@ -1,0 +1,34 @@
+package winnow.database.gateway;
+
+import java.util.List;
+import winnow.model.message.StoreCalls;
+
+/** The requests and replies of the public interface, apart from any transport. */
+public final class Api {
+  public static final int MAX_IDS = 1_000_000;
+  public static final int MAX_READ_IDS = 10_000;
+  public static final long MAX_READ_BYTES = 128L << 20;
+
+  /** Writes, and separately checks, in one commit. */
+  public static final int MAX_WRITES = 100_000;
+
+  public static final int MAX_REFS = 1_000_000;
+
+  /** A commit's bodies, plus 8 bytes for each reference. */
+  public static final long MAX_COMMIT_BYTES = 32L << 20;
+
+  public static final int MAX_REQUEST_ID_CHARS = 1_000;
+  public static final int MAX_REFERRERS = 100_000;
+
+  private Api() {}
+
+  /** Replaces the object that has this version; version 0 creates it. */
+  public record Put(long id, long version, long[] refs, byte[] body) {}
+
+  /** An object that must still have this version; version 0 means that it must not exist yet. */
+  public record Check(long id, long version) {}
+
+  public record Transaction(String requestId, List<Put> writes, List<Check> checks) {}
+
+  public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}
+}

@@ -1,0 +1,35 @@
+package winnow.database.gateway;
+
+import winnow.model.message.AuditCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.runtime.Loop;
+
+/**
+ * The public interface, on one of a gateway's loops. Only a fiber of {@link #loop} may call the
+ * other methods. Each checks its input, and fails with a {@link Refusal} and nothing else.
+ */
+public interface Database {
+  Loop loop();
+
+  /** The first of {@code count} consecutive unused ids. */
+  long allocate(long count);
+
+  /** Reads the snapshot {@code at}, or the newest if that is 0. */
+  Api.Snapshot read(long[] ids, long at);
+
+  /** Returns the commit's TID. */
+  long commit(Api.Transaction transaction);
+
+  /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
+  IndexCalls.Referrers referrers(long id, long from, long limit);
+
+  Status status();
+
+  /** Carries out an operator's order, durably. */
+  void order(Order order);
+
+  /** Runs a full audit and waits for it. */
+  AuditCalls.Findings audit();
+}

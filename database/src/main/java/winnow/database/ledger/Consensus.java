@@ -1,0 +1,61 @@
+package winnow.database.ledger;
+
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.Promise;
+
+/**
+ * A replicated list of byte strings. Its methods are called, and it calls its listener, on the
+ * ledger's loop; only {@link #read} is for other threads.
+ */
+public interface Consensus {
+  /** The largest entry. */
+  int MAX_ENTRY_BYTES = 96 << 20;
+
+  /** An entry's place. Indexes rise, with gaps where the protocol keeps entries of its own. */
+  record Place(long term, long index) {
+    /** Before the first entry. */
+    public static final Place START = new Place(0, -1);
+  }
+
+  /** The ledger member on top. */
+  interface Listener {
+    /** Each entry that a quorum has fsynced, in order, once. */
+    void committed(Place place, byte[] entry);
+
+    /** This member leads, and has been told of every entry of earlier terms. */
+    void leading(long term);
+
+    /** This member no longer leads. Its unfinished appends may or may not commit. */
+    void following();
+
+    /**
+     * The entries that this member lacks are cut. The listener durably copies the state of the
+     * member at {@code address}, and answers with its place; delivery goes on after that.
+     */
+    Promise<Place> copyState(String address);
+  }
+
+  /** Starts to take part, and to deliver the entries after {@code saved}. */
+  void start(Place saved, Listener listener);
+
+  /**
+   * Appends an entry, in that term or not at all. What commits is a prefix of a term's appends: if
+   * one is dropped, so are all after it, and {@link Listener#following} is called.
+   */
+  void append(long term, byte[] entry);
+
+  /**
+   * Reads a committed entry. Blocks. Throws {@link Unavailable} if it is cut.
+   *
+   * @return null for an entry of the protocol's own
+   */
+  byte @Nullable [] read(long index);
+
+  /**
+   * The listener's state is durable through {@code saved}, and entries up to {@code cut} may go.
+   */
+  void release(Place saved, long cut);
+
+  /** Whether this member has been proven since it started. */
+  boolean proven();
+}

@@ -1,0 +1,14 @@
+package winnow.model;
+
+/** What a node does. The order is part of the disk format. */
+public enum Role {
+  LEDGER,
+  RELAY,
+  STORE,
+  COLLECTOR,
+  GATEWAY;
+
+  public String word() {
+    return name().toLowerCase(java.util.Locale.ROOT);
+  }
+}

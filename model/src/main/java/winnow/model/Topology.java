@@ -1,0 +1,36 @@
+package winnow.model;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The cluster's nodes and which of them hold each partition.
+ *
+ * @param version the TID of the record that set it
+ * @param stores for each partition, positions in {@code nodes}. Empty until enough stores have
+ *     joined, and one longer than usual while a copy is being moved
+ * @param collectors the same for the index. The first copy that is up runs the partition's sweeps
+ */
+public record Topology(
+    long version, int partitions, List<Node> nodes, List<int[]> stores, List<int[]> collectors) {
+
+  /** A member and what the ledger last decided about it. */
+  public record Node(Member member, boolean up, boolean draining) {}
+
+  public int partitionOf(long id) {
+    return Ids.partition(id, partitions);
+  }
+
+  /** The copies of every partition for {@code role}, which is STORE or COLLECTOR. */
+  public List<int[]> placement(Role role) {
+    return role == Role.STORE ? stores : collectors;
+  }
+
+  public List<Node> copies(Role role, int partition) {
+    return Arrays.stream(placement(role).get(partition)).mapToObj(nodes::get).toList();
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.stream().filter(node -> node.member().role() == role).toList();
+  }
+}

@@ -1,0 +1,116 @@
+package winnow.model.codec;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import winnow.model.IdSet;
+
+/** Chooses the codec for each kind of type. */
+final class Codecs {
+  private static final ClassValue<Codec<Object>> DERIVED =
+      new ClassValue<>() {
+        @Override
+        protected Codec<Object> computeValue(Class<?> type) {
+          return derive(type);
+        }
+      };
+
+  private static final Map<Class<?>, Codec<Object>> BASIC =
+      Map.of(
+          long.class, codec(Long.class, Encoder::number, Decoder::number),
+          int.class,
+              codec(Integer.class, (out, value) -> out.signed(value), in -> (int) in.signed()),
+          boolean.class,
+              codec(
+                  Boolean.class, (out, value) -> out.number(value ? 1 : 0), in -> in.number() != 0),
+          String.class,
+              codec(
+                  String.class,
+                  (out, text) -> out.bytes(text.getBytes(StandardCharsets.UTF_8)),
+                  in -> new String(in.bytes(), StandardCharsets.UTF_8)),
+          byte[].class, codec(byte[].class, Encoder::bytes, Decoder::bytes),
+          long[].class,
+              codec(long[].class, (out, values) -> out.numbers(values, 0), in -> in.numbers(0)),
+          int[].class,
+              codec(
+                  int[].class,
+                  (out, values) -> out.numbers(Arrays.stream(values).asLongStream().toArray(), 0),
+                  in -> Arrays.stream(in.numbers(0)).mapToInt(value -> (int) value).toArray()),
+          IdSet.class, codec(IdSet.class, Encoder::ids, Decoder::ids));
+
+  private Codecs() {}
+
+  static Codec<Object> of(Type type) {
+    if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
+      return list(of(generic.getActualTypeArguments()[0]));
+    }
+    return DERIVED.get((Class<?>) type);
+  }
+
+  private static Codec<Object> derive(Class<?> type) {
+    if (type.isRecord()) {
+      return new RecordCodec(type);
+    }
+    if (type.isEnum()) {
+      return constants(type);
+    }
+    if (type.isSealed()) {
+      return new SealedCodec(type);
+    }
+    return Objects.requireNonNull(BASIC.get(type), () -> type + " has no binary form");
+  }
+
+  private static Codec<Object> constants(Class<?> type) {
+    List<?> constants = List.of(type.getEnumConstants());
+    return codec(
+        Object.class,
+        (out, value) -> out.number(constants.indexOf(value)),
+        in -> {
+          long index = in.number();
+          if (index < 0 || index >= constants.size()) {
+            throw new Malformed(index + " is no " + type.getSimpleName());
+          }
+          return constants.get((int) index);
+        });
+  }
+
+  private static Codec<Object> list(Codec<Object> item) {
+    return codec(
+        Object.class,
+        (out, value) -> {
+          List<?> items = (List<?>) value;
+          out.number(items.size());
+          items.forEach(each -> item.write(out, each));
+        },
+        in -> {
+          int count = in.count();
+          List<Object> items = new ArrayList<>(count);
+          while (items.size() < count) {
+            items.add(item.read(in));
+          }
+          return items;
+        });
+  }
+
+  private static <T> Codec<Object> codec(
+      Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
+    return new Codec<>() {
+      @Override
+      public void write(Encoder out, Object value) {
+        writer.accept(out, type.cast(value));
+      }
+
+      @Override
+      public Object read(Decoder in) {
+        return reader.apply(in);
+      }
+    };
+  }
+}

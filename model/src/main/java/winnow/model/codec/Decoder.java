@@ -1,0 +1,74 @@
+package winnow.model.codec;
+
+import java.util.Arrays;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+
+/** Reads what {@link Encoder} wrote. No length is believed beyond the bytes that are left. */
+public final class Decoder {
+  private final byte[] buffer;
+  private int at;
+
+  public Decoder(byte[] buffer) {
+    this.buffer = buffer;
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < 64 && at < buffer.length; shift += 7) {
+      byte next = buffer[at++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new Malformed("a number is cut short or too long at byte " + at);
+  }
+
+  public long signed() {
+    long value = number();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** The number of items that follow, each of which takes at least a byte. */
+  public int count() {
+    long count = number();
+    if (count < 0 || count > remaining()) {
+      throw new Malformed(count + " items cannot fit in the " + remaining() + " bytes left");
+    }
+    return (int) count;
+  }
+
+  public long[] numbers(long base) {
+    long[] values = new long[count()];
+    for (int i = 0; i < values.length; i++) {
+      base += signed();
+      values[i] = base;
+    }
+    return values;
+  }
+
+  public IdSet ids() {
+    IdSet ids = new IdSet();
+    long end = 0;
+    for (long length = number(); length != 0; length = number()) {
+      long first = end + number();
+      end = first + length;
+      if (first < 0 || length < 0 || Ids.block(first) != Ids.block(end - 1)) {
+        throw new Malformed("a run of " + length + " ids from " + first + " leaves its block");
+      }
+      ids.addRun(first, (int) length);
+    }
+    return ids;
+  }
+
+  public byte[] bytes() {
+    int length = count();
+    at += length;
+    return Arrays.copyOfRange(buffer, at - length, at);
+  }
+
+  public int remaining() {
+    return buffer.length - at;
+  }
+}

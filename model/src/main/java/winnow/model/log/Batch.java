@@ -1,0 +1,43 @@
+package winnow.model.log;
+
+import java.util.List;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.model.codec.Malformed;
+
+/**
+ * Entries that were replicated together.
+ *
+ * @param previous the TID before the first entry, or 0 at the log's start, so that a gap shows
+ * @param entries none in a batch that only confirms the leader
+ */
+public record Batch(long previous, List<Entry> entries) {
+  private static final int FORMAT = 1;
+  private static final Codec<Batch> CODEC = Codec.of(Batch.class);
+
+  /** The log's position after this batch. */
+  public long last() {
+    return entries.isEmpty() ? previous : entries.getLast().tid();
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder(4096).number(FORMAT);
+    CODEC.write(out, this);
+    return out.toArray();
+  }
+
+  public static Batch decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    long format = in.number();
+    if (format != FORMAT) {
+      throw new Malformed(
+          "the log holds a record of format "
+              + format
+              + " and this version reads format "
+              + FORMAT
+              + "; upgrade this node");
+    }
+    return CODEC.read(in);
+  }
+}

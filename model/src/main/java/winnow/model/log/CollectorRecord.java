@@ -1,0 +1,23 @@
+package winnow.model.log;
+
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.codec.Tag;
+
+/** A record from the collector to its own index. The ledger orders these without reading them. */
+public sealed interface CollectorRecord extends LogRecord {
+  /** Queues each id as a possible orphan, due when its last use leaves the window. */
+  @Tag(30)
+  record Suspect(IdSet ids) implements CollectorRecord {}
+
+  /** Drops reclaimed objects' references to survivors, and queues those survivors. */
+  @Tag(31)
+  record Release(List<Released> references) implements CollectorRecord {}
+
+  /** The reclaimed referrers that one survivor loses. */
+  record Released(long survivor, IdSet referrers) {}
+
+  /** All that was due in the partition at {@code position}, with that floor, is settled. */
+  @Tag(32)
+  record Cursor(int partition, long position, long floor) implements CollectorRecord {}
+}

@@ -1,0 +1,32 @@
+package winnow.model.log;
+
+import winnow.model.Topology;
+import winnow.model.codec.Tag;
+
+/** A record that changes only the ledger's own state. No partition receives it. */
+public sealed interface LedgerRecord extends LogRecord {
+  /** Every id below {@code nextId} has been handed out. */
+  @Tag(40)
+  record Allocate(long nextId) implements LedgerRecord {}
+
+  @Tag(41)
+  record Placement(Topology topology) implements LedgerRecord {}
+
+  /** The log may go up to {@code stores}; its references must stay above {@code index}. */
+  @Tag(42)
+  record Cut(long stores, long index) implements LedgerRecord {}
+
+  /** Keeps the floor at {@code floor} until the log's clock reaches {@code untilMs}. */
+  @Tag(43)
+  record Hold(String name, long floor, long untilMs) implements LedgerRecord {}
+
+  @Tag(44)
+  record ReleaseHold(String name) implements LedgerRecord {}
+
+  @Tag(45)
+  record SetGrace(long graceMs) implements LedgerRecord {}
+
+  /** A sweep of more than {@code objects} waits until the limit is raised. */
+  @Tag(46)
+  record SetSweepLimit(long objects) implements LedgerRecord {}
+}

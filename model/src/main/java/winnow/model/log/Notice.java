@@ -1,0 +1,38 @@
+package winnow.model.log;
+
+import winnow.model.codec.Tag;
+
+/** A record that every replica of every partition receives. */
+public sealed interface Notice extends LogRecord {
+  /** The log's first record. */
+  @Tag(10)
+  record Genesis(int partitions, long graceMs) implements Notice {}
+
+  /**
+   * A step of the log's clock, about ten times a second.
+   *
+   * @param clockMs the leaders' monotonic time, added up
+   * @param floor the newest TID that is older than the grace window and than every hold
+   * @param oldestSnapshot the last commit at or below the floor; older snapshots are refused
+   * @param commitMicros how long the slowest recent batch took to commit, for pacing
+   */
+  @Tag(11)
+  record Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) implements Notice {
+    public static final Tick START = new Tick(0, 0, 0, 0);
+  }
+
+  /** A leader's first record. It ends every open sweep. */
+  @Tag(12)
+  record NewLeader() implements Notice {}
+
+  /** Ends every open sweep. None may start until {@link Resume}. */
+  @Tag(13)
+  record Pause(String reason) implements Notice {}
+
+  @Tag(14)
+  record Resume() implements Notice {}
+
+  /** Every replica keeps a checkpoint at exactly this TID, for as long as someone reads it. */
+  @Tag(15)
+  record Marker() implements Notice {}
+}

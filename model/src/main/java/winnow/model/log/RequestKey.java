@@ -1,0 +1,4 @@
+package winnow.model.log;
+
+/** Hashes that recognise a retry: 128 bits of the request id and 64 of the content. */
+public record RequestKey(long high, long low, long content) {}

@@ -1,0 +1,42 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.codec.Tag;
+
+/** How a gateway has a collector node run the audit. */
+public final class AuditCalls {
+  private AuditCalls() {}
+
+  /** Starts the audit named by a random number, or asks how it is doing. */
+  public record Poll(long audit) implements Request<Progress> {}
+
+  /** The answer to a {@link Poll}. */
+  public sealed interface Progress {}
+
+  @Tag(0)
+  public record Running() implements Progress {}
+
+  @Tag(1)
+  public record Failed(String reason) implements Progress {}
+
+  /**
+   * What an audit found at one TID.
+   *
+   * @param reachable the root included
+   * @param objects all that are not reclaimed
+   * @param missedOrphans unreachable objects that no queued candidate leads to
+   * @param replicaMismatches store copies that differ from another copy of their partition
+   * @param examples some of the findings, in plain words
+   */
+  @Tag(2)
+  public record Findings(
+      long tid,
+      long reachable,
+      long objects,
+      long missedOrphans,
+      long danglingReferences,
+      long indexMismatches,
+      long replicaMismatches,
+      List<String> examples)
+      implements Progress {}
+}

@@ -1,0 +1,43 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.Member;
+
+/**
+ * A node's report to the ledger. Each replaces all that the node said before.
+ *
+ * @param incarnation random for each start of the node
+ * @param sequence rises within an incarnation
+ * @param ready false while a ledger member is unproven or behind
+ * @param full whether the disk is down to its reserve
+ * @param replicas the partitions that the node holds or is copying
+ */
+public record Heartbeat(
+    Member member,
+    long incarnation,
+    long sequence,
+    boolean ready,
+    boolean full,
+    long freeBytes,
+    List<Progress> replicas,
+    List<Counter> counters) {
+
+  public static final long INTERVAL_MS = 250;
+
+  /**
+   * How far one replica is.
+   *
+   * @param serving false while it is copying or waiting for a rebuild
+   * @param position the TID that it has applied
+   * @param durable the TID that a restart would resume from. While it copies: the position of the
+   *     copy, which pins the log, or 0 if none has begun
+   * @param clockMs the log's clock at {@code position}
+   * @param settledMs the log's clock when its oldest unfinished work fell due; {@code clockMs} if
+   *     there is none
+   */
+  public record Progress(
+      int partition, boolean serving, long position, long durable, long clockMs, long settledMs) {}
+
+  /** A figure that the node keeps since it started. */
+  public record Counter(String name, long value) {}
+}

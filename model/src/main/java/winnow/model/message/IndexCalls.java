@@ -1,0 +1,15 @@
+package winnow.model.message;
+
+/** What gateways ask the index. */
+public final class IndexCalls {
+  private IndexCalls() {}
+
+  /**
+   * Up to {@code limit} referrers of {@code id}, ascending from {@code from}, at the replica's
+   * position.
+   */
+  public record GetReferrers(int partition, long id, long from, int limit)
+      implements Request<Referrers> {}
+
+  public record Referrers(long analysedTid, long[] ids) {}
+}

@@ -1,0 +1,30 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.log.LogRecord;
+
+/** What any node may ask the ledger's leader. Other members answer "unavailable". */
+public final class LedgerCalls {
+  private LedgerCalls() {}
+
+  /**
+   * Appends a {@link CollectorRecord}, a Marker, a Pause or a Resume. A repeated request may append
+   * it again.
+   */
+  public record Submit(LogRecord record) implements Request<Outcome> {}
+
+  /** Asks where the log ends. The answer covers all that was acknowledged before the question. */
+  public record GetNewest() implements Request<Newest> {}
+
+  /**
+   * The end of the log.
+   *
+   * @param position the newest record of any kind
+   * @param lastCommit the newest commit
+   * @param nextId the lowest id that has not been handed out
+   */
+  public record Newest(long position, long lastCommit, long oldestSnapshot, long nextId) {}
+
+  /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
+  public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}
+}

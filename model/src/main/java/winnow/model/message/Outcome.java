@@ -1,0 +1,30 @@
+package winnow.model.message;
+
+import winnow.model.codec.Tag;
+
+/** The ledger's answer to a request for a record. */
+public sealed interface Outcome {
+  /** The record is in the log, on a quorum's disks. */
+  @Tag(0)
+  record Accepted(long tid) implements Outcome {}
+
+  /** This copy of the request added nothing to the log. */
+  @Tag(1)
+  record Refused(Reason reason) implements Outcome {}
+
+  /** Why a sweep's step was refused. */
+  enum Reason {
+    /** The sweep is not open, or its newest record is not the one named. */
+    OUT_OF_TURN,
+    /** An older sweep holds one of the ids: end, and try later. */
+    OLDER_HOLDS,
+    /** Only younger sweeps hold some of the ids: wait, and send the step again. */
+    YOUNGER_HOLDS,
+    ROOT,
+    NOT_SEALED,
+    HORIZON_ABOVE_FLOOR,
+    PAUSED,
+    /** The set is past the sweep limit: renew, and send the Seal again later. */
+    AWAITS_APPROVAL
+  }
+}

@@ -1,0 +1,20 @@
+package winnow.model.message;
+
+/**
+ * A record that one node sends another, to get an {@code R} back. Both need a {@link
+ * winnow.model.codec.Codec}, and neither may change once sent. A request may be lost, delayed or
+ * delivered more than once.
+ */
+@SuppressWarnings("UnusedTypeParameter") // Callers and the transport read R.
+public interface Request<R> {
+  /** Addresses the node as a whole. */
+  int NODE = -1;
+
+  /** The replica on the receiving node that answers. */
+  default int partition() {
+    return NODE;
+  }
+
+  /** The reply that says nothing but "received". */
+  record Done() {}
+}

@@ -1,0 +1,56 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.Member;
+
+/**
+ * The cluster, as the ledger's leader sees it.
+ *
+ * @param tid the newest acknowledged commit
+ * @param analysedTid every index partition has analysed through it
+ * @param reclaimLagMs how long the oldest due work of the collector has waited
+ * @param purgeLagMs how long the oldest reclaimed object has waited for a store to free its space
+ * @param healthy every ledger member and every copy of every partition is up and caught up
+ * @param pauseReason empty unless reclaiming is paused
+ * @param blockers in plain words, whatever holds back reclaiming or health
+ * @param commits over the database's life
+ */
+public record Status(
+    long tid,
+    long analysedTid,
+    long graceMs,
+    long analysisLagMs,
+    long reclaimLagMs,
+    long purgeLagMs,
+    long objectsReclaimed,
+    long bytesReclaimed,
+    boolean healthy,
+    String pauseReason,
+    List<String> blockers,
+    long commits,
+    int partitions,
+    long sweepLimit,
+    String leader,
+    List<Node> nodes,
+    List<Hold> holds,
+    List<Sweep> sweeps) {
+
+  /** Asks the ledger's leader. */
+  public record Get() implements Request<Status> {}
+
+  /** One node. {@code serving} of its {@code copies} are caught up. */
+  public record Node(
+      Member member,
+      boolean up,
+      boolean draining,
+      int copies,
+      int serving,
+      long freeBytes,
+      List<Heartbeat.Counter> counters) {}
+
+  /** An operator's hold on the floor. */
+  public record Hold(String name, long floor, long remainingMs) {}
+
+  /** A sweep that has condemned something. */
+  public record Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {}
+}

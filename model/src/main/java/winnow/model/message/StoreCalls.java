@@ -1,0 +1,50 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.codec.Tag;
+
+/** What gateways ask a store. It answers once it has applied the log through {@code need}. */
+public final class StoreCalls {
+  private StoreCalls() {}
+
+  /** Whether an id names an object. */
+  public enum State {
+    ABSENT,
+    PRESENT,
+    RECLAIMED
+  }
+
+  /** An object at one snapshot. Unless it is present, all but its id and state is zero or empty. */
+  public record Stored(long id, State state, long version, long[] refs, byte[] body) {}
+
+  /** Reads the snapshot {@code at}, which is no newer than {@code need}. */
+  public record Read(int partition, long need, long at, long[] ids, long maxBytes)
+      implements Request<ReadResult> {}
+
+  /** The answer to a {@link Read}. */
+  public sealed interface ReadResult {}
+
+  /** In the order asked. */
+  @Tag(0)
+  public record Found(List<Stored> objects) implements ReadResult {}
+
+  @Tag(1)
+  public record TooOld(long oldestSnapshot) implements ReadResult {}
+
+  /** The bodies, with 8 bytes for each reference, exceed {@code maxBytes}. */
+  @Tag(2)
+  public record TooLarge() implements ReadResult {}
+
+  /**
+   * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
+   * references.
+   */
+  public record Inspect(int partition, long need, long[] withRefs, long[] withoutRefs)
+      implements Request<Inspected> {}
+
+  /** The heads in the order asked, {@code withRefs} first, all as of {@code position}. */
+  public record Inspected(long position, List<Head> heads) {}
+
+  /** An object's newest version, without its body. */
+  public record Head(State state, long version, int size, long[] refs) {}
+}

@@ -1,0 +1,14 @@
+package winnow.replica;
+
+import winnow.model.IdSet;
+
+/** Which of a partition's ids are reclaimed, for ever, and which are in an open sweep. */
+public interface Reclaimed {
+  boolean contains(long id);
+
+  /** A new set of those of {@code ids} that are reclaimed. */
+  IdSet among(IdSet ids);
+
+  /** The partition's share of an open sweep, which the caller must not change; empty if none. */
+  IdSet condemned(long sweep);
+}

@@ -1,0 +1,77 @@
+package winnow.replica;
+
+import winnow.model.log.Notice;
+import winnow.runtime.Counters;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/** One copy of one partition, as its {@link PartitionState} sees it. All of it is on one loop. */
+public interface Replica {
+  int partition();
+
+  int partitions();
+
+  /**
+   * A loop that lives as long as this copy: once the copy is closed, its tasks and fibers never run
+   * again. A task that throws {@link Damaged} makes the node discard the copy and fetch another.
+   */
+  Loop loop();
+
+  /** Bound to {@link #loop}: handlers go when the copy does. */
+  Network network();
+
+  Cluster cluster();
+
+  Counters counters();
+
+  Rows rows();
+
+  Disk disk();
+
+  /** Where the state keeps files of its own. They are copied with the rows. */
+  String filesFolder();
+
+  /** Whether a peer is copying this replica. Until it is done no file may be punched or deleted. */
+  boolean filesPinned();
+
+  Reclaimed reclaimed();
+
+  /** The TID through which the log is applied. */
+  long position();
+
+  /** The newest tick at or before {@link #position}. */
+  Notice.Tick time();
+
+  /** Whether reclaiming is paused at {@link #position}. */
+  boolean paused();
+
+  /** In a fiber: waits until the log is applied through {@code tid}, or throws Unavailable. */
+  void awaitPosition(long tid);
+
+  /** In a fiber: waits until every change made before the call is durable. */
+  void awaitSaved();
+
+  /** Whether this is the first copy that is up, as far as this node knows. Two may think so. */
+  boolean leads();
+
+  /**
+   * In a fiber: called between slices of background work, of a millisecond or two each. It waits as
+   * long as the node's background budget demands.
+   *
+   * @param overdueMs how long the work has been waiting, on the log's clock
+   */
+  void pace(long overdueMs);
+
+  /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
+  Checkpoint checkpoint(long markerTid);
+
+  /** The rows and reclaimed ids at one TID. They may be read from offloaded work. */
+  interface Checkpoint {
+    KeyValueReader rows();
+
+    /** A reader for one thread at a time. */
+    Reclaimed reclaimed();
+  }
+}

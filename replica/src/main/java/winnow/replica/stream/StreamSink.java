@@ -1,0 +1,19 @@
+package winnow.replica.stream;
+
+import winnow.model.Topology;
+import winnow.model.log.Batch;
+
+/** Takes the committed log from a ledger member. Called in order, on the ledger's loop. */
+public interface StreamSink {
+  /** The next batch follows {@code position}. Called at start, and after copying a peer's state. */
+  void restart(long position);
+
+  /** A batch with at least one entry. */
+  void append(Batch batch);
+
+  /** Called after each restart once the log has begun, and before each batch that changes it. */
+  void topology(Topology topology);
+
+  /** Whether this member leads, and so hears of commits first. */
+  void leading(boolean leading);
+}

@@ -1,0 +1,33 @@
+package winnow.runtime;
+
+import java.util.List;
+
+/**
+ * A node's folder. Paths are relative, with "/" between names. Thread-safe, as is all that it
+ * opens.
+ *
+ * <p>Damage throws {@link Damaged}. Any other failure, such as a failed fsync, throws {@link
+ * java.io.UncheckedIOException}, which nobody catches: the node stops.
+ */
+public interface Disk {
+  /** Opens the sorted table in this folder, creating it if need be. */
+  KeyValues openKeyValues(String path);
+
+  /** Opens the file, durably creating it and its folders if need be. */
+  DataFile openFile(String path);
+
+  /** The names in a folder, sorted; none if it does not exist. */
+  List<String> list(String path);
+
+  /** Durably removes a file, or a folder and all in it, if it exists. All of it must be closed. */
+  void delete(String path);
+
+  long freeBytes();
+
+  long totalBytes();
+
+  /** Whether only the reserve is left, which is kept for the records and work that free space. */
+  default boolean isFull() {
+    return freeBytes() < Math.min(totalBytes() / 20, 4L << 30);
+  }
+}

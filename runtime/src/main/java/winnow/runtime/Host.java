@@ -1,0 +1,17 @@
+package winnow.runtime;
+
+/** All that a node gets from the outside world: real on a server, seeded in the simulator. */
+public interface Host {
+  /** How many loops are worth running side by side for partitions or client requests. */
+  int lanes();
+
+  /** Starts a loop. Code that uses it must itself start with {@link Loop#execute} or spawn. */
+  Loop newLoop(String name);
+
+  /** The network as seen from a loop, whose tasks deliver the replies and run the handlers. */
+  Network network(Loop loop);
+
+  Disk disk();
+
+  Counters counters();
+}

@@ -1,0 +1,24 @@
+package winnow.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** Rows in the unsigned order of their keys. */
+public interface KeyValueReader {
+  /** A position in a range of rows. It starts before the first. For one thread at a time. */
+  interface Scan extends AutoCloseable {
+    /** Moves to the next row, and returns whether there is one. */
+    boolean next();
+
+    byte[] key();
+
+    byte[] value();
+
+    @Override
+    void close();
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  /** The rows from {@code from} up to but not including {@code to}. */
+  Scan scan(byte[] from, byte[] to);
+}

@@ -1,0 +1,29 @@
+package winnow.runtime;
+
+import java.util.function.Function;
+import winnow.model.message.Request;
+
+/** One loop's access to other nodes, and to the other loops of its own node. */
+public interface Network {
+  /** The largest request or reply. */
+  int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /** A handler that is in service. */
+  interface Binding {
+    void close();
+  }
+
+  /**
+   * Sends a request. The promise completes on this loop, or fails with {@link Unavailable}: at the
+   * timeout, when the connection breaks, when nothing serves the request, or when its handler
+   * throws that.
+   */
+  <R> Promise<R> call(String address, Request<R> request, long timeoutMillis);
+
+  /** Answers requests of one type for one partition, each in a fiber of its own on this loop. */
+  <Q extends Request<R>, R> Binding serve(Class<Q> type, int partition, Function<Q, R> handler);
+
+  default <Q extends Request<R>, R> Binding serve(Class<Q> type, Function<Q, R> handler) {
+    return serve(type, Request.NODE, handler);
+  }
+}
