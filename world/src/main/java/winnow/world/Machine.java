@@ -1,0 +1,105 @@
+package winnow.world;
+
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A computer with a disk and a wall clock, which outlive the programs that run on it. */
+public final class Machine {
+  private static final long WALL_CLOCK_START_MICROS = 1_700_000_000_000_000L;
+
+  private final String address;
+  private final Scheduler scheduler;
+  private final Wires wires;
+  private final SplittableRandom random;
+  private final MemoryDisk disk;
+  private @Nullable Program program;
+  private long clockErrorMicros;
+  private long slowestOffloadMicros = 2_000;
+  private int lanes = 2;
+
+  Machine(String address, Scheduler scheduler, Wires wires, SplittableRandom random) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.wires = wires;
+    this.random = random;
+    disk = new MemoryDisk(random.split(), this::crash);
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public MemoryDisk disk() {
+    return disk;
+  }
+
+  public boolean isUp() {
+    return program != null;
+  }
+
+  /** Cuts the power: the program ends, and only a seeded share of its unsynced writes stay. */
+  public void crash() {
+    kill();
+    disk.losePower();
+  }
+
+  /** Ends the program. Its unsynced writes can still be read, and still be lost in a crash. */
+  public void kill() {
+    if (program != null) {
+      program.end();
+      program = null;
+    }
+    disk.closeAll();
+  }
+
+  /** Freezes the program. Its clocks go on, and messages to it queue up. */
+  public void pause() {
+    if (program != null) {
+      program.setPaused(true);
+    }
+  }
+
+  public void resume() {
+    if (program != null) {
+      program.setPaused(false);
+    }
+  }
+
+  /** Moves the wall clock, either way. */
+  public void jumpClock(long millis) {
+    clockErrorMicros += millis * 1_000;
+  }
+
+  /** Offloaded work takes a random time, up to this long. */
+  public void setSlowestOffload(long millis) {
+    slowestOffloadMicros = millis * 1_000;
+  }
+
+  public void setLanes(int lanes) {
+    this.lanes = lanes;
+  }
+
+  Program boot() {
+    if (program == null) {
+      program = new Program(this, scheduler, wires, random.split());
+    }
+    return program;
+  }
+
+  @Nullable Program program() {
+    return program;
+  }
+
+  int lanes() {
+    return lanes;
+  }
+
+  long wallMicros() {
+    return WALL_CLOCK_START_MICROS + scheduler.now() / Scheduler.MICRO + clockErrorMicros;
+  }
+
+  /** Half of the time that one piece of offloaded work takes. */
+  long offloadNanos() {
+    return random.nextLong(1 + slowestOffloadMicros / 2) * Scheduler.MICRO;
+  }
+}

@@ -1,0 +1,228 @@
+package winnow.world;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import winnow.runtime.DataFile;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
+
+/** A machine's disk, and the faults that it can suffer. */
+public final class MemoryDisk implements Disk {
+  /** Unwinds the task under which the power went. No catch of a RuntimeException stops it. */
+  static final class PowerCut extends Error {
+    PowerCut() {
+      super("the power is off", null, false, false);
+    }
+  }
+
+  /** A planned I/O error. It stops the node, not the run. */
+  static final class Failure extends UncheckedIOException {
+    Failure(String message) {
+      super(new IOException(message));
+    }
+  }
+
+  /** All that a disk held at one moment. */
+  public static final class Backup {
+    private final NavigableMap<String, Stored> contents;
+
+    private Backup(NavigableMap<String, Stored> contents) {
+      this.contents = contents;
+    }
+  }
+
+  private final RandomGenerator random;
+  private final Runnable crashMachine;
+  private NavigableMap<String, Stored> contents = new TreeMap<>();
+  private long totalBytes = 1L << 40;
+  private long foreignBytes;
+  private int stepsToCrash = -1;
+  private int stepsToFailure = -1;
+  private int life;
+
+  MemoryDisk(RandomGenerator random, Runnable crashMachine) {
+    this.random = random;
+    this.crashMachine = crashMachine;
+  }
+
+  @Override
+  public KeyValues openKeyValues(String path) {
+    StoredTable table = (StoredTable) open(path, StoredTable::new);
+    table.checkIntact(path);
+    return new OpenTable(table, new Handle(this, path, table));
+  }
+
+  @Override
+  public DataFile openFile(String path) {
+    StoredFile file = (StoredFile) open(path, StoredFile::new);
+    return new OpenFile(file, new Handle(this, path, file));
+  }
+
+  @Override
+  public List<String> list(String path) {
+    int start = path.isEmpty() ? 0 : path.length() + 1;
+    return under(path).stream()
+        .filter(name -> name.length() > start)
+        .map(name -> name.substring(start).split("/", 2)[0])
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The files of a folder go one by one, so a crash can leave any of them. */
+  @Override
+  public void delete(String path) {
+    List<String> doomed = new ArrayList<>(under(path));
+    Collections.shuffle(doomed, random);
+    for (String name : doomed) {
+      if (stored(name).handles > 0) {
+        throw new IllegalStateException(name + " was deleted while it was open");
+      }
+      step();
+      contents.remove(name);
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.max(0, totalBytes - foreignBytes - allocatedBytes(""));
+  }
+
+  @Override
+  public long totalBytes() {
+    return totalBytes;
+  }
+
+  /**
+   * The space under a path: the pages of files, and the rows of tables until they are compacted.
+   */
+  public long allocatedBytes(String path) {
+    return under(path).stream().mapToLong(name -> stored(name).allocatedBytes()).sum();
+  }
+
+  /** The paths of the data files in a folder, at any depth. */
+  public List<String> files(String path) {
+    return under(path).stream().filter(name -> stored(name) instanceof StoredFile).toList();
+  }
+
+  /** The paths of the tables in a folder, at any depth. */
+  public List<String> tables(String path) {
+    return under(path).stream().filter(name -> stored(name) instanceof StoredTable).toList();
+  }
+
+  public void setTotalBytes(long bytes) {
+    totalBytes = bytes;
+  }
+
+  /** Lets something else take all space but this much. A write that finds none stops the node. */
+  public void fill(long bytesLeft) {
+    foreignBytes += freeBytes() - bytesLeft;
+  }
+
+  /** Crashes the machine after so many more steps. A step is a write, punch, sync or the like. */
+  public void crashAfter(int steps) {
+    stepsToCrash = steps;
+  }
+
+  /** Lets so many more steps succeed, and fails the next with an I/O error. */
+  public void failAfter(int steps) {
+    stepsToFailure = steps;
+  }
+
+  /** Undoes {@link #fill}, {@link #crashAfter} and {@link #failAfter}. */
+  public void relent() {
+    foreignBytes = 0;
+    stepsToCrash = -1;
+    stepsToFailure = -1;
+  }
+
+  /** Flips the bits of one byte of a file. */
+  public void damage(String path, long offset) {
+    ((StoredFile) stored(path)).flip(offset);
+  }
+
+  /** Flips a seeded byte of a file, or makes all use of a table throw {@link Damaged}. */
+  public void damage(String path) {
+    stored(path).damage(random);
+  }
+
+  /** Crashes the machine and empties its disk. */
+  public void wipe() {
+    rollBack(new Backup(new TreeMap<>()));
+  }
+
+  public Backup backUp() {
+    return new Backup(copy(contents));
+  }
+
+  /** Crashes the machine and puts back what a disk held earlier. */
+  public void rollBack(Backup backup) {
+    contents = copy(backup.contents);
+    crashMachine.run();
+  }
+
+  void losePower() {
+    double keptShare = random.nextInt(5) / 4.0;
+    contents.values().forEach(stored -> stored.losePower(random, keptShare));
+  }
+
+  void closeAll() {
+    life++;
+    contents.values().forEach(stored -> stored.handles = 0);
+  }
+
+  /** How many programs have ended on this disk. */
+  int life() {
+    return life;
+  }
+
+  /** Comes before each change to the disk: the points at which a planned fault can strike. */
+  void step() {
+    if (stepsToCrash >= 0 && stepsToCrash-- == 0) {
+      crashMachine.run();
+      throw new PowerCut();
+    }
+    if (stepsToFailure >= 0 && stepsToFailure-- == 0) {
+      throw new Failure("Input/output error");
+    }
+  }
+
+  void claim(long bytes) {
+    boolean roomy = foreignBytes == 0 && totalBytes >= 1L << 40;
+    if (!roomy && bytes > freeBytes()) {
+      throw new Failure("No space left on device");
+    }
+  }
+
+  private Stored open(String path, Supplier<Stored> create) {
+    if (!contents.containsKey(path)) {
+      step();
+      contents.put(path, create.get());
+    }
+    return stored(path);
+  }
+
+  private Stored stored(String path) {
+    return Objects.requireNonNull(contents.get(path), () -> path + " does not exist");
+  }
+
+  private List<String> under(String path) {
+    return contents.keySet().stream()
+        .filter(name -> path.isEmpty() || name.equals(path) || name.startsWith(path + "/"))
+        .toList();
+  }
+
+  private static NavigableMap<String, Stored> copy(NavigableMap<String, Stored> contents) {
+    NavigableMap<String, Stored> copy = new TreeMap<>();
+    contents.forEach((path, stored) -> copy.put(path, stored.copy()));
+    return copy;
+  }
+}

@@ -1,0 +1,116 @@
+package winnow.world;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.model.message.Request;
+import winnow.runtime.Counters;
+import winnow.runtime.Disk;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+
+/** One life of the node on a machine, from its start to its crash. */
+final class Program implements Host {
+  private record Route(Class<?> type, int partition) {}
+
+  record Handler(Loop loop, Function<Object, ?> answer) {}
+
+  private final Machine machine;
+  private final Scheduler scheduler;
+  private final Wires wires;
+  private final SplittableRandom random;
+  private final Disk disk;
+  private final long clockOrigin;
+  private final Counters counters = new Counters();
+  private final List<SeededLoop> loops = new ArrayList<>();
+  private final Map<Route, Handler> handlers = new HashMap<>();
+  private boolean alive = true;
+  private boolean paused;
+
+  Program(Machine machine, Scheduler scheduler, Wires wires, SplittableRandom random) {
+    this.machine = machine;
+    this.scheduler = scheduler;
+    this.wires = wires;
+    this.random = random;
+    disk = machine.disk();
+    clockOrigin = random.nextLong(-(1L << 50), 1L << 50);
+  }
+
+  @Override
+  public int lanes() {
+    return machine.lanes();
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    SeededLoop loop = new SeededLoop(this, scheduler, random.split());
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public Network network(Loop loop) {
+    return new Network() {
+      @Override
+      public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
+        return wires.call(machine.address(), loop, address, request, timeoutMillis);
+      }
+
+      @Override
+      public <Q extends Request<R>, R> Binding serve(
+          Class<Q> type, int partition, Function<Q, R> answer) {
+        Route route = new Route(type, partition);
+        Handler handler = new Handler(loop, request -> answer.apply(type.cast(request)));
+        if (handlers.putIfAbsent(route, handler) != null) {
+          throw new IllegalStateException(machine.address() + " already serves " + route);
+        }
+        return () -> handlers.remove(route, handler);
+      }
+    };
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Counters counters() {
+    return counters;
+  }
+
+  @Nullable Handler handlerOf(Request<?> request) {
+    return handlers.get(new Route(request.getClass(), request.partition()));
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  long nanos() {
+    return clockOrigin + scheduler.now();
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    loops.forEach(SeededLoop::askForTurn);
+  }
+
+  void end() {
+    alive = false;
+  }
+}

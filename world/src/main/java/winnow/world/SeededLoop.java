@@ -1,0 +1,120 @@
+package winnow.world;
+
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/** A loop whose tasks run in order, in turns that the scheduler hands out. */
+final class SeededLoop implements Loop {
+  private final Program program;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private boolean offered;
+
+  SeededLoop(Program program, Scheduler scheduler, RandomGenerator random) {
+    this.program = program;
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  @Override
+  public long nanos() {
+    return program.nanos();
+  }
+
+  @Override
+  public long wallMicros() {
+    return program.machine().wallMicros();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (program.isAlive()) {
+      tasks.add(task);
+      askForTurn();
+    }
+  }
+
+  @Override
+  public Timer after(long millis, Runnable task) {
+    Alarm alarm = new Alarm(task);
+    scheduler.after(
+        Math.min(millis, Long.MAX_VALUE / 4 / Scheduler.MILLI) * Scheduler.MILLI, alarm::ring);
+    return alarm;
+  }
+
+  /** The work happens in one instant, some time after this call and some time before its news. */
+  @Override
+  public <T> Promise<T> offload(Supplier<T> work) {
+    Promise<T> result = new Promise<>();
+    afterOffloadDelay(
+        () -> {
+          try {
+            T value = work.get();
+            afterOffloadDelay(() -> result.complete(value));
+          } catch (RuntimeException e) {
+            afterOffloadDelay(() -> result.fail(e));
+          }
+        });
+    return result;
+  }
+
+  void askForTurn() {
+    if (!offered && !tasks.isEmpty()) {
+      offered = true;
+      scheduler.offer(this);
+    }
+  }
+
+  void takeTurn() {
+    offered = false;
+    if (program.isAlive() && !program.isPaused()) {
+      try {
+        tasks.remove().run();
+      } catch (MemoryDisk.PowerCut _) {
+        // The machine has crashed under this task.
+      } catch (MemoryDisk.Failure _) {
+        program.machine().kill();
+      }
+      askForTurn();
+    }
+  }
+
+  private void afterOffloadDelay(Runnable task) {
+    scheduler.after(program.machine().offloadNanos(), () -> execute(task));
+  }
+
+  /** It can be cancelled until it runs, even when it is already among the waiting tasks. */
+  private final class Alarm implements Timer {
+    private @Nullable Runnable task;
+
+    Alarm(Runnable task) {
+      this.task = task;
+    }
+
+    void ring() {
+      if (task != null) {
+        execute(
+            () -> {
+              if (task != null) {
+                task.run();
+              }
+            });
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

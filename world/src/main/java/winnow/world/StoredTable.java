@@ -1,0 +1,77 @@
+package winnow.world;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.Damaged;
+import winnow.runtime.KeyValues;
+
+/** A sorted table. Every write is durable; a replaced row takes space until it is compacted. */
+final class StoredTable extends Stored {
+  private final NavigableMap<byte[], Long> waste = new TreeMap<>(Arrays::compareUnsigned);
+  private @Nullable Treap rows;
+  private long bytes;
+  private boolean damaged;
+
+  @Nullable Treap rows() {
+    return rows;
+  }
+
+  void apply(KeyValues.Change change) {
+    byte[] key = change.key().clone();
+    if (key.length == 0 || key[0] == (byte) 0xFF) {
+      throw new IllegalArgumentException("a key must not be empty or start with 0xFF");
+    }
+    byte[] old = Treap.get(rows, key);
+    if (old != null) {
+      waste.merge(key, (long) key.length + old.length, Long::sum);
+    }
+    byte[] value = change.value();
+    if (value == null) {
+      rows = Treap.remove(rows, key);
+    } else {
+      rows = Treap.put(rows, key, value.clone());
+      bytes += key.length + value.length;
+    }
+  }
+
+  void compact(byte[] from, byte[] to) {
+    Map<byte[], Long> freed = waste.subMap(from, to);
+    freed.values().forEach(size -> bytes -= size);
+    freed.clear();
+  }
+
+  void checkIntact(String path) {
+    if (damaged) {
+      throw new Damaged(path + " failed its checksum");
+    }
+  }
+
+  @Override
+  long allocatedBytes() {
+    return bytes;
+  }
+
+  @Override
+  Stored copy() {
+    StoredTable copy = new StoredTable();
+    copy.waste.putAll(waste);
+    copy.rows = rows;
+    copy.bytes = bytes;
+    copy.damaged = damaged;
+    return copy;
+  }
+
+  @Override
+  void losePower(RandomGenerator random, double keptShare) {
+    // Nothing is unsynced.
+  }
+
+  @Override
+  void damage(RandomGenerator random) {
+    damaged = true;
+  }
+}

@@ -1,0 +1,206 @@
+package winnow.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
+import winnow.model.message.Request;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** The network between machines. Each request and reply travels as the bytes of its codec. */
+public final class Wires {
+  private static final long LOCAL_NANOS = 5 * Scheduler.MICRO;
+
+  /** A request, or the reply to one, as it is sent. */
+  public record Message(
+      String from, String to, Request<?> request, @Nullable Object reply, int bytes) {}
+
+  private record Link(String from, String to) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Function<String, @Nullable Machine> machines;
+  private final Set<Link> cut = new HashSet<>();
+  private final List<Consumer<Message>> watchers = new ArrayList<>();
+  private Predicate<Message> unwanted = _ -> false;
+  private ToLongFunction<Message> heldMillis = _ -> 0;
+  private Weather weather = Weather.CALM;
+  private long fingerprint;
+
+  Wires(Scheduler scheduler, RandomGenerator random, Function<String, @Nullable Machine> machines) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.machines = machines;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Loses whatever one machine sends to another. The other way still works. */
+  public void cut(String from, String to) {
+    cut.add(new Link(from, to));
+  }
+
+  /** Cuts every link between two groups, both ways. */
+  public void partition(Collection<String> side, Collection<String> otherSide) {
+    for (String one : side) {
+      for (String other : otherSide) {
+        cut(one, other);
+        cut(other, one);
+      }
+    }
+  }
+
+  /** Loses the messages that match, in place of those that the last call named. */
+  public void drop(Predicate<Message> unwanted) {
+    this.unwanted = unwanted;
+  }
+
+  /** Holds each message back for so many more milliseconds. */
+  public void delay(ToLongFunction<Message> heldMillis) {
+    this.heldMillis = heldMillis;
+  }
+
+  /** Ends all cuts, drops and delays. The weather stays. */
+  public void heal() {
+    cut.clear();
+    drop(_ -> false);
+    delay(_ -> 0);
+  }
+
+  public boolean isCut(String from, String to) {
+    return !cut.isEmpty() && cut.contains(new Link(from, to));
+  }
+
+  /** Shows the watcher every message that is sent, whether it arrives or not. */
+  public void watch(Consumer<Message> watcher) {
+    watchers.add(watcher);
+  }
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  <R> Promise<R> call(String from, Loop loop, String to, Request<R> request, long timeoutMillis) {
+    Call<R> call = new Call<>(from, loop, to, request, timeoutMillis);
+    call.send();
+    return call.result;
+  }
+
+  private void carry(Message message, Runnable arrival) {
+    for (Consumer<Message> watcher : watchers) {
+      watcher.accept(message);
+    }
+    if (unwanted.test(message)) {
+      return;
+    }
+    long held = heldMillis.applyAsLong(message) * Scheduler.MILLI;
+    if (message.from().equals(message.to())) {
+      scheduler.after(held + LOCAL_NANOS, arrival);
+    } else if (!isCut(message.from(), message.to()) && !happens(weather.loss())) {
+      scheduler.after(held + travelNanos(), arrival);
+      if (message.reply() == null && happens(weather.repeat())) {
+        scheduler.after(held + travelNanos(), arrival);
+      }
+    }
+  }
+
+  private long travelNanos() {
+    long longest =
+        happens(weather.straggle()) ? weather.straggleMillis() * 1_000 : weather.latencyMicros();
+    return LOCAL_NANOS + random.nextLong(longest + 1) * Scheduler.MICRO;
+  }
+
+  private boolean happens(double chance) {
+    return chance > 0 && random.nextDouble() < chance;
+  }
+
+  private <T> byte[] encode(Codec<T> codec, T message) {
+    byte[] bytes = codec.encode(message);
+    if (bytes.length > Network.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(message.getClass() + " takes " + bytes.length + " bytes");
+    }
+    fingerprint = 31 * fingerprint + Arrays.hashCode(bytes);
+    return bytes;
+  }
+
+  private final class Call<R> {
+    final Promise<R> result = new Promise<>();
+    private final String from;
+    private final Loop loop;
+    private final String to;
+    private final Request<R> request;
+    private final Loop.Timer timeout;
+
+    Call(String from, Loop loop, String to, Request<R> request, long timeoutMillis) {
+      this.from = from;
+      this.loop = loop;
+      this.to = to;
+      this.request = request;
+      timeout = loop.after(timeoutMillis, () -> result.fail(unavailable("timed out")));
+    }
+
+    void send() {
+      Codec<Request<R>> codec = Codecs.ofRequest(request);
+      byte[] bytes = encode(codec, request);
+      carry(new Message(from, to, request, null, bytes.length), () -> arrive(codec.decode(bytes)));
+    }
+
+    private void arrive(Request<R> copy) {
+      Machine machine = machines.apply(to);
+      Program program = machine == null ? null : machine.program();
+      if (program == null) {
+        refuse(unavailable("found nothing listening"));
+        return;
+      }
+      Program.Handler handler = program.handlerOf(copy);
+      if (handler != null) {
+        handler.loop().spawn(() -> answer(handler, copy));
+      } else if (!program.isPaused()) {
+        refuse(unavailable("found no handler"));
+      }
+    }
+
+    @SuppressWarnings("unchecked") // A handler of this request returns an R.
+    private void answer(Program.Handler handler, Request<R> copy) {
+      try {
+        R reply = (R) handler.answer().apply(copy);
+        Codec<R> codec = Codecs.ofReply(request);
+        byte[] bytes = encode(codec, reply);
+        reply(reply, bytes.length, () -> result.complete(codec.decode(bytes)));
+      } catch (Unavailable e) {
+        refuse(e);
+      }
+    }
+
+    private void refuse(Unavailable refusal) {
+      reply(refusal, 0, () -> result.fail(refusal));
+    }
+
+    private void reply(Object reply, int bytes, Runnable completion) {
+      carry(
+          new Message(to, from, request, reply, bytes),
+          () -> {
+            timeout.cancel();
+            loop.execute(completion);
+          });
+    }
+
+    private Unavailable unavailable(String what) {
+      return new Unavailable(request.getClass().getSimpleName() + " to " + to + " " + what);
+    }
+  }
+}
