@@ -1,0 +1,167 @@
+package winnow.client;
+
+import com.google.protobuf.Message;
+import io.grpc.Context;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+
+/** Spreads calls over the gateways, and repeats each unchanged until it has a verdict. */
+final class Gateways {
+  private static final long MAX_PAUSE_MS = 250;
+
+  /** An attempt gets a millisecond more for each so many bytes of its request. */
+  private static final int BYTES_PER_MS = 2_000;
+
+  private final List<Gateway> gateways;
+  private final Duration timeout;
+  private final Duration attemptTimeout;
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private volatile boolean closed;
+
+  Gateways(WinnowClient.Builder settings) {
+    this.gateways = settings.gateways.stream().map(url -> new Gateway(url, settings)).toList();
+    this.timeout = settings.timeout;
+    this.attemptTimeout = settings.attemptTimeout;
+  }
+
+  <Q extends Message, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+    long attemptMs = attemptTimeout.toMillis() + request.getSerializedSize() / BYTES_PER_MS;
+    return new Call<>(method, request, attemptMs, Duration.ZERO).start();
+  }
+
+  /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
+  <Q extends Message, R> CompletableFuture<R> callSlow(
+      MethodDescriptor<Q, R> method, Q request, Duration patience) {
+    return new Call<>(method, request, patience.toMillis(), patience).start();
+  }
+
+  /** Waits for a call, and throws its failure with the caller's own stack. */
+  static <R> R await(CompletableFuture<R> call) {
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof WinnowException failed) {
+        throw new WinnowException(failed.failure());
+      }
+      throw new CompletionException(e.getCause());
+    } catch (InterruptedException e) {
+      call.cancel(false);
+      Thread.currentThread().interrupt();
+      throw new WinnowException(Failure.Error.UNAVAILABLE, "interrupted; the outcome is unknown");
+    }
+  }
+
+  Duration timeout() {
+    return timeout;
+  }
+
+  void close() {
+    closed = true;
+    gateways.forEach(Gateway::close);
+  }
+
+  /** The first gateway from {@code start} on that is not suspect; if all are, that one. */
+  private int pick(int start) {
+    for (int i = 0; i < gateways.size(); i++) {
+      int candidate = Math.floorMod(start + i, gateways.size());
+      if (!gateways.get(candidate).isSuspect()) {
+        return candidate;
+      }
+    }
+    return Math.floorMod(start, gateways.size());
+  }
+
+  /** One request's attempts, which run one at a time. */
+  private final class Call<Q, R> implements Gateway.Listener<R> {
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final long patienceMs;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private long attemptMs;
+    private int failures;
+    private int current = turn.getAndIncrement();
+
+    Call(MethodDescriptor<Q, R> method, Q request, long attemptMs, Duration patience) {
+      this.method = method;
+      this.request = request;
+      this.attemptMs = attemptMs;
+      this.patienceMs = patience.toMillis();
+    }
+
+    CompletableFuture<R> start() {
+      attempt();
+      return result;
+    }
+
+    private void attempt() {
+      if (result.isDone()) {
+        return;
+      }
+      current = pick(current + 1);
+      long allowedMs = Math.max(1, Math.min(attemptMs, remainingMs() + patienceMs));
+      // A caller that is itself a gRPC handler must not lend its deadline to our retries.
+      Context.ROOT.run(() -> gateways.get(current).send(method, request, allowedMs, this));
+    }
+
+    @Override
+    public void answered(R reply) {
+      result.complete(reply);
+    }
+
+    @Override
+    public void failed(Failure failure, boolean timedOut) {
+      if (failure.getError() != Failure.Error.UNAVAILABLE) {
+        result.completeExceptionally(verdict(failure));
+        return;
+      }
+      failures++;
+      if (timedOut) {
+        attemptMs *= 2;
+      }
+      long ceilingMs = Math.min(MAX_PAUSE_MS, 2L << Math.min(failures, 10));
+      long pauseMs = failures == 1 ? 0 : ThreadLocalRandom.current().nextLong(ceilingMs);
+      if (closed) {
+        giveUp("the client was closed");
+      } else if (pauseMs >= remainingMs()) {
+        giveUp(
+            "no answer after %d attempts; the last, to %s, failed with: %s"
+                .formatted(failures, gateways.get(current).url(), failure.getMessage()));
+      } else {
+        CompletableFuture.delayedExecutor(pauseMs, TimeUnit.MILLISECONDS, Runnable::run)
+            .execute(this::attempt);
+      }
+    }
+
+    /** A refusal that is not about a commit's content says nothing of its earlier attempts. */
+    private WinnowException verdict(Failure failure) {
+      boolean aboutThisAttempt =
+          failure.getError() == Failure.Error.UNAUTHENTICATED
+              || failure.getError() == Failure.Error.NO_SPACE;
+      if (failures > 0 && aboutThisAttempt && request instanceof CommitRequest) {
+        return new WinnowException(
+            Failure.Error.UNAVAILABLE,
+            "an attempt went unanswered, and its repeat got %s: %s"
+                .formatted(failure.getError(), failure.getMessage()));
+      }
+      return new WinnowException(failure);
+    }
+
+    private void giveUp(String reason) {
+      result.completeExceptionally(new WinnowException(Failure.Error.UNAVAILABLE, reason));
+    }
+
+    private long remainingMs() {
+      return timeout.toMillis() - (System.nanoTime() - startNanos) / 1_000_000;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package winnow.client;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import winnow.v1.AddHoldRequest;
+import winnow.v1.ApproveSweepRequest;
+import winnow.v1.AuditReply;
+import winnow.v1.AuditRequest;
+import winnow.v1.DrainRequest;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.PauseRequest;
+import winnow.v1.ReleaseHoldRequest;
+import winnow.v1.RelinkRequest;
+import winnow.v1.ResumeRequest;
+import winnow.v1.SetGraceRequest;
+import winnow.v1.SetSweepLimitRequest;
+
+/** The calls that need the operator's token. All block, and fail with {@link WinnowException}. */
+public final class Operator {
+  private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
+
+  private final Gateways gateways;
+
+  Operator(Gateways gateways) {
+    this.gateways = gateways;
+  }
+
+  /** Checks the collector against a full mark from the root. */
+  public AuditReply audit() {
+    return Gateways.await(
+        gateways.callSlow(
+            OperatorGrpc.getAuditMethod(), AuditRequest.getDefaultInstance(), SCAN_PATIENCE));
+  }
+
+  /** Stops all deletion, durably. Commits and analysis go on. */
+  public void pause(String reason) {
+    call(OperatorGrpc.getPauseMethod(), PauseRequest.newBuilder().setReason(reason).build());
+  }
+
+  public void resume() {
+    call(OperatorGrpc.getResumeMethod(), ResumeRequest.getDefaultInstance());
+  }
+
+  /** Keeps all that can be read now. If the hold exists, gives it a new lifetime. */
+  public void addHold(String name, Duration lifetime) {
+    call(
+        OperatorGrpc.getAddHoldMethod(),
+        AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
+  }
+
+  public void releaseHold(String name) {
+    call(
+        OperatorGrpc.getReleaseHoldMethod(), ReleaseHoldRequest.newBuilder().setName(name).build());
+  }
+
+  public void setGrace(Duration grace) {
+    call(
+        OperatorGrpc.getSetGraceMethod(),
+        SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).build());
+  }
+
+  /** A sweep of more objects waits for {@link #approveSweep}. */
+  public void setSweepLimit(long objects) {
+    call(
+        OperatorGrpc.getSetSweepLimitMethod(),
+        SetSweepLimitRequest.newBuilder().setObjects(objects).build());
+  }
+
+  public void approveSweep(long sweep) {
+    call(
+        OperatorGrpc.getApproveSweepMethod(),
+        ApproveSweepRequest.newBuilder().setSweep(sweep).build());
+  }
+
+  /** Starts moving the node's partitions elsewhere. The status shows how many are left. */
+  public void drain(String node) {
+    call(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
+  }
+
+  /** Undoes a detach. Returns the TID of a version of the parent that refers to the object. */
+  public long relink(long id, long parent) {
+    RelinkRequest request = RelinkRequest.newBuilder().setId(id).setUnder(parent).build();
+    return call(OperatorGrpc.getRelinkMethod(), request).getTid();
+  }
+
+  private <Q extends Message, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return Gateways.await(gateways.call(method, request));
+  }
+}

@@ -1,0 +1,105 @@
+package winnow.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import winnow.v1.CommitRequest;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.Write;
+
+/**
+ * One try at the work given to {@link WinnowClient#transact}. It reads one snapshot, plus its own
+ * writes, and commits only if nothing that it read has changed. For one thread.
+ */
+public final class Transaction {
+  private final WinnowClient client;
+  private final Map<Long, StoredObject> seen = new LinkedHashMap<>();
+  private final Map<Long, Write> writes = new LinkedHashMap<>();
+  private long snapshot;
+
+  Transaction(WinnowClient client) {
+    this.client = client;
+  }
+
+  public StoredObject read(long id) {
+    return read(List.of(id)).get(0);
+  }
+
+  /** Reads several objects in one round trip. */
+  public List<StoredObject> read(List<Long> ids) {
+    List<Long> missing =
+        ids.stream().filter(id -> !seen.containsKey(id) && !writes.containsKey(id)).toList();
+    if (!missing.isEmpty()) {
+      ReadReply reply =
+          client.read(ReadRequest.newBuilder().addAllIds(missing).setAt(snapshot).build());
+      snapshot = reply.getTid();
+      reply.getObjectsList().forEach(object -> seen.put(object.getId(), object));
+    }
+    return ids.stream().map(this::current).toList();
+  }
+
+  /** Creates an object and returns its id. It is reclaimed unless something links it in time. */
+  public long create(List<Long> refs, ByteString data) {
+    long id = client.newId();
+    writes.put(id, Write.newBuilder().setId(id).addAllRefs(refs).setData(data).build());
+    return id;
+  }
+
+  /** Replaces an object's references and body. */
+  public void write(long id, List<Long> refs, ByteString data) {
+    Write.Builder write = Write.newBuilder().setId(id).setVersion(read(id).getVersion());
+    writes.put(id, write.addAllRefs(refs).setData(data).build());
+  }
+
+  /** Appends a reference to {@code child}. */
+  public void link(long parent, long child) {
+    StoredObject object = read(parent);
+    List<Long> refs = new ArrayList<>(object.getRefsList());
+    refs.add(child);
+    write(parent, refs, object.getData());
+  }
+
+  /** Drops every reference to {@code child}. */
+  public void unlink(long parent, long child) {
+    StoredObject object = read(parent);
+    write(
+        parent,
+        object.getRefsList().stream().filter(ref -> ref != child).toList(),
+        object.getData());
+  }
+
+  /** Returns the commit's TID, or the snapshot's if nothing was written. */
+  long commit() {
+    if (writes.isEmpty()) {
+      return snapshot;
+    }
+    CommitRequest.Builder request = CommitRequest.newBuilder().addAllWrites(writes.values());
+    for (StoredObject object : seen.values()) {
+      // A reclaimed object can never change, and a check of it would be refused.
+      if (!writes.containsKey(object.getId())
+          && object.getState() != StoredObject.State.RECLAIMED) {
+        request.addChecksBuilder().setId(object.getId()).setVersion(object.getVersion());
+      }
+    }
+    return client.commit(request.build());
+  }
+
+  private StoredObject current(long id) {
+    Write write = writes.get(id);
+    if (write == null) {
+      return Objects.requireNonNull(seen.get(id));
+    }
+    return StoredObject.newBuilder()
+        .setId(id)
+        .setState(StoredObject.State.PRESENT)
+        .setVersion(write.getVersion())
+        .addAllRefs(write.getRefsList())
+        .setData(write.getData())
+        .build();
+  }
+}

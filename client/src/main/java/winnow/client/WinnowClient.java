@@ -1,0 +1,243 @@
+package winnow.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.ReferrersReply;
+import winnow.v1.ReferrersRequest;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.WinnowGrpc;
+
+/**
+ * A connection to a Winnow cluster, for any number of threads.
+ *
+ * <p>A call that gets no verdict is sent again, unchanged, to another gateway, until the {@link
+ * Builder#timeout}. Every failure is a {@link WinnowException}.
+ */
+public final class WinnowClient implements AutoCloseable {
+  /** What a transaction's work returned, and the TID at which it took effect. */
+  public record Committed<T>(T value, long tid) {}
+
+  private static final long MAX_CONFLICT_PAUSE_MS = 200;
+
+  private final Gateways gateways;
+  private final IdSupply ids = new IdSupply(this::allocateAsync);
+  private final String requestPrefix = UUID.randomUUID() + "/";
+  private final AtomicLong requests = new AtomicLong();
+
+  private WinnowClient(Builder settings) {
+    this.gateways = new Gateways(settings);
+  }
+
+  /** A client with the default settings. Gateways are URLs such as {@code http://host:7400}. */
+  public static WinnowClient connect(List<String> gateways, String token) {
+    return builder(gateways, token).connect();
+  }
+
+  public static Builder builder(List<String> gateways, String token) {
+    return new Builder(gateways, token);
+  }
+
+  /** Consecutive unused ids. */
+  public CompletableFuture<IdsReply> allocateAsync(int count) {
+    return gateways.call(
+        WinnowGrpc.getIdsMethod(), IdsRequest.newBuilder().setCount(count).build());
+  }
+
+  /** The first of {@code count} consecutive unused ids. */
+  public long allocate(int count) {
+    return Gateways.await(allocateAsync(count)).getFirst();
+  }
+
+  /** One unused id, usually with no round trip. */
+  public CompletableFuture<Long> newIdAsync() {
+    return ids.next();
+  }
+
+  public long newId() {
+    return Gateways.await(newIdAsync());
+  }
+
+  public CompletableFuture<ReadReply> readAsync(ReadRequest request) {
+    return gateways.call(WinnowGrpc.getReadMethod(), request);
+  }
+
+  public ReadReply read(ReadRequest request) {
+    return Gateways.await(readAsync(request));
+  }
+
+  /** The newest state of one object. */
+  public StoredObject read(long id) {
+    return read(ReadRequest.newBuilder().addIds(id).build()).getObjects(0);
+  }
+
+  /** Commits at most once, and gives the TID. A request without a request id gets a new one. */
+  public CompletableFuture<CommitReply> commitAsync(CommitRequest request) {
+    CommitRequest named =
+        request.getRequestId().isEmpty()
+            ? request.toBuilder().setRequestId(requestPrefix + requests.incrementAndGet()).build()
+            : request;
+    return gateways.call(WinnowGrpc.getCommitMethod(), named);
+  }
+
+  public long commit(CommitRequest request) {
+    return Gateways.await(commitAsync(request)).getTid();
+  }
+
+  public CompletableFuture<ReferrersReply> referrersAsync(ReferrersRequest request) {
+    return gateways.call(WinnowGrpc.getReferrersMethod(), request);
+  }
+
+  public ReferrersReply referrers(ReferrersRequest request) {
+    return Gateways.await(referrersAsync(request));
+  }
+
+  public CompletableFuture<StatusReply> statusAsync() {
+    return gateways.call(WinnowGrpc.getStatusMethod(), StatusRequest.getDefaultInstance());
+  }
+
+  public StatusReply status() {
+    return Gateways.await(statusAsync());
+  }
+
+  /**
+   * Runs the work and commits what it wrote. After a conflict it runs the work again on a newer
+   * snapshot, until the timeout, so the work must have no other effect.
+   */
+  public <T> Committed<T> transact(Function<Transaction, T> work) {
+    long start = System.nanoTime();
+    for (long ceilingMs = 2; ; ceilingMs = Math.min(2 * ceilingMs, MAX_CONFLICT_PAUSE_MS)) {
+      Transaction transaction = new Transaction(this);
+      try {
+        T value = work.apply(transaction);
+        return new Committed<>(value, transaction.commit());
+      } catch (WinnowException e) {
+        boolean stale =
+            e.error() == Failure.Error.CONFLICT || e.error() == Failure.Error.SNAPSHOT_TOO_OLD;
+        if (!stale || System.nanoTime() - start > gateways.timeout().toNanos()) {
+          throw e;
+        }
+      }
+      long pauseMs = ThreadLocalRandom.current().nextLong(ceilingMs);
+      Gateways.await(
+          new CompletableFuture<>().completeOnTimeout(true, pauseMs, TimeUnit.MILLISECONDS));
+    }
+  }
+
+  /** {@link #transact} for work that returns nothing. Returns the TID. */
+  public long update(Consumer<Transaction> work) {
+    return transact(
+            transaction -> {
+              work.accept(transaction);
+              return true;
+            })
+        .tid();
+  }
+
+  public Operator operator() {
+    return new Operator(gateways);
+  }
+
+  /** Calls that are under way fail as {@code UNAVAILABLE}. */
+  @Override
+  public void close() {
+    gateways.close();
+  }
+
+  /** A client's settings. */
+  public static final class Builder {
+    /** Well inside the 10 minutes for which the cluster recognises a repeated commit. */
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(8);
+
+    final List<URI> gateways;
+    final String token;
+    Duration timeout = Duration.ofSeconds(60);
+    Duration attemptTimeout = Duration.ofSeconds(2);
+    int connectionsPerGateway = 1;
+    boolean directCallbacks;
+    @Nullable Path trustedCertificates;
+
+    private Builder(List<String> gateways, String token) {
+      require(!gateways.isEmpty(), "give at least one gateway's URL");
+      require(token.matches("[!-~]+"), "a token is printable ASCII without spaces, and not empty");
+      this.gateways = gateways.stream().map(Builder::url).toList();
+      this.token = token;
+    }
+
+    /** How long a call is repeated before it fails as {@code UNAVAILABLE}. Default: 60 s. */
+    public Builder timeout(Duration timeout) {
+      require(
+          timeout.toMillis() > 0 && timeout.compareTo(MAX_TIMEOUT) <= 0,
+          "the timeout must be from 1 ms to 8 minutes, or a commit could be made twice");
+      this.timeout = timeout;
+      return this;
+    }
+
+    /**
+     * How long a gateway may be silent before the call goes to another. Large requests get longer,
+     * and each silence doubles it for that call. Default: 2 s.
+     */
+    public Builder attemptTimeout(Duration attemptTimeout) {
+      require(attemptTimeout.toMillis() > 0, "the attempt timeout must be at least 1 ms");
+      this.attemptTimeout = attemptTimeout;
+      return this;
+    }
+
+    /** Default: 1, which carries any number of calls at once. */
+    public Builder connectionsPerGateway(int connections) {
+      require(connections > 0, "a gateway needs at least one connection");
+      this.connectionsPerGateway = connections;
+      return this;
+    }
+
+    /** Completes futures on the network's threads: faster, but callbacks must never block. */
+    public Builder directCallbacks() {
+      this.directCallbacks = true;
+      return this;
+    }
+
+    /** A PEM file of authorities to trust for {@code https} gateways, instead of the JDK's. */
+    public Builder trust(Path certificates) {
+      this.trustedCertificates = certificates;
+      return this;
+    }
+
+    /** Connections open on first use. */
+    public WinnowClient connect() {
+      return new WinnowClient(this);
+    }
+
+    private static URI url(String text) {
+      URI url = URI.create(text);
+      require(
+          ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+              && url.getHost() != null,
+          "'" + text + "' is not a gateway's URL, such as http://127.0.0.1:7400");
+      return url;
+    }
+
+    private static void require(boolean condition, String message) {
+      if (!condition) {
+        throw new IllegalArgumentException(message);
+      }
+    }
+  }
+}
