@@ -1,0 +1,79 @@
+package winnow.cli;
+
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+import winnow.server.node.Durations;
+
+/** The winnow command. It exits with 1 when a command fails, and 2 when it was mistyped. */
+@Command(
+    name = "winnow",
+    description = "An incremental garbage collector and the object database that it runs beside.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nIn a checkout, 'test' runs every test and 'release' builds the release archive.",
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      CredentialsCommand.class,
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Shows where a failure arose.")
+  boolean stackTrace;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    Main main = new Main();
+    return new CommandLine(main)
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Main::duration)
+        .setParameterExceptionHandler((mistake, _) -> mistyped(mistake))
+        .setExecutionExceptionHandler((failure, command, _) -> main.failed(failure, command));
+  }
+
+  private static Duration duration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int mistyped(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    command.getErr().println("winnow: " + mistake.getMessage());
+    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private int failed(Exception failure, CommandLine command) {
+    command
+        .getErr()
+        .println("winnow: " + Objects.requireNonNullElse(failure.getMessage(), failure));
+    if (stackTrace) {
+      failure.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,88 @@
+package winnow.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.server.local.ClusterFile;
+import winnow.server.local.LocalCluster;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = "Starts a cluster on this machine, or those of its nodes that are not running.")
+final class UpCommand implements Runnable {
+  private final LocalCluster.Options options = new LocalCluster.Options();
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The cluster's folder.")
+  Path dir = Path.of("");
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of its ports (7400); 0 picks free ones.")
+  void port(int first) {
+    options.port(first);
+  }
+
+  @Option(
+      names = "--grace",
+      paramLabel = "TIME",
+      description = "A new database's grace window (10m).")
+  void grace(Duration window) {
+    options.grace(window);
+  }
+
+  @Option(
+      names = "--stores",
+      paramLabel = "N",
+      description = "Stores (3). More than it has adds some.")
+  void stores(int count) {
+    options.stores(count);
+  }
+
+  @Option(names = "--collectors", paramLabel = "N", description = "Collectors (3), likewise.")
+  void collectors(int count) {
+    options.collectors(count);
+  }
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways (2), likewise.")
+  void gateways(int count) {
+    options.gateways(count);
+  }
+
+  @Option(names = "--relays", paramLabel = "N", description = "Relays (0), likewise.")
+  void relays(int count) {
+    options.relays(count);
+  }
+
+  @Option(
+      names = "--ledgers",
+      paramLabel = "N",
+      description = "A new cluster's ledger members (3).")
+  void ledgers(int count) {
+    options.ledgers(count);
+  }
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "A new database's partitions (4 to 16, by the machine's cores).")
+  void partitions(int count) {
+    options.partitions(count);
+  }
+
+  @Override
+  public void run() {
+    ClusterFile cluster = LocalCluster.up(dir, options).file();
+    System.out.printf(
+        "%d nodes are up and take commits at %s%nThe tokens are in %s%n",
+        cluster.nodes().size(),
+        String.join(" and ", cluster.gateways()),
+        dir.resolve("cluster.json"));
+  }
+}

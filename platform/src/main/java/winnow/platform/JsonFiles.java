@@ -1,0 +1,57 @@
+package winnow.platform;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Small records kept as JSON files that only their owner can read. */
+public final class JsonFiles {
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null))
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private JsonFiles() {}
+
+  public static <T> T read(Path file, Class<T> type) {
+    try {
+      return JSON.readValue(Files.readAllBytes(file), type);
+    } catch (JacksonException e) {
+      // Jackson's own message quotes the content, which may be secret.
+      throw new SetupFailure(file + " is damaged, or Winnow did not write it.");
+    } catch (IOException e) {
+      throw new SetupFailure("cannot read " + file + ": " + e, e);
+    }
+  }
+
+  /** Replaces the file durably. A reader, or a restart, sees the old content or the new. */
+  public static void write(Path file, Object value) {
+    Path folder = file.toAbsolutePath().resolveSibling(".");
+    try {
+      // A temporary file is born with mode 600.
+      Path next = Files.createTempFile(folder, "." + file.getFileName(), ".tmp");
+      Files.writeString(
+          next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+      sync(next);
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      sync(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package winnow.platform.security;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+
+/**
+ * The one file that makes a process a member of a cluster.
+ *
+ * @param nodeKey proves membership in the handshake between nodes
+ * @param token the operator's bearer token
+ * @param applicationToken a bearer token that can only read and commit
+ * @param authority the certificate, in base64, that signs each node's own
+ * @param authorityKey its private key, in base64
+ */
+public record Secret(
+    int format,
+    String clusterId,
+    String nodeKey,
+    String token,
+    String applicationToken,
+    String authority,
+    String authorityKey) {
+
+  public static final String FILE = "secret.json";
+
+  /** What clients trust. It is not secret. */
+  public static final String AUTHORITY_FILE = "ca.pem";
+
+  private static final int FORMAT = 1;
+
+  /** Makes a new cluster's credentials, as two files in the folder. It never replaces any. */
+  public static Secret create(Path folder) {
+    Path file = folder.resolve(FILE);
+    if (Files.exists(file)) {
+      throw new SetupFailure(
+          file + " exists, and its cluster's data is useless without it. Choose another folder.");
+    }
+    String clusterId = UUID.randomUUID().toString();
+    KeyPair keys = Certificates.newKeys();
+    byte[] authority = Certificates.authority(clusterId, keys);
+    Base64.Encoder base64 = Base64.getEncoder();
+    Secret secret =
+        new Secret(
+            FORMAT,
+            clusterId,
+            randomText(),
+            randomText(),
+            randomText(),
+            base64.encodeToString(authority),
+            base64.encodeToString(keys.getPrivate().getEncoded()));
+    try {
+      Files.createDirectories(folder);
+      Files.writeString(folder.resolve(AUTHORITY_FILE), Certificates.pem(authority));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
+    }
+    JsonFiles.write(file, secret);
+    return secret;
+  }
+
+  public static Secret read(Path file) {
+    if (!Files.isRegularFile(file)) {
+      throw new SetupFailure(
+          "there is no secret at "
+              + file
+              + ". Copy the cluster's there, or make a new cluster's with 'winnow credentials'.");
+    }
+    Secret secret = JsonFiles.read(file, Secret.class);
+    if (secret.format != FORMAT) {
+      throw new SetupFailure(
+          "%s is not a secret of format %d, the one that this version reads."
+              .formatted(file, FORMAT));
+    }
+    return secret;
+  }
+
+  /** A fresh key, and a certificate for these host names or IP addresses. */
+  public Identity identity(List<String> hosts) {
+    Base64.Decoder base64 = Base64.getDecoder();
+    return Certificates.issue(base64.decode(authority), base64.decode(authorityKey), hosts);
+  }
+
+  @Override
+  public String toString() {
+    return "the secret of cluster " + clusterId;
+  }
+
+  private static String randomText() {
+    byte[] bytes = new byte[24];
+    new SecureRandom().nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}

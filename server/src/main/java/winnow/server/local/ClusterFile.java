@@ -1,0 +1,91 @@
+package winnow.server.local;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Role;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+import winnow.platform.net.Address;
+import winnow.platform.security.Secret;
+
+/**
+ * A local cluster's cluster.json: all that a client or a script needs to use it.
+ *
+ * @param gateways base URLs
+ * @param token the operator's
+ * @param applicationToken one that can only read and commit
+ * @param authority the PEM file to trust, if the gateways serve TLS
+ */
+public record ClusterFile(
+    List<String> gateways,
+    String token,
+    String applicationToken,
+    @Nullable String authority,
+    List<Node> nodes) {
+
+  private static final String NAME = "cluster.json";
+
+  /**
+   * One node.
+   *
+   * @param pid of the process that was last started for it, which may have ended since
+   */
+  public record Node(String name, String role, long pid, String dir, String address, String log) {}
+
+  public static ClusterFile read(Path dir) {
+    if (!Files.exists(dir.resolve(NAME))) {
+      throw noCluster(dir);
+    }
+    return JsonFiles.read(dir.resolve(NAME), ClusterFile.class);
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.stream().filter(node -> node.role.equals(role.word())).toList();
+  }
+
+  static SetupFailure noCluster(Path dir) {
+    return new SetupFailure(
+        "there is no cluster in " + dir + ". Check --dir, or start one with 'winnow up'.");
+  }
+
+  /** Rewrites the file. A node that is not running keeps its last pid, since 0 means a group. */
+  static void publish(Path dir, Layout layout, Secret secret, Map<String, ProcessHandle> running) {
+    Map<String, Long> pids = new HashMap<>();
+    if (Files.exists(dir.resolve(NAME))) {
+      read(dir).nodes.forEach(node -> pids.put(node.name, node.pid));
+    }
+    running.forEach((name, process) -> pids.put(name, process.pid()));
+    List<Node> nodes = new ArrayList<>();
+    for (Layout.Slot slot : layout.slots()) {
+      Long pid = pids.get(slot.name());
+      if (pid != null) {
+        nodes.add(
+            new Node(
+                slot.name(),
+                slot.role().word(),
+                pid,
+                dir.resolve(slot.name()).toString(),
+                slot.address().toString(),
+                Layout.log(dir, slot).toString()));
+      }
+    }
+    List<Address> gateways = layout.of(Role.GATEWAY).stream().map(Layout.Slot::http).toList();
+    JsonFiles.write(
+        dir.resolve(NAME),
+        new ClusterFile(
+            gateways.stream()
+                .map(http -> (http.isLoopback() ? "http://" : "https://") + http)
+                .toList(),
+            secret.token(),
+            secret.applicationToken(),
+            gateways.stream().allMatch(Address::isLoopback)
+                ? null
+                : dir.resolve(Secret.AUTHORITY_FILE).toString(),
+            nodes));
+  }
+}

@@ -1,0 +1,267 @@
+package winnow.server.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import winnow.model.Role;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+import winnow.platform.security.Secret;
+import winnow.server.node.Durations;
+import winnow.server.node.NodeSettings;
+
+/**
+ * A whole cluster on this machine, one process for each node, all under one folder. The processes
+ * outlive this one. Whatever cannot be done throws {@link SetupFailure}.
+ */
+public final class LocalCluster {
+  private static final Duration COMMITS_LIMIT = Duration.ofMinutes(3);
+  private static final Duration HEALTH_LIMIT = Duration.ofSeconds(30);
+
+  /** What is left unsaid keeps its present value, or the default in a new cluster. */
+  public static final class Options {
+    final Map<Role, Integer> counts = new EnumMap<>(Role.class);
+    Optional<Integer> port = Optional.empty();
+    Optional<Integer> partitions = Optional.empty();
+    Optional<Duration> grace = Optional.empty();
+    UnaryOperator<String> hosts = _ -> "127.0.0.1";
+    Function<String, List<String>> wrappers = _ -> List.of();
+
+    /** The first of the cluster's ports, or 0 for any free range. */
+    public Options port(int first) {
+      port = Optional.of(first);
+      return this;
+    }
+
+    public Options ledgers(int count) {
+      return count(Role.LEDGER, count);
+    }
+
+    public Options relays(int count) {
+      return count(Role.RELAY, count);
+    }
+
+    public Options stores(int count) {
+      return count(Role.STORE, count);
+    }
+
+    public Options collectors(int count) {
+      return count(Role.COLLECTOR, count);
+    }
+
+    public Options gateways(int count) {
+      return count(Role.GATEWAY, count);
+    }
+
+    public Options partitions(int count) {
+      partitions = Optional.of(count);
+      return this;
+    }
+
+    public Options grace(Duration window) {
+      grace = Optional.of(window);
+      return this;
+    }
+
+    /** Each new node's IP address, by its name. Its calls to other nodes come from there too. */
+    public Options hosts(UnaryOperator<String> byName) {
+      hosts = byName;
+      return this;
+    }
+
+    /** A command that execs each new node's own, such as {@code ip netns exec NAME}. */
+    public Options wrappers(Function<String, List<String>> byName) {
+      wrappers = byName;
+      return this;
+    }
+
+    private Options count(Role role, int count) {
+      counts.put(role, count);
+      return this;
+    }
+  }
+
+  private final Path dir;
+  private final Processes processes;
+
+  private LocalCluster(Path dir) {
+    try {
+      this.dir = dir.toRealPath();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    processes = new Processes(this.dir);
+  }
+
+  /**
+   * Creates the cluster or adds to it, starts whichever nodes are not running, and returns when it
+   * takes commits and, unless that takes long, is healthy.
+   */
+  public static LocalCluster up(Path dir, Options options) {
+    try {
+      Files.createDirectories(dir);
+    } catch (IOException e) {
+      throw new SetupFailure("cannot make the folder " + dir + ": " + e, e);
+    }
+    LocalCluster cluster = new LocalCluster(dir);
+    cluster.bringUp(options);
+    return cluster;
+  }
+
+  /** Starts whichever nodes are not running, and waits as {@link #up(Path, Options)} does. */
+  public void up() {
+    bringUp(new Options());
+  }
+
+  /** An existing cluster, running or not. */
+  public static LocalCluster open(Path dir) {
+    if (!Files.exists(dir.resolve(Layout.FILE))) {
+      throw ClusterFile.noCluster(dir);
+    }
+    return new LocalCluster(dir);
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  public ClusterFile file() {
+    return ClusterFile.read(dir);
+  }
+
+  public Path folder(String name) {
+    return dir.resolve(Layout.read(dir).slot(name).name());
+  }
+
+  /** The node's process, if it is running. */
+  public Optional<ProcessHandle> process(String name) {
+    Layout layout = Layout.read(dir);
+    return Optional.ofNullable(processes.running(layout).get(layout.slot(name).name()));
+  }
+
+  /** Ends the node with SIGKILL, and returns once it is gone. */
+  public void kill(String name) {
+    Processes.kill(process(name).stream().toList());
+  }
+
+  /** Starts the node unless it is running, and does not wait for it. */
+  public void start(String name) {
+    exclusively(
+        () -> {
+          Layout layout = Layout.read(dir);
+          return launch(layout, List.of(layout.slot(name)));
+        });
+  }
+
+  /** Stops every node, and returns how many were running. The data stays. */
+  public int down() {
+    return exclusively(
+        () -> {
+          Collection<ProcessHandle> running = processes.running(Layout.read(dir)).values();
+          Processes.stop(running);
+          return running.size();
+        });
+  }
+
+  private void bringUp(Options options) {
+    boolean founding = !Files.exists(dir.resolve(Layout.FILE));
+    Map<String, ProcessHandle> running =
+        exclusively(
+            () -> {
+              Layout layout = plan(options);
+              return launch(layout, layout.slots());
+            });
+    Optional<Duration> grace;
+    try {
+      grace = awaitReady(running).grace();
+    } catch (SetupFailure e) {
+      if (founding) {
+        Processes.stop(running.values());
+      }
+      throw e;
+    }
+    // Only the ledger knows the window, since operators can change it.
+    if (options.grace.isPresent() && grace.isPresent() && !options.grace.equals(grace)) {
+      throw new SetupFailure(
+          "the cluster is up, but its grace window is %s, and 'up' does not change that. Leave out --grace, or use 'winnow grace'."
+              .formatted(Durations.format(grace.get())));
+    }
+  }
+
+  private Layout plan(Options options) {
+    if (Files.exists(dir.resolve(Layout.FILE))) {
+      return Layout.read(dir).grow(options);
+    }
+    int port = options.port.orElse(NodeSettings.DEFAULT_HTTP_PORT);
+    if (port == 0) {
+      port = Ports.freeRange(Layout.found(options, 1).slots().getLast().lastPort());
+    }
+    return Layout.found(options, port);
+  }
+
+  /** Writes nothing until every setting and port has been checked. Returns all that run. */
+  private Map<String, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
+    Map<String, ProcessHandle> running = processes.running(layout);
+    List<Layout.Slot> missing =
+        wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
+    missing.forEach(slot -> Ports.requireFree(NodeSettings.parse(layout.settings(dir, slot))));
+
+    Path secretFile = dir.resolve(Secret.FILE);
+    boolean hasSecret = Files.exists(secretFile) || Files.exists(dir.resolve(Layout.FILE));
+    Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
+    JsonFiles.write(dir.resolve(Layout.FILE), layout);
+    missing.forEach(slot -> running.put(slot.name(), processes.start(layout, slot)));
+    ClusterFile.publish(dir, layout, secret, running);
+    return running;
+  }
+
+  private Readiness awaitReady(Map<String, ProcessHandle> running) {
+    Layout layout = Layout.read(dir);
+    Readiness cluster = new Readiness(file().gateways(), Secret.read(dir.resolve(Secret.FILE)));
+    BooleanSupplier allRun =
+        () -> {
+          running.forEach(
+              (name, process) -> {
+                if (Processes.ended(process)) {
+                  throw processes.lastWords(layout.slot(name));
+                }
+              });
+          return true;
+        };
+    if (!Processes.within(COMMITS_LIMIT, () -> allRun.getAsBoolean() && cluster.takesCommits())) {
+      throw new SetupFailure(
+          "the cluster takes no commits after %s: %s. See the logs in %s."
+              .formatted(Durations.format(COMMITS_LIMIT), cluster.obstacle(), dir.resolve("logs")));
+    }
+    // A node that is copying much data may take longer, and is no reason to fail.
+    Processes.within(HEALTH_LIMIT, () -> allRun.getAsBoolean() && cluster.healthy(running.size()));
+    return cluster;
+  }
+
+  /** One command at a time starts and stops the nodes. A file lock does not exclude threads. */
+  private <T> T exclusively(Supplier<T> work) {
+    synchronized (LocalCluster.class) {
+      try (FileChannel file =
+          FileChannel.open(
+              dir.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        file.lock();
+        return work.get();
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot lock " + dir + ": " + e, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package winnow.server.local;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.platform.SetupFailure;
+import winnow.server.node.NodeJvm;
+
+/**
+ * A local cluster's processes. They are found by their command lines, never by a remembered pid,
+ * which may belong to a stranger by now.
+ */
+final class Processes {
+  private static final Duration POLITE = Duration.ofSeconds(5);
+  private static final Duration FORCED = Duration.ofSeconds(30);
+
+  private final Path dir;
+
+  Processes(Path dir) {
+    this.dir = dir;
+  }
+
+  /** By node name. */
+  Map<String, ProcessHandle> running(Layout layout) {
+    Map<String, ProcessHandle> found = new HashMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      String commandLine = process.info().commandLine().orElse("");
+      for (Layout.Slot slot : layout.slots()) {
+        if (NodeJvm.runs(commandLine, dir.resolve(slot.name()))) {
+          found.put(slot.name(), process);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Starts the node in a session of its own, so that it outlives this process and its terminal. */
+  ProcessHandle start(Layout layout, Layout.Slot slot) {
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    command.addAll(slot.wrapper());
+    command.addAll(NodeJvm.command(layout.settings(dir, slot)));
+    try {
+      Files.createDirectories(output(slot).getParent());
+      return new ProcessBuilder(command)
+          .directory(dir.toFile())
+          .redirectInput(new File("/dev/null"))
+          .redirectOutput(output(slot).toFile())
+          .redirectErrorStream(true)
+          .start()
+          .toHandle();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + slot.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Why a node has stopped, in its own words. */
+  SetupFailure lastWords(Layout.Slot slot) {
+    try (Stream<String> lines = Files.lines(output(slot))) {
+      return new SetupFailure(
+          "%s stopped: %s\nIts log is %s."
+              .formatted(
+                  slot.name(),
+                  lines.limit(20).collect(Collectors.joining("\n")),
+                  Layout.log(dir, slot)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void stop(Collection<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroy);
+    if (!within(POLITE, () -> processes.stream().allMatch(Processes::ended))) {
+      kill(processes);
+    }
+  }
+
+  static void kill(Collection<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    if (!within(FORCED, () -> processes.stream().allMatch(Processes::ended))) {
+      throw new SetupFailure("some of the processes " + processes + " survive SIGKILL.");
+    }
+  }
+
+  /** Polls, and returns whether the condition came true in time. */
+  static boolean within(Duration limit, BooleanSupplier condition) {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - start > limit.toNanos()) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+    return true;
+  }
+
+  /** To the JDK a zombie is alive, and in a container nobody may ever reap it. */
+  static boolean ended(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !process.isAlive()
+          || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  /** What the process printed since it was last started. */
+  private Path output(Layout.Slot slot) {
+    return Layout.log(dir, slot).resolveSibling(slot.name() + ".out");
+  }
+}

@@ -1,0 +1,96 @@
+package winnow.server.local;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import winnow.platform.security.Secret;
+
+/** Asks a starting cluster's gateways, as a client would, whether it is ready. */
+final class Readiness {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int TIMEOUT_MS = 3000;
+
+  private final List<String> gateways;
+  private final Secret secret;
+  private JsonNode status = JSON.createObjectNode();
+  private String obstacle = "";
+
+  Readiness(List<String> gateways, Secret secret) {
+    this.gateways = gateways;
+    this.secret = secret;
+  }
+
+  /** Whether every gateway can read the root and have the ledger commit a record. */
+  boolean takesCommits() {
+    return gateways.stream()
+        .allMatch(
+            gateway ->
+                ask(gateway + "/v1/read", "{\"ids\":[\"0\"]}").isPresent()
+                    && ask(gateway + "/v1/ids", "{\"count\":1}").isPresent());
+  }
+
+  /** Whether the ledger knows so many nodes, and all is up and caught up. */
+  boolean healthy(int nodes) {
+    status = ask(gateways.getFirst() + "/v1/status", "").orElse(status);
+    return status.path("healthy").asBoolean() && status.path("nodes").size() >= nodes;
+  }
+
+  /** From the last status. */
+  Optional<Duration> grace() {
+    return status.optional("graceMs").map(millis -> Duration.ofMillis(millis.asLong()));
+  }
+
+  /** The last refusal. */
+  String obstacle() {
+    return obstacle;
+  }
+
+  private Optional<JsonNode> ask(String url, String body) {
+    try {
+      HttpURLConnection http = connect(url);
+      if (!body.isEmpty()) {
+        http.setDoOutput(true);
+        http.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+      }
+      boolean accepted = http.getResponseCode() == HttpURLConnection.HTTP_OK;
+      try (InputStream reply = accepted ? http.getInputStream() : http.getErrorStream()) {
+        JsonNode json =
+            JSON.readTree(Objects.requireNonNullElse(reply, InputStream.nullInputStream()));
+        if (accepted) {
+          return Optional.of(json);
+        }
+        obstacle = url + " answers " + http.getResponseCode() + " " + json;
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      obstacle = url + " does not answer: " + e.getMessage();
+    }
+    return Optional.empty();
+  }
+
+  private HttpURLConnection connect(String url) throws IOException, GeneralSecurityException {
+    HttpURLConnection http =
+        (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    http.setConnectTimeout(TIMEOUT_MS);
+    http.setReadTimeout(TIMEOUT_MS);
+    http.setRequestProperty("Authorization", "Bearer " + secret.token());
+    http.setRequestProperty("Content-Type", "application/json");
+    if (http instanceof HttpsURLConnection https) {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, secret.identity(List.of("localhost")).trust().getTrustManagers(), null);
+      https.setSSLSocketFactory(tls.getSocketFactory());
+    }
+    return http;
+  }
+}

@@ -1,0 +1,66 @@
+package winnow.server.node;
+
+import com.google.common.base.Splitter;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The command line of a node's JVM, and how to find the process again. */
+public final class NodeJvm {
+  private NodeJvm() {}
+
+  /** Runs a node on this JVM's own JDK and class path. */
+  public static List<String> command(Map<String, String> text) {
+    NodeSettings settings = NodeSettings.parse(text);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(marker(settings.dir()));
+    command.addAll(tuning(settings));
+    command.addAll(
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToList(System.getenv().getOrDefault("WINNOW_NODE_OPTS", "")));
+    command.addAll(List.of("-cp", classPath(), "winnow.server.node.NodeProcess"));
+    new TreeMap<>(text).forEach((key, value) -> command.add(key + "=" + value));
+    return command;
+  }
+
+  /** Whether this command line is that of the node in the folder. A pid alone may be reused. */
+  public static boolean runs(String commandLine, Path dir) {
+    return commandLine.contains("/bin/java " + marker(dir) + " --add-exports");
+  }
+
+  /** Comes first, because the JDK shows only the start of another process's command line. */
+  private static String marker(Path dir) {
+    return "-Dwinnow.node=" + dir;
+  }
+
+  private static List<String> tuning(NodeSettings settings) {
+    Share share = settings.share();
+    int heapMib = share.heapMib(settings.role());
+    return List.of(
+        "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-Xmx" + heapMib + "m",
+        "-Xms" + heapMib / 8 + "m",
+        // ZGC hardly pauses, but only while it has cores of its own to work on.
+        share.cores() >= 4 ? "-XX:+UseZGC" : "-XX:+UseG1GC",
+        "-XX:ActiveProcessorCount=" + share.cores(),
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ErrorFile=" + settings.log() + ".crash",
+        "-XX:+PerfDisableSharedMem");
+  }
+
+  private static String classPath() {
+    return Splitter.on(File.pathSeparator)
+        .omitEmptyStrings()
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

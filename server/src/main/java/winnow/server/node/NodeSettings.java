@@ -1,0 +1,159 @@
+package winnow.server.node;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import winnow.model.Role;
+import winnow.platform.SetupFailure;
+import winnow.platform.net.Address;
+
+/**
+ * All that a node is told. Flags, settings files and local clusters all give it as names and text.
+ *
+ * @param http where a gateway serves the public API
+ * @param publicNames further host names for a gateway's certificate
+ * @param partitions with the next three, used only by the ledger of a new database
+ */
+public record NodeSettings(
+    Role role,
+    String name,
+    Path dir,
+    Address address,
+    String rack,
+    List<Address> ledgers,
+    Path secret,
+    Address http,
+    List<String> publicNames,
+    Share share,
+    Path log,
+    int partitions,
+    Duration grace,
+    int stores,
+    int collectors) {
+
+  public static final Duration DEFAULT_GRACE = Duration.ofMinutes(10);
+  public static final int DEFAULT_HTTP_PORT = 7400;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:-]{1,100}");
+
+  public static NodeSettings parse(Map<String, String> text) {
+    Given given = new Given(new TreeMap<>(text));
+    Role role = given.required("role", NodeSettings::role);
+    Address address = given.required("address", Address::parse);
+    Path dir = given.required("dir", Path::of).toAbsolutePath();
+    Share usual = Share.machine().inFleet(role);
+    NodeSettings settings =
+        new NodeSettings(
+            role,
+            given.optional("name", NodeSettings::name, role.word() + "-" + address),
+            dir,
+            address,
+            given.optional("rack", NodeSettings::name, address.host()),
+            given.required("ledgers", list -> items(list).stream().map(Address::parse).toList()),
+            given.required("secret", Path::of),
+            given.optional("http", Address::parse, new Address(address.host(), DEFAULT_HTTP_PORT)),
+            given.optional("public-names", NodeSettings::items, List.of()),
+            new Share(
+                given.optional("cores", between(1, 4096), usual.cores()),
+                given.optional(
+                    "memory-mib", between(Share.LEAST_MEMORY_MIB, 1 << 22), usual.memoryMib())),
+            given.optional("log", Path::of, dir.resolve("logs/node.log")),
+            given.optional("partitions", between(1, 65_536), 64),
+            given.optional("grace", NodeSettings::grace, DEFAULT_GRACE),
+            given.optional("stores", between(1, 10_000), 3),
+            given.optional("collectors", between(1, 10_000), 3));
+    given.refuseRest();
+    settings.checkLedgers();
+    return settings;
+  }
+
+  /** Every port that the node opens. Ledger members speak Raft on the port after their own. */
+  public List<Address> listensOn() {
+    return switch (role) {
+      case LEDGER -> List.of(address, new Address(address.host(), address.port() + 1));
+      case GATEWAY -> List.of(http, address);
+      case RELAY, STORE, COLLECTOR -> List.of(address);
+    };
+  }
+
+  private void checkLedgers() {
+    if (ledgers.isEmpty() || Set.copyOf(ledgers).size() < ledgers.size()) {
+      throw new SetupFailure("ledgers must give the address of each ledger member once.");
+    }
+    if (role == Role.LEDGER && !ledgers.contains(address)) {
+      throw new SetupFailure(
+          "a ledger member's address must be among the ledgers, but %s is not in %s."
+              .formatted(address, ledgers));
+    }
+  }
+
+  private static Role role(String word) {
+    List<String> words = Stream.of(Role.values()).map(Role::word).toList();
+    if (!words.contains(word)) {
+      throw new IllegalArgumentException("'" + word + "' is not one of " + words);
+    }
+    return Role.values()[words.indexOf(word)];
+  }
+
+  private static String name(String text) {
+    if (!NAME.matcher(text).matches()) {
+      throw new IllegalArgumentException("use up to 100 letters, digits and the marks . _ : -");
+    }
+    return text;
+  }
+
+  private static Duration grace(String text) {
+    Duration grace = Durations.parse(text);
+    if (grace.isZero()) {
+      throw new IllegalArgumentException("the grace window must be longer than zero");
+    }
+    return grace;
+  }
+
+  private static List<String> items(String list) {
+    return Stream.of(list.split(",")).map(String::strip).filter(item -> !item.isEmpty()).toList();
+  }
+
+  private static Function<String, Integer> between(int least, int most) {
+    return text -> {
+      int value = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : -1;
+      if (value < least || value > most) {
+        throw new IllegalArgumentException(
+            "'%s' is not a number from %d to %d".formatted(text, least, most));
+      }
+      return value;
+    };
+  }
+
+  /** The settings that nobody has asked for yet. */
+  private record Given(Map<String, String> rest) {
+    <T> T required(String key, Function<String, T> parser) {
+      String text = rest.remove(key);
+      if (text == null) {
+        throw new SetupFailure("the setting '%s' is missing. Give it as --%s.".formatted(key, key));
+      }
+      try {
+        return parser.apply(text.strip());
+      } catch (IllegalArgumentException e) {
+        throw new SetupFailure("the setting '" + key + "' is wrong: " + e.getMessage() + ".", e);
+      }
+    }
+
+    <T> T optional(String key, Function<String, T> parser, T otherwise) {
+      return rest.containsKey(key) ? required(key, parser) : otherwise;
+    }
+
+    void refuseRest() {
+      if (!rest.isEmpty()) {
+        throw new SetupFailure(
+            "unknown settings: " + rest.keySet() + ". 'winnow node --help' lists the known ones.");
+      }
+    }
+  }
+}
