@@ -47,4 +47,9 @@ public final class StoreCalls {
 
   /** An object's newest version, without its body. */
   public record Head(State state, long version, int size, long[] refs) {}
+
+  /** Asks for one version's body, for a copy whose own is damaged. */
+  public record FetchBody(int partition, long id, long version) implements Request<Fetched> {}
+
+  public record Fetched(byte[] body) {}
 }

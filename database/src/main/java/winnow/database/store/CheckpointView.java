@@ -1,0 +1,47 @@
+package winnow.database.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.model.IdSet;
+import winnow.model.view.StoreView;
+import winnow.replica.Reclaimed;
+import winnow.replica.Replica;
+import winnow.runtime.KeyValueReader;
+
+/** A partition's headers at a marker. Reclaimed objects that wait for the purge are left out. */
+final class CheckpointView implements StoreView {
+  private final KeyValueReader rows;
+  private final Reclaimed reclaimed;
+
+  CheckpointView(Replica.Checkpoint checkpoint) {
+    rows = checkpoint.rows();
+    reclaimed = checkpoint.reclaimed();
+  }
+
+  @Override
+  public List<StoreView.Header> scan(long from, int limit) {
+    return HeaderPage.scan(rows, id -> !reclaimed.contains(id), from, limit).stream()
+        .map(this::describe)
+        .toList();
+  }
+
+  @Override
+  public void read(IdSet ids, Consumer<StoreView.Header> visitor) {
+    HeaderPage page = null;
+    for (long id : ids.without(reclaimed.among(ids)).toArray()) {
+      if (page == null || page.number() != HeaderPage.numberOf(id)) {
+        page = HeaderPage.read(rows, HeaderPage.numberOf(id));
+      }
+      var header = page.get(id);
+      if (header != null) {
+        visitor.accept(describe(header));
+      }
+    }
+  }
+
+  private StoreView.Header describe(winnow.database.store.Header header) {
+    Body body = header.body();
+    return new StoreView.Header(
+        header.id(), header.version(), body.size(), body.checksum(), header.refs(rows));
+  }
+}

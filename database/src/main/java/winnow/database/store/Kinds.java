@@ -1,0 +1,30 @@
+package winnow.database.store;
+
+/** The kinds of row that a store keeps. Part of the disk format. */
+final class Kinds {
+  /** One row: {@link Totals}. */
+  static final char TOTALS = 'a';
+
+  /** By page of ids: the newest {@link Header} of each. */
+  static final char HEADERS = 'h';
+
+  /** By id: the newest references of an object that has too many for its header. */
+  static final char WIDE_REFS = 'w';
+
+  /** By id and the TID that replaced it: a version that snapshots may still read. */
+  static final char OLD_VERSIONS = 'v';
+
+  /** By region: the object that each body in it was written for. */
+  static final char OWNERS = 'o';
+
+  /** By region: the bytes that nothing points to any more. */
+  static final char DEAD = 'd';
+
+  static final char TO_PURGE = 'p';
+  static final char TO_PURGE_IN_BULK = 'q';
+  static final char TO_PRUNE = 'r';
+  static final char TO_PUNCH = 's';
+  static final char TO_REWRITE = 't';
+
+  private Kinds() {}
+}

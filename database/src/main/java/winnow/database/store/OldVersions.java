@@ -1,0 +1,145 @@
+package winnow.database.store;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.replica.Replica;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * Replaced versions, for as long as a snapshot may read them.
+ *
+ * <p>A wide object's old references are kept as a splice of the next version's, so a hot folder
+ * costs its edits, not its width. Versions go oldest first, which never breaks such a chain.
+ */
+final class OldVersions {
+  /** About one version in this many keeps all its references, which bounds a chain. */
+  private static final int CHAIN = 32;
+
+  private static final int VERSIONS_AN_ITEM = 256;
+  private static final long POLL_MS = 500;
+
+  /** {@code refs} turns the references of the version that replaced this one into its own. */
+  record Row(long version, Body body, Write.Splice refs) {}
+
+  /** A version to prune when the window has passed the TID that replaced it. */
+  record Replaced(long id, long tid, long address, int size) {}
+
+  /** In TID order. */
+  record Group(List<Replaced> versions) {}
+
+  private static final Codec<Row> ROW = Codec.of(Row.class);
+
+  private final Replica replica;
+  private final Rows rows;
+  private final Totals totals;
+  private final Space space;
+  private final Backlog<Group> toPrune;
+  private final List<Replaced> recent = new ArrayList<>();
+  private final LongAdder pruned;
+
+  /** All that was due at this time, on the log's clock, is pruned. */
+  private long prunedThroughMs;
+
+  OldVersions(Replica replica, Totals totals, Space space) {
+    this.replica = replica;
+    this.rows = replica.rows();
+    this.totals = totals;
+    this.space = space;
+    toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
+    pruned = replica.counters().get("store_pruned_versions");
+    prunedThroughMs = replica.time().clockMs();
+  }
+
+  void start() {
+    toPrune.workOff(replica.loop(), this::prune);
+  }
+
+  /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
+  void keep(Header previous, long tid, Write write) {
+    boolean whole = previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % CHAIN == 0;
+    Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
+    Body body = previous.body();
+    rows.put(key(write.id(), tid), ROW.encode(new Row(previous.version(), body, refs)));
+    recent.add(new Replaced(write.id(), tid, body.address(), body.size()));
+    if (recent.size() == VERSIONS_AN_ITEM) {
+      flush();
+    }
+  }
+
+  /** The object at a snapshot, or null if it was created later or that version is pruned. */
+  @Nullable Header at(Header newest, long snapshot) {
+    if (newest.version() <= snapshot) {
+      return newest;
+    }
+    long id = newest.id();
+    List<Row> chain = new ArrayList<>();
+    boolean whole = false;
+    try (KeyValueReader.Scan scan = rows.scan(key(id, snapshot + 1), key(id, Long.MAX_VALUE))) {
+      while (!whole && scan.next()) {
+        Row row = ROW.decode(scan.value());
+        chain.add(row);
+        whole = row.refs().head() == 0 && row.refs().tail() == 0;
+      }
+    }
+    if (chain.isEmpty() || chain.getFirst().version() > snapshot) {
+      return null;
+    }
+    long[] refs = whole ? new long[0] : newest.refs(rows);
+    for (Row row : chain.reversed()) {
+      refs = new Write(id, false, refs, row.refs(), 0, new byte[0]).previousRefs();
+    }
+    return new Header(id, chain.getFirst().version(), chain.getFirst().body(), refs);
+  }
+
+  void flush() {
+    if (!recent.isEmpty()) {
+      if (toPrune.size() == 0) {
+        prunedThroughMs = replica.time().clockMs();
+      }
+      toPrune.add(replica.time().clockMs(), new Group(recent));
+      recent.clear();
+    }
+  }
+
+  long settledMs(long nowMs) {
+    return oldestDue(replica.time()) == null ? nowMs : prunedThroughMs;
+  }
+
+  private void prune() {
+    Notice.Tick start = replica.time();
+    for (Group group = oldestDue(start); group != null; group = oldestDue(start)) {
+      Ranges.Builder bodies = new Ranges.Builder();
+      for (Replaced version : group.versions()) {
+        rows.delete(key(version.id(), version.tid()));
+        bodies.add(version.address(), version.address() + version.size());
+      }
+      space.free(bodies.build(), prunedThroughMs);
+      toPrune.removeOldest(1);
+      totals.churn += group.versions().size();
+      pruned.add(group.versions().size());
+      replica.pace(replica.time().clockMs() - prunedThroughMs);
+    }
+    prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
+    replica.loop().sleep(POLL_MS);
+  }
+
+  private @Nullable Group oldestDue(Notice.Tick time) {
+    if (toPrune.size() == 0) {
+      return null;
+    }
+    Group oldest = toPrune.get(0).work();
+    return oldest.versions().getLast().tid() <= time.oldestSnapshot() ? oldest : null;
+  }
+
+  private static byte[] key(long id, long replacedAt) {
+    return Keys.of(Kinds.OLD_VERSIONS, id, replacedAt);
+  }
+}

@@ -1,0 +1,79 @@
+package winnow.database.store;
+
+import java.util.concurrent.atomic.LongAdder;
+import winnow.model.IdSet;
+import winnow.replica.Replica;
+
+/**
+ * Removes reclaimed objects' headers and frees their bodies. Their old versions need nothing here:
+ * an object is reclaimed a window after its last write, when those are due for pruning anyway.
+ */
+final class Purge {
+  private static final int IDS_AN_ITEM = 8_192;
+
+  /** Larger sets queue apart, so that everyday orphans do not wait behind a burst. */
+  private static final int BULK_IDS = 1_024;
+
+  private static final int PAGES_A_SLICE = 128;
+
+  private final Replica replica;
+  private final Contents contents;
+  private final Backlog<IdSet> everyday;
+  private final Backlog<IdSet> bulk;
+  private final LongAdder purged;
+
+  Purge(Replica replica, Contents contents) {
+    this.replica = replica;
+    this.contents = contents;
+    everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
+    bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
+    purged = replica.counters().get("store_purged_objects");
+  }
+
+  void start() {
+    everyday.workOff(replica.loop(), () -> turn(everyday));
+    bulk.workOff(replica.loop(), () -> turn(bulk));
+  }
+
+  void add(IdSet reclaimed) {
+    Backlog<IdSet> backlog = reclaimed.size() < BULK_IDS ? everyday : bulk;
+    for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
+      backlog.add(replica.time().clockMs(), rest.take(IDS_AN_ITEM));
+    }
+  }
+
+  long settledMs(long nowMs) {
+    return Math.min(everyday.settledMs(nowMs), bulk.settledMs(nowMs));
+  }
+
+  private void turn(Backlog<IdSet> backlog) {
+    Backlog.Item<IdSet> item = backlog.get(0);
+    long[] ids = item.work().toArray();
+    for (int next = 0; next < ids.length; ) {
+      next = slice(ids, next, item.dueMs());
+      replica.pace(replica.time().clockMs() - item.dueMs());
+    }
+    backlog.removeOldest(1);
+  }
+
+  /** A header and its body go in one step, so an item that a crash cut short can be done again. */
+  private int slice(long[] ids, int next, long dueMs) {
+    Ranges.Builder bodies = new Ranges.Builder();
+    int removed = 0;
+    for (int pages = 0; pages < PAGES_A_SLICE && next < ids.length; pages++) {
+      long page = HeaderPage.numberOf(ids[next]);
+      for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
+        Header header = contents.headers().remove(ids[next]);
+        if (header != null) {
+          bodies.add(header.body().address(), header.body().end());
+          removed++;
+        }
+      }
+    }
+    contents.space().free(bodies.build(), dueMs);
+    contents.totals().objects -= removed;
+    contents.totals().churn += removed;
+    purged.add(removed);
+    return next;
+  }
+}

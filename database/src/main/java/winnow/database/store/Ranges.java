@@ -1,0 +1,110 @@
+package winnow.database.store;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import winnow.runtime.DataFile;
+
+/**
+ * A set of addresses, as ranges that neither touch nor overlap.
+ *
+ * @param bounds ascending: the start of each range, then the address after its last
+ */
+record Ranges(long[] bounds) {
+  static final Ranges NONE = new Ranges(new long[0]);
+
+  /** Gathers ranges in any order, and joins those that touch. */
+  static final class Builder {
+    private final LongArrayList starts = new LongArrayList();
+    private final LongArrayList ends = new LongArrayList();
+
+    Builder add(long start, long end) {
+      if (start < end) {
+        starts.add(start);
+        ends.add(end);
+      }
+      return this;
+    }
+
+    Builder add(Ranges ranges) {
+      for (int i = 0; i < ranges.count(); i++) {
+        add(ranges.start(i), ranges.end(i));
+      }
+      return this;
+    }
+
+    /** A union does not depend on which start was paired with which end, so each sorts alone. */
+    Ranges build() {
+      starts.unstableSort(null);
+      ends.unstableSort(null);
+      LongArrayList bounds = new LongArrayList();
+      for (int i = 0; i < starts.size(); i++) {
+        if (i == 0 || starts.getLong(i) > ends.getLong(i - 1)) {
+          bounds.add(starts.getLong(i));
+          bounds.add(ends.getLong(i));
+        } else {
+          bounds.set(bounds.size() - 1, ends.getLong(i));
+        }
+      }
+      return new Ranges(bounds.toLongArray());
+    }
+  }
+
+  /** Receives the ranges inside one unit. */
+  interface UnitConsumer {
+    void accept(long unit, Ranges inside);
+  }
+
+  int count() {
+    return bounds.length / 2;
+  }
+
+  long start(int range) {
+    return bounds[2 * range];
+  }
+
+  long end(int range) {
+    return bounds[2 * range + 1];
+  }
+
+  long bytes() {
+    return bytesWithin(0, Long.MAX_VALUE);
+  }
+
+  long bytesWithin(long from, long to) {
+    long bytes = 0;
+    for (int i = firstEndingAfter(from); i < count() && start(i) < to; i++) {
+      bytes += Math.min(end(i), to) - Math.max(start(i), from);
+    }
+    return bytes;
+  }
+
+  /** Cuts the set at multiples of {@code unitBytes}, and visits the units that hold any of it. */
+  void forEachUnit(long unitBytes, UnitConsumer action) {
+    int next = 0;
+    for (long to = 0; next < count(); next = firstEndingAfter(to)) {
+      long from = Math.max(to, start(next) / unitBytes * unitBytes);
+      to = from + unitBytes;
+      Builder inside = new Builder();
+      for (int i = next; i < count() && start(i) < to; i++) {
+        inside.add(Math.max(start(i), from), Math.min(end(i), to));
+      }
+      action.accept(from / unitBytes, inside.build());
+    }
+  }
+
+  /** The pages that lie wholly in the set. */
+  Ranges wholePages() {
+    Builder pages = new Builder();
+    for (int i = 0; i < count(); i++) {
+      pages.add(
+          Math.ceilDiv(start(i), DataFile.PAGE_BYTES) * DataFile.PAGE_BYTES,
+          end(i) / DataFile.PAGE_BYTES * DataFile.PAGE_BYTES);
+    }
+    return pages.build();
+  }
+
+  private int firstEndingAfter(long address) {
+    int at = Arrays.binarySearch(bounds, address);
+    return (at < 0 ? -at - 1 : at + 1) / 2;
+  }
+}

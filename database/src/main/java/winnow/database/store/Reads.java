@@ -1,0 +1,85 @@
+package winnow.database.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.State;
+import winnow.replica.Replica;
+
+/** Answers gateways. All headers of one answer are looked up in one step of the loop. */
+final class Reads {
+  private static final long[] NO_REFS = {};
+  private static final byte[] NO_BODY = {};
+
+  private final Replica replica;
+  private final Contents contents;
+  private final Bodies bodies;
+
+  Reads(Replica replica, Contents contents, Bodies bodies) {
+    this.replica = replica;
+    this.contents = contents;
+    this.bodies = bodies;
+  }
+
+  StoreCalls.ReadResult read(StoreCalls.Read request) {
+    replica.awaitPosition(request.need());
+    long oldest = replica.time().oldestSnapshot();
+    if (request.at() < oldest) {
+      return new StoreCalls.TooOld(oldest);
+    }
+    List<StoreCalls.Stored> objects = new ArrayList<>(request.ids().length);
+    List<Header> present = new ArrayList<>(request.ids().length);
+    long size = 0;
+    for (long id : request.ids()) {
+      boolean reclaimed = replica.reclaimed().contains(id);
+      Header header = reclaimed ? null : contents.at(id, request.at());
+      if (header == null) {
+        objects.add(new StoreCalls.Stored(id, missing(reclaimed), 0, NO_REFS, NO_BODY));
+        continue;
+      }
+      long[] refs = header.refs(replica.rows());
+      size += header.body().size() + (long) Long.BYTES * refs.length;
+      if (size > request.maxBytes()) {
+        return new StoreCalls.TooLarge();
+      }
+      objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), refs, NO_BODY));
+      present.add(header);
+    }
+    Iterator<byte[]> bytes = Arrays.asList(bodies.read(present)).iterator();
+    objects.replaceAll(
+        o ->
+            o.state() == State.PRESENT
+                ? new StoreCalls.Stored(o.id(), o.state(), o.version(), o.refs(), bytes.next())
+                : o);
+    return new StoreCalls.Found(objects);
+  }
+
+  StoreCalls.Inspected inspect(StoreCalls.Inspect request) {
+    replica.awaitPosition(request.need());
+    List<StoreCalls.Head> heads =
+        new ArrayList<>(request.withRefs().length + request.withoutRefs().length);
+    for (long id : request.withRefs()) {
+      heads.add(head(id, true));
+    }
+    for (long id : request.withoutRefs()) {
+      heads.add(head(id, false));
+    }
+    return new StoreCalls.Inspected(replica.position(), heads);
+  }
+
+  private StoreCalls.Head head(long id, boolean withRefs) {
+    boolean reclaimed = replica.reclaimed().contains(id);
+    Header header = reclaimed ? null : contents.headers().get(id);
+    if (header == null) {
+      return new StoreCalls.Head(missing(reclaimed), 0, 0, NO_REFS);
+    }
+    long[] refs = withRefs ? header.refs(replica.rows()) : NO_REFS;
+    return new StoreCalls.Head(State.PRESENT, header.version(), header.body().size(), refs);
+  }
+
+  private static State missing(boolean reclaimed) {
+    return reclaimed ? State.RECLAIMED : State.ABSENT;
+  }
+}

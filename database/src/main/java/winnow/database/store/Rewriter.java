@@ -1,0 +1,112 @@
+package winnow.database.store;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import winnow.model.IdSet;
+import winnow.replica.Replica;
+
+/**
+ * Collects what punching leaves, by appending again the live bodies that hold mostly dead pages.
+ * Each region is done in one step of the loop, so no commit can come between a read and its move.
+ */
+final class Rewriter {
+  /** Gathers the deaths in a region into one visit. */
+  private static final long GATHER_MS = 5_000;
+
+  private static final int MAX_ITEMS = 256;
+  private static final int REGIONS_A_SLICE = 4;
+  private static final int MAX_UNSAVED_BYTES = 4 << 20;
+
+  private final Replica replica;
+  private final Totals totals;
+  private final Headers headers;
+  private final Segments segments;
+  private final Space space;
+  private final BooleanSupplier mustWait;
+  private final LongAdder rewrittenBytes;
+
+  /**
+   * {@code mustWait} says that cheaper ways to free space are behind, or that none can be freed.
+   */
+  Rewriter(Replica replica, Contents contents, BooleanSupplier mustWait) {
+    this.replica = replica;
+    this.totals = contents.totals();
+    this.headers = contents.headers();
+    this.segments = contents.segments();
+    this.space = contents.space();
+    this.mustWait = mustWait;
+    rewrittenBytes = replica.counters().get("store_rewritten_bytes");
+  }
+
+  void start() {
+    space.toRewrite.workOff(replica.loop(), this::turn);
+  }
+
+  private void turn() {
+    long dueMs = space.toRewrite.get(0).dueMs();
+    while (dueMs + GATHER_MS > nowMs()) {
+      replica.loop().sleep(1_000);
+    }
+    IdSet regions = new IdSet();
+    int items = 0;
+    for (; items < Math.min(space.toRewrite.size(), MAX_ITEMS); items++) {
+      Backlog.Item<IdSet> item = space.toRewrite.get(items);
+      if (item.dueMs() > nowMs()) {
+        break;
+      }
+      regions.addAll(item.work());
+    }
+    while (!regions.isEmpty()) {
+      while (mustWait.getAsBoolean()) {
+        replica.loop().sleep(250);
+      }
+      regions.take(REGIONS_A_SLICE).forEach(region -> rewrite(region, dueMs));
+      if (segments.unsavedBytes() > MAX_UNSAVED_BYTES) {
+        replica.awaitSaved();
+      }
+      replica.pace(nowMs() - dueMs);
+    }
+    space.toRewrite.removeOldest(items);
+  }
+
+  /** A body keeps its checksum, so damage moves with it and is found when it is read. */
+  private void rewrite(long region, long dueMs) {
+    Space.Owners owners = space.owners(region);
+    if (owners == null) {
+      return;
+    }
+    Header[] movable = new Header[owners.ids().length];
+    int[] chosen =
+        new Evacuation(region, owners, space.dead(region))
+            .choose(
+                i -> {
+                  // An old version or a reclaimed object frees its bytes soon, and that brings the
+                  // region back here.
+                  Header header = headers.get(owners.ids()[i]);
+                  if (header == null
+                      || header.body().end() != owners.bounds()[i + 1]
+                      || replica.reclaimed().contains(header.id())) {
+                    return false;
+                  }
+                  movable[i] = header;
+                  return true;
+                });
+    byte[][] bytes =
+        segments.readNow(Arrays.stream(chosen).mapToObj(i -> movable[i].body()).toList());
+    Ranges.Builder left = new Ranges.Builder();
+    for (int i = 0; i < chosen.length; i++) {
+      Header header = movable[chosen[i]];
+      Body body = header.body();
+      headers.move(header, space.append(header.id(), bytes[i], body.checksum()));
+      left.add(body.address(), body.end());
+      rewrittenBytes.add(body.size());
+    }
+    totals.churn += chosen.length;
+    space.free(left.build(), dueMs);
+  }
+
+  private long nowMs() {
+    return replica.time().clockMs();
+  }
+}

@@ -1,0 +1,177 @@
+package winnow.database.store;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import winnow.replica.Replica;
+import winnow.runtime.Disk;
+import winnow.runtime.Promise;
+
+/**
+ * The bytes of a partition's bodies, appended in arrival order. New ones stay in memory until the
+ * next save, which writes and fsyncs them before the rows that name them, so applying the log never
+ * waits for a file.
+ */
+final class Segments {
+  /** A read of more than this leaves the loop. */
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+
+  private static final int MAX_INLINE_BODIES = 256;
+  private static final byte[] NO_BYTES = {};
+
+  /** Consecutive bodies that the files may not hold yet. */
+  private static final class Tail {
+    final long start;
+    byte[] bytes = NO_BYTES;
+    int size;
+    volatile boolean written;
+
+    Tail(long start) {
+      this.start = start;
+    }
+
+    void add(byte[] body) {
+      if (bytes.length - size < body.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + body.length, size * 2));
+      }
+      System.arraycopy(body, 0, bytes, size, body.length);
+      size += body.length;
+    }
+  }
+
+  private final Replica replica;
+  private final Totals totals;
+  private final Supplier<SegmentFiles> opener;
+  private final SegmentFiles files;
+  private final ArrayDeque<Tail> tails = new ArrayDeque<>();
+  private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
+
+  Segments(Replica replica, Totals totals) {
+    this.replica = replica;
+    this.totals = totals;
+    Disk disk = replica.disk();
+    String folder = replica.filesFolder();
+    opener = () -> new SegmentFiles(disk, folder);
+    files = opener.get();
+    tails.add(new Tail(totals.end));
+  }
+
+  /** Removes what a crash or a copy left beyond the saved end, and segments that hold nothing. */
+  void dropStrays(LongPredicate emptied) {
+    for (long segment : files.list()) {
+      long saved = totals.end - segment * SegmentFiles.SEGMENT_BYTES;
+      if (saved <= 0 || emptied.test(segment)) {
+        files.delete(segment);
+      } else if (saved < SegmentFiles.SEGMENT_BYTES && files.file(segment).size() > saved) {
+        files.file(segment).truncate(saved);
+      }
+    }
+  }
+
+  /** Returns the address. */
+  long append(byte[] bytes) {
+    tails.getLast().add(bytes);
+    totals.end += bytes.length;
+    totals.fileBytes += bytes.length;
+    return totals.end - bytes.length;
+  }
+
+  int unsavedBytes() {
+    return tails.getLast().size;
+  }
+
+  /** Returns the blocking work that makes all appended bodies durable. */
+  Runnable flush() {
+    tails.removeIf(tail -> tail.written);
+    Tail tail = tails.getLast();
+    if (tail.size == 0) {
+      return () -> {};
+    }
+    tails.add(new Tail(totals.end));
+    return () -> {
+      withOwnFiles(own -> own.write(tail.start, tail.bytes, tail.size));
+      tail.written = true;
+    };
+  }
+
+  /** Reads without waiting. Nothing is checked. */
+  byte[][] readNow(List<Body> bodies) {
+    byte[][] bytes = fromMemory(bodies);
+    files.read(bodies, bytes);
+    return bytes;
+  }
+
+  /** In a fiber: reads bodies that are live at the call. Nothing is checked. */
+  byte[][] read(List<Body> bodies) {
+    long size = 0;
+    for (Body body : bodies) {
+      size += body.size();
+    }
+    if (size <= MAX_INLINE_BYTES && bodies.size() <= MAX_INLINE_BODIES) {
+      return readNow(bodies);
+    }
+    byte[][] bytes = fromMemory(bodies);
+    offload(own -> own.read(bodies, bytes));
+    return bytes;
+  }
+
+  /** In a fiber: waits for blocking work on the files. */
+  void offload(Consumer<SegmentFiles> work) {
+    Promise<Boolean> done =
+        replica
+            .loop()
+            .offload(
+                () -> {
+                  withOwnFiles(work);
+                  return true;
+                });
+    running.add(done);
+    done.whenDone(() -> running.remove(done));
+    done.await();
+  }
+
+  /** In a fiber: waits until no read or repair can still be at a body that is dead now. */
+  void awaitOffloaded() {
+    Promise.awaitAll(List.copyOf(running));
+  }
+
+  /** In a fiber: removes a segment in which nothing is live. */
+  void delete(long segment) {
+    files.close(segment);
+    offload(own -> own.delete(segment));
+  }
+
+  void close() {
+    files.close();
+  }
+
+  private void withOwnFiles(Consumer<SegmentFiles> work) {
+    try (SegmentFiles own = opener.get()) {
+      work.accept(own);
+    }
+  }
+
+  private byte[][] fromMemory(List<Body> bodies) {
+    byte[][] bytes = new byte[bodies.size()][];
+    long oldest = tails.getFirst().start;
+    for (int i = 0; i < bytes.length; i++) {
+      Body body = bodies.get(i);
+      if (body.size() == 0) {
+        bytes[i] = NO_BYTES;
+      } else if (body.address() >= oldest) {
+        for (Tail tail : tails) {
+          long offset = body.address() - tail.start;
+          if (offset >= 0 && offset < tail.size) {
+            bytes[i] = Arrays.copyOfRange(tail.bytes, (int) offset, (int) offset + body.size());
+          }
+        }
+      }
+    }
+    return bytes;
+  }
+}
