@@ -1,0 +1,82 @@
+package winnow.database.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SpaceTest {
+  private final Stores stores = new Stores(1, "a");
+  private final ScriptedLog log = stores.log;
+
+  @Test
+  void deadPagesArePunchedWithoutMovingTheirNeighbours() {
+    stores.fill(100, 8_192);
+    log.reclaim(LongStream.range(20, 60));
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isEqualTo(60 * 8_192);
+    assertThat(stores.counter("store_punches")).isEqualTo(1);
+    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+    stores.assertReadsAllBelow(100);
+  }
+
+  @Test
+  void smallBodiesThatShareEveryPageWithTheDeadAreMoved() {
+    stores.fill(10_000, 300);
+    log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 10 < 5));
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
+    stores.assertReadsAllBelow(10_000);
+  }
+
+  @Test
+  void aSpeckOfGarbageIsNotWorthARewrite() {
+    stores.fill(10_000, 100);
+    log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 100 == 0));
+    stores.settle();
+
+    assertThat(stores.counter("store_purged_objects")).isEqualTo(100);
+    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+  }
+
+  @Test
+  void anEmptiedSegmentIsDeletedAndABodyMaySpanTwo() {
+    stores.fill(4, 30 << 20);
+    stores.assertReadsAllBelow(4);
+    log.reclaim(LongStream.range(0, 3));
+    stores.settle();
+
+    assertThat(stores.disk().files(ScriptedReplica.FILES)).containsExactly("files/1.seg");
+    assertThat(stores.fileBytes()).isEqualTo(30 << 20);
+    stores.assertReadsAllBelow(4);
+  }
+
+  @Test
+  void nothingIsPunchedWhileAPeerCopiesAndTheLagShows() {
+    stores.fill(10, 8_192);
+    stores.replica().pinned = true;
+    long reclaimedAt = stores.world.millis();
+    log.reclaim(LongStream.range(0, 10));
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isEqualTo(10 * 8_192);
+    assertThat(stores.replica().store.settledMs()).isLessThanOrEqualTo(reclaimedAt + 100);
+
+    stores.replica().pinned = false;
+    stores.settle();
+    assertThat(stores.fileBytes()).isZero();
+    assertThat(stores.replica().store.settledMs()).isEqualTo(stores.replica().time().clockMs());
+  }
+
+  @Test
+  void theRowsShrinkAfterAllWritingStops() {
+    stores.fill(20_000, 0);
+    long before = stores.disk().allocatedBytes(ScriptedReplica.TABLE);
+    log.reclaim(LongStream.range(0, 20_000).filter(id -> id % 100 < 75));
+    stores.settle();
+
+    assertThat(stores.disk().allocatedBytes(ScriptedReplica.TABLE)).isLessThan(before / 2);
+  }
+}
