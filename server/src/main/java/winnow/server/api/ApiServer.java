@@ -1,0 +1,103 @@
+package winnow.server.api;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import winnow.database.gateway.Database;
+
+/** A gateway's public port: gRPC, HTTP/JSON, monitoring and the web page. */
+public final class ApiServer implements AutoCloseable {
+  /** Port 0 picks a free one. The application's token can only read and commit. */
+  public record Settings(
+      String host, int port, String operatorToken, String applicationToken, @Nullable Tls tls) {}
+
+  /** The gateway's key and certificate. */
+  public record Tls(KeyManagerFactory keys) {}
+
+  private static final int HTTP2_WINDOW_BYTES = 8 << 20;
+
+  private final Server server;
+  private final Bulk bulk;
+
+  private ApiServer(Server server, Bulk bulk) {
+    this.server = server;
+    this.bulk = bulk;
+  }
+
+  /** Returns once the port is open. A taken one is an {@link UncheckedIOException}. */
+  public static ApiServer start(Settings settings, List<Database> databases) {
+    return start(settings, databases, Budget.forThisHeap());
+  }
+
+  static ApiServer start(Settings settings, List<Database> databases, Budget budget) {
+    Tokens tokens = new Tokens(settings.operatorToken(), settings.applicationToken());
+    Lanes lanes = new Lanes(databases);
+    Bulk bulk = new Bulk();
+    Metrics metrics = new Metrics(budget);
+    ApplicationCalls application = new ApplicationCalls(lanes, bulk);
+    List<Call> calls = new ArrayList<>(application.calls());
+    calls.addAll(new OperatorCalls(lanes).calls());
+
+    ServerBuilder builder = transport(settings);
+    new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
+    builder.serviceUnder("/", new Calls(calls, tokens, budget, bulk, metrics));
+    Server server = builder.build();
+    try {
+      server.start().join();
+    } catch (CompletionException e) {
+      bulk.close();
+      String message =
+          "cannot serve the API on %s:%d: %s"
+              .formatted(settings.host(), settings.port(), Throwables.getRootCause(e).getMessage());
+      throw new UncheckedIOException(message, new BindException(message));
+    }
+    return new ApiServer(server, bulk);
+  }
+
+  public int port() {
+    return server.activeLocalPort();
+  }
+
+  /** Gives the calls that are under way a moment to finish. */
+  @Override
+  public void close() {
+    server.close();
+    bulk.close();
+  }
+
+  private static ServerBuilder transport(Settings settings) {
+    Tls tls = settings.tls();
+    ServerBuilder server =
+        Server.builder()
+            .port(
+                new InetSocketAddress(settings.host(), settings.port()),
+                tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
+            .workerGroup(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))
+            .errorHandler(new ErrorPages())
+            // Upload enforces the limit, and keeps reading so that the refusal gets through.
+            .maxRequestLength(0)
+            .requestAutoAbortDelay(Duration.ofSeconds(30))
+            .requestTimeout(Duration.ofMinutes(2))
+            .idleTimeout(Duration.ofHours(1))
+            .maxNumConnections(20_000)
+            .http1MaxChunkSize(Budget.BULKY_BYTES)
+            .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)
+            .http2InitialStreamWindowSize(HTTP2_WINDOW_BYTES)
+            .gracefulShutdownTimeout(Duration.ofMillis(50), Duration.ofSeconds(1))
+            .disableServerHeader();
+    if (tls != null) {
+      server.tls(tls.keys());
+    }
+    return server;
+  }
+}

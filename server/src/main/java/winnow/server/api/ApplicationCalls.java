@@ -1,0 +1,156 @@
+package winnow.server.api;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.StoreCalls;
+import winnow.v1.Check;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.ReferrersReply;
+import winnow.v1.ReferrersRequest;
+import winnow.v1.StatusReply;
+import winnow.v1.StoredObject;
+import winnow.v1.WinnowGrpc;
+import winnow.v1.Write;
+
+/** Translates the calls of the service {@code Winnow} for the database, which checks content. */
+final class ApplicationCalls {
+  private static final int DEFAULT_REFERRERS = 1_000;
+
+  private final Lanes lanes;
+  private final Bulk bulk;
+
+  ApplicationCalls(Lanes lanes, Bulk bulk) {
+    this.lanes = lanes;
+    this.bulk = bulk;
+  }
+
+  List<Call> calls() {
+    return List.of(
+        Call.of(WinnowGrpc.getIdsMethod(), this::ids),
+        Call.of(WinnowGrpc.getReadMethod(), this::read),
+        Call.of(WinnowGrpc.getCommitMethod(), this::commit),
+        Call.of(WinnowGrpc.getReferrersMethod(), this::referrers),
+        Call.of(WinnowGrpc.getStatusMethod(), _ -> status()));
+  }
+
+  CompletableFuture<StatusReply> status() {
+    return lanes
+        .run(Database::status)
+        .thenCompose(
+            status -> bulk.convert(status.nodes().size() * 1024L, () -> StatusReport.of(status)));
+  }
+
+  /** The wire's numbers are unsigned, and the database's are not. */
+  static long inRange(String field, long number) {
+    if (number < 0) {
+      throw Rejection.invalid(
+          "%s must be at most %d, not %s"
+              .formatted(field, Long.MAX_VALUE, Long.toUnsignedString(number)));
+    }
+    return number;
+  }
+
+  private CompletableFuture<IdsReply> ids(IdsRequest request) {
+    return lanes
+        .run(database -> database.allocate(Integer.toUnsignedLong(request.getCount())))
+        .thenApply(
+            first -> IdsReply.newBuilder().setFirst(first).setCount(request.getCount()).build());
+  }
+
+  private CompletableFuture<ReadReply> read(ReadRequest request) {
+    long[] ids = array("ids", request.getIdsCount(), request::getIds);
+    long at = inRange("at", request.getAt());
+    return lanes
+        .run(database -> database.read(ids, at))
+        .thenCompose(snapshot -> bulk.convert(workToConvert(snapshot), () -> reply(snapshot)));
+  }
+
+  private CompletableFuture<CommitReply> commit(CommitRequest request) {
+    List<Api.Put> puts = new ArrayList<>(request.getWritesCount());
+    for (Write write : request.getWritesList()) {
+      puts.add(
+          new Api.Put(
+              inRange("id", write.getId()),
+              inRange("version", write.getVersion()),
+              array("refs", write.getRefsCount(), write::getRefs),
+              write.getData().toByteArray()));
+    }
+    List<Api.Check> checks = new ArrayList<>(request.getChecksCount());
+    for (Check check : request.getChecksList()) {
+      checks.add(
+          new Api.Check(inRange("id", check.getId()), inRange("version", check.getVersion())));
+    }
+    Api.Transaction transaction = new Api.Transaction(request.getRequestId(), puts, checks);
+    return lanes
+        .run(database -> database.commit(transaction))
+        .thenApply(tid -> CommitReply.newBuilder().setTid(tid).build());
+  }
+
+  private CompletableFuture<ReferrersReply> referrers(ReferrersRequest request) {
+    long id = inRange("id", request.getId());
+    long limit =
+        request.getLimit() == 0 ? DEFAULT_REFERRERS : Integer.toUnsignedLong(request.getLimit());
+    // No object has the highest id, so stopping short of it loses nothing.
+    long from =
+        request.hasAfter()
+            ? Math.min(inRange("after", request.getAfter()), Long.MAX_VALUE - 1) + 1
+            : 0;
+    return lanes
+        .run(database -> database.referrers(id, from, limit))
+        .thenApply(ApplicationCalls::reply);
+  }
+
+  private static ReferrersReply reply(IndexCalls.Referrers page) {
+    ReferrersReply.Builder reply = ReferrersReply.newBuilder().setAnalysedTid(page.analysedTid());
+    Arrays.stream(page.ids()).forEach(reply::addReferrers);
+    return reply.build();
+  }
+
+  private static ReadReply reply(Api.Snapshot snapshot) {
+    ReadReply.Builder reply = ReadReply.newBuilder().setTid(snapshot.tid());
+    for (StoreCalls.Stored stored : snapshot.objects()) {
+      StoredObject.Builder object =
+          StoredObject.newBuilder()
+              .setId(stored.id())
+              .setState(StoredObject.State.valueOf(stored.state().name()))
+              .setData(UnsafeByteOperations.unsafeWrap(stored.body()));
+      if (stored.state() == StoreCalls.State.PRESENT) {
+        object.setVersion(stored.version());
+      }
+      for (long ref : stored.refs()) {
+        object.addRefs(ref);
+      }
+      reply.addObjects(object);
+    }
+    return reply.build();
+  }
+
+  /** In bytes. Bodies are shared, not copied, so they do not count. */
+  private static long workToConvert(Api.Snapshot snapshot) {
+    long bytes = 0;
+    for (StoreCalls.Stored stored : snapshot.objects()) {
+      bytes += 64 + (long) Long.BYTES * stored.refs().length;
+    }
+    return bytes;
+  }
+
+  private static long[] array(String field, int count, IntToLongFunction list) {
+    long[] array = new long[count];
+    for (int i = 0; i < count; i++) {
+      array[i] = inRange(field, list.applyAsLong(i));
+    }
+    return array;
+  }
+}

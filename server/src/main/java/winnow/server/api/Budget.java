@@ -1,0 +1,70 @@
+package winnow.server.api;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are
+ * charged as they arrive, so a client that announces much and sends little holds little.
+ */
+final class Budget {
+  /** Past this, a message is bulky: it stays off the event loops and out of the reserve. */
+  static final int BULKY_BYTES = 64 << 10;
+
+  private final int maxCalls;
+  private final long maxBytes;
+  private final AtomicInteger calls = new AtomicInteger();
+  private final AtomicLong bytes = new AtomicLong();
+
+  Budget(int maxCalls, long maxBytes) {
+    this.maxCalls = maxCalls;
+    this.maxBytes = maxBytes;
+  }
+
+  /** A message takes a few times its size while it is decoded. The largest must always fit. */
+  static Budget forThisHeap() {
+    return new Budget(16_384, Math.max(Runtime.getRuntime().maxMemory() / 8, 192L << 20));
+  }
+
+  /** Admits a call, which must close its share. */
+  Share admit() {
+    if (calls.incrementAndGet() > maxCalls) {
+      calls.decrementAndGet();
+      throw Rejection.unavailable("the gateway is overloaded, with %,d calls".formatted(maxCalls));
+    }
+    return new Share();
+  }
+
+  int calls() {
+    return calls.get();
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  /** What one call holds. Its steps run one after another. */
+  final class Share {
+    private long held;
+
+    /** The last quarter is reserved for small calls, so that uploads cannot crowd them out. */
+    void take(long more) {
+      long limit = held + more > BULKY_BYTES ? maxBytes / 4 * 3 : maxBytes;
+      if (bytes.addAndGet(more) > limit) {
+        bytes.addAndGet(-more);
+        throw Rejection.unavailable("the gateway is overloaded: its buffers are full");
+      }
+      held += more;
+    }
+
+    void giveBack() {
+      bytes.addAndGet(-held);
+      held = 0;
+    }
+
+    void close() {
+      giveBack();
+      calls.decrementAndGet();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package winnow.server.api;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.v1.Failure;
+
+/**
+ * The one way that every call takes, in either encoding: authenticate, admit, receive, decode,
+ * answer, encode. It also answers paths that nothing else serves.
+ */
+final class Calls implements HttpService {
+  private static final Encoding JSON = new JsonEncoding();
+  private static final Encoding GRPC = new GrpcEncoding();
+
+  private final Map<String, Call> byPath = new HashMap<>();
+  private final Tokens tokens;
+  private final Budget budget;
+  private final Bulk bulk;
+  private final Metrics metrics;
+
+  Calls(List<Call> calls, Tokens tokens, Budget budget, Bulk bulk, Metrics metrics) {
+    for (Call call : calls) {
+      byPath.put(call.jsonPath(), call);
+      byPath.put(call.grpcPath(), call);
+    }
+    this.tokens = tokens;
+    this.budget = budget;
+    this.bulk = bulk;
+    this.metrics = metrics;
+  }
+
+  static Encoding encodingOf(@Nullable RequestHeaders headers) {
+    boolean grpc =
+        headers != null
+            && !headers.path().startsWith("/v1/")
+            && headers.get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(GrpcEncoding.CONTENT_TYPE);
+    return grpc ? GRPC : JSON;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither draining nor closing a share can fail.
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    long start = System.nanoTime();
+    Encoding encoding = encodingOf(request.headers());
+    Call call;
+    Budget.Share share;
+    try {
+      call = route(context, request.headers());
+      share = budget.admit();
+    } catch (Rejection rejection) {
+      request.subscribe();
+      return refuse(encoding, rejection);
+    }
+    return HttpResponse.of(
+        answer(context, request, call, encoding, share)
+            .handle(
+                (response, thrown) -> {
+                  // The work is over; the share lasts until the reply has left too.
+                  context.log().whenComplete().thenRun(share::close);
+                  metrics.called(call.name(), System.nanoTime() - start);
+                  return thrown == null ? response : refuse(encoding, Rejection.of(thrown));
+                }));
+  }
+
+  private Call route(ServiceRequestContext context, RequestHeaders headers) {
+    boolean operator = tokens.authenticate(headers);
+    Call call = byPath.get(context.path());
+    if (call == null) {
+      throw new Rejection(
+          Failure.Error.INVALID,
+          "there is no call at " + Rejection.quote(context.path()),
+          HttpStatus.NOT_FOUND);
+    }
+    if (!call.allows(headers.method())) {
+      throw new Rejection(
+          Failure.Error.INVALID,
+          context.path() + " takes POST, not " + headers.method(),
+          HttpStatus.METHOD_NOT_ALLOWED);
+    }
+    if (call.needsOperator() && !operator) {
+      throw new Rejection(
+          Failure.Error.FORBIDDEN,
+          call.name() + " needs the operator's token, not an application's");
+    }
+    return call;
+  }
+
+  private CompletableFuture<HttpResponse> answer(
+      ServiceRequestContext context,
+      HttpRequest request,
+      Call call,
+      Encoding encoding,
+      Budget.Share share) {
+    Upload upload = Upload.start(context, request, encoding.maxRequestBytes(), share);
+    return upload
+        .whenReceived()
+        .thenCompose(
+            length -> {
+              if (call.slow()) {
+                context.clearRequestTimeout();
+              }
+              return bulk.begin(
+                  length,
+                  () -> call.handler().apply(encoding.decode(upload.take(), call.prototype())));
+            })
+        .thenComposeAsync(
+            reply -> {
+              share.giveBack();
+              share.take(reply.getSerializedSize());
+              return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply));
+            },
+            context.eventLoop().withoutContext());
+  }
+
+  private HttpResponse refuse(Encoding encoding, Rejection rejection) {
+    metrics.refused(rejection.failure().getError());
+    return encoding.refuse(rejection);
+  }
+}

@@ -1,0 +1,99 @@
+package winnow.server.api;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReply.Node;
+import winnow.v1.StatusReply.Sweep;
+
+/** The status as Prometheus metrics. Every gateway reports the same. */
+final class ClusterMetrics {
+  private final List<MetricSnapshot> metrics = new ArrayList<>();
+
+  private ClusterMetrics() {}
+
+  static List<MetricSnapshot> of(@Nullable StatusReply status) {
+    ClusterMetrics page = new ClusterMetrics();
+    page.flag("ledger_reachable", "The ledger's leader answered this scrape.", status != null);
+    if (status != null) {
+      page.cluster(status);
+      page.nodes(status.getNodesList());
+    }
+    return page.metrics;
+  }
+
+  private void cluster(StatusReply status) {
+    flag("healthy", "Every ledger member and copy is up and caught up.", status.getHealthy());
+    flag("promise_kept", "Orphans go within 10 minutes.", status.getPromiseKept());
+    flag("paused", "Reclaiming is paused.", !status.getPauseReason().isEmpty());
+    gauge("grace_seconds", "The grace window.", status.getGraceMs() / 1e3);
+    gauge("analysis_lag_seconds", "How far the index is behind.", status.getAnalysisLagMs() / 1e3);
+    gauge("reclaim_lag_seconds", "The oldest due work's wait.", status.getReclaimLagMs() / 1e3);
+    gauge("purge_lag_seconds", "The oldest unfreed space's wait.", status.getPurgeLagMs() / 1e3);
+    gauge("holds", "Operators' holds.", status.getHoldsCount());
+    gauge("sweeps", "Open sweeps.", status.getSweepsCount());
+    gauge(
+        "sweeps_awaiting_approval",
+        "Sweeps past the sweep limit.",
+        (double) status.getSweepsList().stream().filter(Sweep::getAwaitsApproval).count());
+    counter("commits", "Commits over the database's life.", status.getCommits());
+    counter("objects_reclaimed", "Over the database's life.", status.getObjectsReclaimed());
+    counter("bytes_reclaimed", "Their last bodies, one copy.", status.getBytesReclaimed());
+  }
+
+  private void nodes(List<Node> nodes) {
+    eachNode(nodes, "node_up", "The node sends heartbeats.", node -> node.getUp() ? 1 : 0);
+    eachNode(nodes, "node_copies", "Partitions that the node should hold.", Node::getCopies);
+    eachNode(nodes, "node_serving", "Those that are caught up.", Node::getServing);
+    eachNode(nodes, "node_free_bytes", "Free space on the node's disk.", Node::getFreeBytes);
+    GaugeSnapshot.Builder figures = gauge("node_figure", "What a node has counted since it began.");
+    for (Node node : nodes) {
+      node.getCountersMap()
+          .forEach(
+              (name, value) ->
+                  figures.dataPoint(point(labels(node).add("name", name), value.doubleValue())));
+    }
+    metrics.add(figures.build());
+  }
+
+  private void eachNode(List<Node> nodes, String name, String help, ToLongFunction<Node> value) {
+    GaugeSnapshot.Builder gauge = gauge(name, help);
+    nodes.forEach(node -> gauge.dataPoint(point(labels(node), (double) value.applyAsLong(node))));
+    metrics.add(gauge.build());
+  }
+
+  private void flag(String name, String help, boolean value) {
+    gauge(name, help, value ? 1 : 0);
+  }
+
+  private void gauge(String name, String help, double value) {
+    metrics.add(gauge(name, help).dataPoint(point(Labels.EMPTY, value)).build());
+  }
+
+  private static GaugeSnapshot.Builder gauge(String name, String help) {
+    return GaugeSnapshot.builder().name("winnow_" + name).help(help);
+  }
+
+  private void counter(String name, String help, long value) {
+    CounterDataPointSnapshot point =
+        CounterDataPointSnapshot.builder().value((double) value).build();
+    metrics.add(
+        CounterSnapshot.builder().name("winnow_" + name).help(help).dataPoint(point).build());
+  }
+
+  private static GaugeDataPointSnapshot point(Labels labels, double value) {
+    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  }
+
+  private static Labels labels(Node node) {
+    return Labels.of("node", node.getName(), "role", node.getRole());
+  }
+}

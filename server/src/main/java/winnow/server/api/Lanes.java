@@ -1,0 +1,33 @@
+package winnow.server.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import winnow.database.gateway.Database;
+
+/** Carries calls from the server's threads to the gateway's loops, in turn. */
+final class Lanes {
+  private final List<Database> lanes;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  Lanes(List<Database> lanes) {
+    this.lanes = List.copyOf(lanes);
+  }
+
+  /** Runs the work in a fiber. The future completes on the lane's thread. */
+  <T> CompletableFuture<T> run(Function<Database, T> work) {
+    Database lane = lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size()));
+    CompletableFuture<T> result = new CompletableFuture<>();
+    lane.loop()
+        .spawn(
+            () -> {
+              try {
+                result.complete(work.apply(lane));
+              } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+              }
+            });
+    return result;
+  }
+}

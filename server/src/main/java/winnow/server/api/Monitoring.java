@@ -1,0 +1,65 @@
+package winnow.server.api;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import winnow.v1.Failure;
+import winnow.v1.StatusReply;
+
+/** What supervisors, load balancers and Prometheus ask. Only the metrics need a token. */
+final class Monitoring {
+  /** Probes give up soon, so a ledger that is slower than this counts as unreachable. */
+  private static final long PATIENCE_MS = 2_000;
+
+  private final Lanes lanes;
+  private final Supplier<CompletableFuture<StatusReply>> status;
+  private final Tokens tokens;
+  private final Metrics metrics;
+  private CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(false);
+
+  Monitoring(
+      Lanes lanes,
+      Supplier<CompletableFuture<StatusReply>> status,
+      Tokens tokens,
+      Metrics metrics) {
+    this.lanes = lanes;
+    this.status = status;
+    this.tokens = tokens;
+    this.metrics = metrics;
+  }
+
+  void serveOn(ServerBuilder server) {
+    server.service("/healthz", (_, _) -> HttpResponse.of("alive\n"));
+    server.service("/readyz", (_, _) -> HttpResponse.of(ready().thenApply(Monitoring::verdict)));
+    server.service("/metrics", this::scrape);
+  }
+
+  /** Callers need no token, so they share one question: they cannot queue up work. */
+  private synchronized CompletableFuture<Boolean> ready() {
+    if (readiness.isDone()) {
+      readiness =
+          lanes.run(database -> database.read(new long[0], 0)).handle((_, error) -> error == null);
+    }
+    return readiness.copy().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static HttpResponse verdict(boolean ready) {
+    if (!ready) {
+      throw new Rejection(Failure.Error.UNAVAILABLE, "this gateway cannot reach a ledger leader");
+    }
+    return HttpResponse.of("ready\n");
+  }
+
+  private HttpResponse scrape(ServiceRequestContext context, HttpRequest request) {
+    tokens.authenticate(request.headers());
+    return HttpResponse.of(
+        status
+            .get()
+            .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+            .handleAsync((reply, _) -> metrics.page(reply), context.blockingTaskExecutor()));
+  }
+}

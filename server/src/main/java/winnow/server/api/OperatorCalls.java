@@ -1,0 +1,145 @@
+package winnow.server.api;
+
+import static winnow.server.api.ApplicationCalls.inRange;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.Order;
+import winnow.model.message.StoreCalls;
+import winnow.v1.AuditReply;
+import winnow.v1.CommitReply;
+import winnow.v1.Done;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.PauseRequest;
+import winnow.v1.RelinkRequest;
+
+/** Translates the calls of the service {@code Operator} for the database. */
+final class OperatorCalls {
+  private static final int MAX_TEXT_CHARS = 200;
+  private static final int RELINK_TRIES = 20;
+
+  private final Lanes lanes;
+
+  OperatorCalls(Lanes lanes) {
+    this.lanes = lanes;
+  }
+
+  List<Call> calls() {
+    return List.of(
+        Call.of(OperatorGrpc.getAuditMethod(), _ -> lanes.run(OperatorCalls::audit))
+            .withoutTimeout(),
+        Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
+        order(OperatorGrpc.getPauseMethod(), OperatorCalls::pause),
+        order(OperatorGrpc.getResumeMethod(), _ -> new Order.Resume()),
+        order(
+            OperatorGrpc.getAddHoldMethod(),
+            hold ->
+                new Order.Hold(
+                    text("name", hold.getName()), inRange("lifetimeMs", hold.getLifetimeMs()))),
+        order(
+            OperatorGrpc.getReleaseHoldMethod(),
+            hold -> new Order.ReleaseHold(text("name", hold.getName()))),
+        order(
+            OperatorGrpc.getSetGraceMethod(),
+            grace -> new Order.SetGrace(inRange("graceMs", grace.getGraceMs()))),
+        order(
+            OperatorGrpc.getSetSweepLimitMethod(),
+            limit -> new Order.SetSweepLimit(inRange("objects", limit.getObjects()))),
+        order(
+            OperatorGrpc.getApproveSweepMethod(),
+            approval -> new Order.Approve(inRange("sweep", approval.getSweep()))),
+        order(
+            OperatorGrpc.getDrainMethod(),
+            drain -> new Order.Drain(text("node", drain.getNode()))));
+  }
+
+  private <Q extends Message> Call order(
+      MethodDescriptor<Q, Done> method, Function<Q, Order> translation) {
+    return Call.of(
+        method,
+        request -> {
+          Order order = translation.apply(request);
+          return lanes.run(
+              database -> {
+                database.order(order);
+                return Done.getDefaultInstance();
+              });
+        });
+  }
+
+  /** The status shows a pause by its reason, so that is never empty. */
+  private static Order pause(PauseRequest request) {
+    return new Order.Pause(
+        request.getReason().isBlank() ? "no reason given" : text("reason", request.getReason()));
+  }
+
+  private static AuditReply audit(Database database) {
+    AuditCalls.Findings findings = database.audit();
+    return AuditReply.newBuilder()
+        .setTid(findings.tid())
+        .setReachable(findings.reachable())
+        .setObjects(findings.objects())
+        .setMissedOrphans(findings.missedOrphans())
+        .setDanglingReferences(findings.danglingReferences())
+        .setIndexMismatches(findings.indexMismatches())
+        .setReplicaMismatches(findings.replicaMismatches())
+        .addAllExamples(findings.examples())
+        .build();
+  }
+
+  private CompletableFuture<CommitReply> relink(RelinkRequest request) {
+    long id = inRange("id", request.getId());
+    long parent = inRange("under", request.getUnder());
+    if (id == parent) {
+      throw Rejection.invalid("a reference to itself cannot keep object " + id);
+    }
+    return lanes.run(
+        database -> {
+          for (int tries = 1; ; tries++) {
+            try {
+              return CommitReply.newBuilder().setTid(link(database, id, parent)).build();
+            } catch (Refusal refusal) {
+              if (refusal.code() != Refusal.Code.CONFLICT || tries == RELINK_TRIES) {
+                throw refusal;
+              }
+            }
+          }
+        });
+  }
+
+  private static long link(Database database, long id, long parentId) {
+    StoreCalls.Stored parent = database.read(new long[] {parentId}, 0).objects().getFirst();
+    if (parent.state() == StoreCalls.State.RECLAIMED) {
+      throw new Refusal(
+          Refusal.Code.RECLAIMED, "the parent " + parentId + " was reclaimed", parentId);
+    }
+    if (parent.state() == StoreCalls.State.ABSENT) {
+      throw new Refusal(
+          Refusal.Code.INVALID, "the parent " + parentId + " does not exist", parentId);
+    }
+    if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
+      return parent.version();
+    }
+    long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
+    Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
+    return database.commit(
+        new Api.Transaction("relink/" + UUID.randomUUID(), List.of(put), List.of()));
+  }
+
+  private static String text(String field, String text) {
+    if (text.isBlank() || text.length() > MAX_TEXT_CHARS) {
+      throw Rejection.invalid(field + " must have from 1 to " + MAX_TEXT_CHARS + " characters");
+    }
+    return text;
+  }
+}

@@ -1,0 +1,91 @@
+package winnow.server.api;
+
+import com.linecorp.armeria.common.HttpStatus;
+import java.util.Arrays;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.database.gateway.Refusal;
+import winnow.v1.Failure;
+
+/** A call's failure on its way to the client. */
+final class Rejection extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(Rejection.class);
+  private static final int MAX_QUOTED_CHARS = 60;
+
+  private final Failure failure;
+  private final HttpStatus status;
+
+  Rejection(Failure.Error error, String message) {
+    this(error, message, statusOf(error));
+  }
+
+  Rejection(Failure.Error error, String message, HttpStatus status) {
+    this(Failure.newBuilder().setError(error).setMessage(message).build(), status);
+  }
+
+  private Rejection(Failure failure, HttpStatus status) {
+    super(failure.getMessage(), null, false, false);
+    this.failure = failure;
+    this.status = status;
+  }
+
+  static Rejection invalid(String message) {
+    return new Rejection(Failure.Error.INVALID, message);
+  }
+
+  static Rejection tooLarge(String message) {
+    return new Rejection(Failure.Error.TOO_LARGE, message);
+  }
+
+  static Rejection unavailable(String cause) {
+    return new Rejection(
+        Failure.Error.UNAVAILABLE, cause + "; send the request again, with the same requestId");
+  }
+
+  /** Whatever was not foreseen leaves the outcome open. */
+  static Rejection of(Throwable thrown) {
+    return switch (thrown) {
+      case Rejection rejection -> rejection;
+      case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+      case Refusal refusal -> {
+        Failure.Error error = Failure.Error.valueOf(refusal.code().name());
+        Failure.Builder failure =
+            Failure.newBuilder().setError(error).setMessage(refusal.getMessage());
+        Arrays.stream(refusal.ids()).forEach(failure::addIds);
+        yield new Rejection(failure.build(), statusOf(error));
+      }
+      default -> {
+        LOG.error("A call failed unexpectedly", thrown);
+        yield unavailable("the gateway failed unexpectedly (see its log)");
+      }
+    };
+  }
+
+  /** A client's text, cut short enough to show in a message. */
+  static String quote(String text) {
+    boolean cut = text.length() > MAX_QUOTED_CHARS;
+    return "'" + (cut ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text) + "'";
+  }
+
+  Failure failure() {
+    return failure;
+  }
+
+  HttpStatus status() {
+    return status;
+  }
+
+  private static HttpStatus statusOf(Failure.Error error) {
+    return switch (error) {
+      case INVALID -> HttpStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+      case FORBIDDEN -> HttpStatus.FORBIDDEN;
+      case CONFLICT, DANGLING_REFERENCE, RECLAIMED -> HttpStatus.CONFLICT;
+      case SNAPSHOT_TOO_OLD -> HttpStatus.GONE;
+      case TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
+      case NO_SPACE -> HttpStatus.INSUFFICIENT_STORAGE;
+      case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
+    };
+  }
+}

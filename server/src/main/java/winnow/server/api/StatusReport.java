@@ -1,0 +1,90 @@
+package winnow.server.api;
+
+import winnow.model.message.Status;
+import winnow.v1.StatusReply;
+
+/** The ledger's status as the API gives it, with a verdict on the 10-minute promise. */
+final class StatusReport {
+  private static final long PROMISE_MS = 600_000;
+
+  /** A lag that is worth a warning, long before it breaks the promise. */
+  private static final long WORRYING_MS = 60_000;
+
+  private StatusReport() {}
+
+  static StatusReply of(Status status) {
+    StatusReply.Builder reply =
+        StatusReply.newBuilder()
+            .setTid(status.tid())
+            .setAnalysedTid(status.analysedTid())
+            .setGraceMs(status.graceMs())
+            .setAnalysisLagMs(status.analysisLagMs())
+            .setReclaimLagMs(status.reclaimLagMs())
+            .setPurgeLagMs(status.purgeLagMs())
+            .setObjectsReclaimed(status.objectsReclaimed())
+            .setBytesReclaimed(status.bytesReclaimed())
+            .setHealthy(status.healthy())
+            .addAllBlockers(status.blockers())
+            .setPauseReason(status.pauseReason())
+            .setCommits(status.commits())
+            .setPartitions(status.partitions())
+            .setSweepLimit(status.sweepLimit())
+            .setLeader(status.leader());
+    status.nodes().forEach(node -> reply.addNodes(node(node)));
+    for (Status.Hold hold : status.holds()) {
+      reply
+          .addHoldsBuilder()
+          .setName(hold.name())
+          .setFloor(hold.floor())
+          .setRemainingMs(hold.remainingMs());
+    }
+    for (Status.Sweep sweep : status.sweeps()) {
+      reply
+          .addSweepsBuilder()
+          .setId(sweep.id())
+          .setObjects(sweep.objects())
+          .setAgeMs(sweep.ageMs())
+          .setSealed(sweep.sealed())
+          .setAwaitsApproval(sweep.awaitsApproval());
+    }
+    judge(status, reply);
+    return reply.build();
+  }
+
+  private static void judge(Status status, StatusReply.Builder reply) {
+    long lagMs =
+        Math.max(status.analysisLagMs(), Math.max(status.reclaimLagMs(), status.purgeLagMs()));
+    String waited = "the oldest due work has waited " + lagMs / 1000 + " s";
+    String verdict;
+    if (lagMs >= PROMISE_MS) {
+      verdict = "is NOT being kept: " + waited;
+    } else if (!status.pauseReason().isEmpty()) {
+      verdict = "is suspended: reclaiming is paused";
+    } else if (!status.holds().isEmpty()) {
+      verdict = "is suspended: a hold keeps all that was detached since it began";
+    } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
+      verdict = "is suspended for a sweep that awaits approval";
+    } else {
+      reply.setPromiseKept(true);
+      boolean worrying = lagMs >= WORRYING_MS || !status.healthy();
+      verdict = worrying ? "is being kept so far, but is at risk: " + waited : "is being kept";
+    }
+    reply.setSummary("The 10-minute promise " + verdict + ".");
+  }
+
+  private static StatusReply.Node node(Status.Node node) {
+    StatusReply.Node.Builder reply =
+        StatusReply.Node.newBuilder()
+            .setName(node.member().name())
+            .setRole(node.member().role().word())
+            .setAddress(node.member().address())
+            .setRack(node.member().rack())
+            .setUp(node.up())
+            .setDraining(node.draining())
+            .setCopies(node.copies())
+            .setServing(node.serving())
+            .setFreeBytes(node.freeBytes());
+    node.counters().forEach(counter -> reply.putCounters(counter.name(), counter.value()));
+    return reply.build();
+  }
+}
