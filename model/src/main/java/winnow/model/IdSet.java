@@ -237,4 +237,13 @@ public final class IdSet {
     lows[at] = bitmap;
     return bitmap;
   }
+
+  /** Visits the lowest id in each block that has any, ascending. */
+  public void forEachBlock(LongConsumer action) {
+    for (long id = next(0); id >= 0; ) {
+      action.accept(id);
+      long nextBlock = (Ids.block(id) + 1) << Ids.BLOCK_BITS;
+      id = nextBlock < 0 ? -1 : next(nextBlock);
+    }
+  }
 }

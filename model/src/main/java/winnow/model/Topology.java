@@ -1,6 +1,7 @@
 package winnow.model;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -32,5 +33,15 @@ public record Topology(
 
   public List<Node> nodes(Role role) {
     return nodes.stream().filter(node -> node.member().role() == role).toList();
+  }
+
+  /** A topology with no nodes. */
+  public static Topology unplaced(long version, int partitions) {
+    List<int[]> none = Collections.nCopies(partitions, new int[0]);
+    return new Topology(version, partitions, List.of(), none, none);
+  }
+
+  public Topology withVersion(long tid) {
+    return new Topology(tid, partitions, nodes, stores, collectors);
   }
 }

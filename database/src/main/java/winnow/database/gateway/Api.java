@@ -17,6 +17,9 @@ public final class Api {
   /** A commit's bodies, plus 8 bytes for each reference. */
   public static final long MAX_COMMIT_BYTES = 32L << 20;
 
+  /** The references in the versions that one commit replaces. */
+  public static final long MAX_REPLACED_REFS = 4_000_000;
+
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
   public static final int MAX_REFERRERS = 100_000;
 

@@ -10,4 +10,13 @@ public record Commit(RequestKey request, List<Write> writes) implements LogRecor
   public Commit withoutBodies() {
     return new Commit(request, writes.stream().map(Write::withoutBody).toList());
   }
+
+  /** About as many bytes as its record takes. */
+  public long bytes() {
+    long bytes = 0;
+    for (Write write : writes) {
+      bytes += 16 + Write.bytes(write.refs(), write.size()) + Write.bytes(write.undo().middle(), 0);
+    }
+    return bytes;
+  }
 }

@@ -29,4 +29,15 @@ public sealed interface LedgerRecord extends LogRecord {
   /** A sweep of more than {@code objects} waits until the limit is raised. */
   @Tag(46)
   record SetSweepLimit(long objects) implements LedgerRecord {}
+
+  /**
+   * How far the slowest index partition has come, so that a new leader knows it with every
+   * collector down. The clock readings are as in a heartbeat.
+   */
+  @Tag(47)
+  record Analysed(long position, long clockMs, long settledMs) implements LedgerRecord {}
+
+  /** An audit ran to its end. {@code findings} is empty if it was clean. */
+  @Tag(48)
+  record Audited(String findings) implements LedgerRecord {}
 }

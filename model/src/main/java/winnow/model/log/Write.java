@@ -51,4 +51,9 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
   Write withoutBody() {
     return new Write(id, creates, refs, undo, size, NO_BODY);
   }
+
+  /** An object's size as the limits count it. */
+  public static long bytes(long[] refs, int bodySize) {
+    return (long) Long.BYTES * refs.length + bodySize;
+  }
 }

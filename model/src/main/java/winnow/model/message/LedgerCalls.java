@@ -8,7 +8,7 @@ public final class LedgerCalls {
   private LedgerCalls() {}
 
   /**
-   * Appends a {@link CollectorRecord}, a Marker, a Pause or a Resume. A repeated request may append
+   * Appends a {@link CollectorRecord}, a Marker, a Pause or an Audited. A repeated request may append
    * it again.
    */
   public record Submit(LogRecord record) implements Request<Outcome> {}
@@ -22,8 +22,10 @@ public final class LedgerCalls {
    * @param position the newest record of any kind
    * @param lastCommit the newest commit
    * @param nextId the lowest id that has not been handed out
+   * @param analysed every index partition has been seen at this position
+   * @param sinceAuditMs how long ago, on the log's clock, the last audit ended
    */
-  public record Newest(long position, long lastCommit, long oldestSnapshot, long nextId) {}
+  public record Newest(long position, long lastCommit, long oldestSnapshot, long nextId, long analysed, long sinceAuditMs) {}
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
   public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}

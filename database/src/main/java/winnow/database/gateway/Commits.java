@@ -1,0 +1,93 @@
+package winnow.database.gateway;
+
+import java.nio.ByteBuffer;
+import winnow.replica.Cluster;
+import winnow.database.ledger.CommitCalls;
+import winnow.runtime.Loop;
+import winnow.model.message.Request;
+import winnow.model.log.RequestKey;
+import java.nio.charset.StandardCharsets;
+import winnow.runtime.Unavailable;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import winnow.model.message.LedgerCalls.Newest;
+
+/** Takes a commit through validation and the ledger, validating again as often as it must. */
+final class Commits {
+  private static final long GIVE_UP_MS = 20_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+
+  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+  }
+
+  long commit(Api.Transaction transaction) {
+    Limits.checkCommit(transaction);
+    RequestKey key = keyOf(transaction);
+    long deadline = loop.millis() + GIVE_UP_MS;
+    Newest fresh = null;
+    while (loop.millis() < deadline) {
+      Validation validation = fresh == null
+          ? new Validation(loop, cluster, transaction, firstNeed(transaction), Long.MAX_VALUE)
+          : new Validation(loop, cluster, transaction, fresh.position(), fresh.nextId());
+      Refusal refusal = null;
+      Request<CommitCalls.Verdict> request;
+      try {
+        request = validation.run(key);
+      } catch (Refusal e) {
+        // The fault may be a stale answer, or the work of this very request, sent before.
+        refusal = fresh == null ? null : e;
+        request = new CommitCalls.Recall(key);
+      }
+      switch (cluster.askLedger(request)) {
+        case CommitCalls.Committed committed -> {
+          newestPosition.heardOf(committed.tid());
+          return committed.tid();
+        }
+        case CommitCalls.NotCommitted answer -> {
+          if (refusal != null) {
+            throw refusal;
+          }
+          fresh = answer.newest();
+        }
+        case CommitCalls.IdReused reused -> throw new Refusal(Refusal.Code.INVALID,
+            "this requestId committed at " + reused.tid() + " with other content; give each commit its own");
+        case CommitCalls.NoSpace full -> throw new Refusal(Refusal.Code.NO_SPACE, "the disk of " + full.node()
+            + " is full; only commits that add no data are taken until space is reclaimed or added");
+        case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
+      }
+    }
+    throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** A store that is behind a version that the client has seen would only report a false conflict. */
+  private long firstNeed(Api.Transaction transaction) {
+    long newestSeen = 0;
+    for (Api.Put put : transaction.writes()) {
+      newestSeen = Math.max(newestSeen, put.version());
+    }
+    for (Api.Check check : transaction.checks()) {
+      newestSeen = Math.max(newestSeen, check.version());
+    }
+    return Math.min(newestSeen, newestPosition.known());
+  }
+
+  private static RequestKey keyOf(Api.Transaction transaction) {
+    ByteBuffer id = ByteBuffer.wrap(Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
+    Hasher content = Hashing.murmur3_128().newHasher().putInt(transaction.writes().size());
+    for (Api.Put put : transaction.writes()) {
+      content.putLong(put.id()).putLong(put.version()).putInt(put.refs().length).putInt(put.body().length);
+      for (long ref : put.refs()) {
+        content.putLong(ref);
+      }
+      content.putBytes(put.body());
+    }
+    transaction.checks().forEach(check -> content.putLong(check.id()).putLong(check.version()));
+    return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
+  }
+}

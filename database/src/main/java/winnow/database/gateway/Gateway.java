@@ -1,0 +1,129 @@
+package winnow.database.gateway;
+
+import winnow.model.message.AuditCalls;
+import winnow.replica.Cluster;
+import winnow.database.ledger.CommitCalls;
+import winnow.model.message.IndexCalls;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.model.message.Order;
+import winnow.model.Role;
+import winnow.model.message.Status;
+import java.util.function.Supplier;
+import winnow.model.Topology;
+import winnow.runtime.Unavailable;
+import winnow.model.message.LedgerCalls.Newest;
+
+/** The public interface on one loop. It holds no state that matters, so any gateway will do. */
+public final class Gateway implements Database {
+  private static final long AUDIT_POLL_MS = 50;
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+  private final SnapshotReads reads;
+  private final Commits commits;
+
+  public Gateway(Loop loop, Network network, Cluster cluster) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    newestPosition = new NewestPosition(loop, cluster);
+    reads = new SnapshotReads(loop, cluster, newestPosition);
+    commits = new Commits(loop, cluster, newestPosition);
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public long allocate(long count) {
+    Limits.checkAllocation(count);
+    return refusing(() -> cluster.askLedger(new CommitCalls.Allocate(count)).first());
+  }
+
+  @Override
+  public Api.Snapshot read(long[] ids, long at) {
+    return refusing(() -> reads.read(ids, at));
+  }
+
+  @Override
+  public long commit(Api.Transaction transaction) {
+    return refusing(() -> commits.commit(transaction));
+  }
+
+  @Override
+  public IndexCalls.Referrers referrers(long id, long from, long limit) {
+    Limits.checkReferrers(id, limit);
+    return refusing(() -> {
+      Newest newest = newestPosition.ask();
+      // Ids end at Long.MAX_VALUE, so nothing comes after it.
+      if (from < 0) {
+        return new IndexCalls.Referrers(Math.min(newest.analysed(), newest.lastCommit()), new long[0]);
+      }
+      IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR,
+          new IndexCalls.GetReferrers(cluster.topology().partitionOf(id), newest.analysed(), id, from, (int) limit));
+      // Clients know only the TIDs of commits.
+      long lastCommit = (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
+      return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());
+    });
+  }
+
+  @Override
+  public Status status() {
+    return refusing(() -> cluster.askLedger(new Status.Get()));
+  }
+
+  @Override
+  public void order(Order order) {
+    String refusal = refusing(() -> cluster.askLedger(new Order.Give(order))).refusal();
+    if (!refusal.isEmpty()) {
+      throw new Refusal(Refusal.Code.INVALID, refusal);
+    }
+  }
+
+  @Override
+  public AuditCalls.Findings audit() {
+    return refusing(() -> {
+      Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
+      for (Topology.Node node : cluster.topology().nodes(Role.COLLECTOR)) {
+        if (node.up()) {
+          AuditCalls.Progress end;
+          try {
+            end = auditOn(node.member().address());
+          } catch (Unavailable e) {
+            failure = e;
+            continue;
+          }
+          if (end instanceof AuditCalls.Failed failed) {
+            throw new Unavailable("the audit did not finish: " + failed.reason());
+          }
+          return (AuditCalls.Findings) end;
+        }
+      }
+      throw failure;
+    });
+  }
+
+  private AuditCalls.Progress auditOn(String address) {
+    AuditCalls.Poll poll = new AuditCalls.Poll(loop.random().nextLong());
+    while (true) {
+      AuditCalls.Progress progress = network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
+      if (!(progress instanceof AuditCalls.Running)) {
+        return progress;
+      }
+      loop.sleep(AUDIT_POLL_MS);
+    }
+  }
+
+  private static <T> T refusing(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (Unavailable e) {
+      throw new Refusal(Refusal.Code.UNAVAILABLE, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package winnow.database.ledger;
+
+import winnow.model.log.Commit;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.model.log.RequestKey;
+import winnow.model.codec.Tag;
+
+/** What gateways ask the ledger's leader on behalf of applications. */
+public final class CommitCalls {
+  private CommitCalls() {}
+
+  /**
+   * A commit that was valid at {@code validatedAt}.
+   *
+   * @param expected the written and the checked ids
+   * @param versions the version of each of those, 0 if it did not exist
+   * @param linked the older objects that gain a referrer
+   * @param grows whether it leaves more data stored than it found
+   */
+  public record Propose(Commit commit, long validatedAt, long[] expected, long[] versions, long[] linked, boolean grows)
+      implements Request<Verdict> {}
+
+  /** Asks whether a request has committed, or is about to. */
+  public record Recall(RequestKey request) implements Request<Verdict> {}
+
+  /** The ledger's answer about a request. */
+  public sealed interface Verdict {}
+
+  @Tag(0)
+  public record Committed(long tid) implements Verdict {}
+
+  /** It has not committed. Whatever was validated before {@code newest} must be validated again. */
+  @Tag(1)
+  public record NotCommitted(LedgerCalls.Newest newest) implements Verdict {}
+
+  /** Its request id has committed with other content. */
+  @Tag(2)
+  public record IdReused(long tid) implements Verdict {}
+
+  @Tag(3)
+  public record NoSpace(String node) implements Verdict {}
+
+  @Tag(4)
+  public record Overloaded(String reason) implements Verdict {}
+
+  public record Allocate(long count) implements Request<Allocated> {}
+
+  public record Allocated(long first) {}
+}

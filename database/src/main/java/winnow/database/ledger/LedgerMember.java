@@ -1,0 +1,117 @@
+package winnow.database.ledger;
+
+import winnow.model.log.Batch;
+import winnow.runtime.Disk;
+import java.util.function.Function;
+import winnow.replica.stream.History;
+import winnow.database.ledger.leader.Leader;
+import winnow.database.ledger.state.LedgerFolder;
+import winnow.database.ledger.state.LedgerState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import org.jspecify.annotations.Nullable;
+import winnow.replica.Peers;
+import winnow.runtime.Promise;
+import winnow.database.ledger.leader.Sequencer;
+import winnow.replica.stream.StreamSink;
+import winnow.runtime.Unavailable;
+import winnow.database.ledger.Consensus.Place;
+
+/**
+ * One member of the ledger. It replays the committed log into its state and its feed; while it
+ * leads, a {@link Leader} decides what goes into the log. Recovery and normal work are one path.
+ */
+public final class LedgerMember implements Consensus.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerMember.class);
+
+  private final Loop loop;
+  private final Consensus consensus;
+  private final Peers peers;
+  private final Founding founding;
+  private final LedgerFolder folder;
+  private final StreamSink stream;
+  private @Nullable Leader leader;
+
+  /** Call on {@code loop}. {@code feed} makes the member's feed from the log on its disk. */
+  public static void start(Loop loop, Network network, Disk disk, Consensus consensus, Peers peers, Founding founding,
+      Function<History, StreamSink> feed) {
+    LedgerFolder folder = new LedgerFolder(loop, network, disk, consensus);
+    LedgerMember member = new LedgerMember(loop, consensus, peers, founding, folder, feed.apply(folder));
+    Leader.serve(network, member::leader);
+    member.restartStream();
+    consensus.start(folder.table().place(), member);
+  }
+
+  private LedgerMember(Loop loop, Consensus consensus, Peers peers, Founding founding, LedgerFolder folder, StreamSink stream) {
+    this.loop = loop;
+    this.consensus = consensus;
+    this.peers = peers;
+    this.founding = founding;
+    this.folder = folder;
+    this.stream = stream;
+  }
+
+  @Override
+  public void committed(Place place, byte[] entry) {
+    Sequencer own = leader != null && leader.sequencer().term() == place.term() ? leader.sequencer() : null;
+    Batch batch = own != null ? own.oldestInFlight() : Batch.decode(entry);
+    LedgerState state = folder.table().state();
+    long topology = state.topology().version();
+    folder.table().apply(place, batch, entry.length);
+    if (state.topology().version() != topology) {
+      stream.topology(state.topology());
+    }
+    if (!batch.entries().isEmpty()) {
+      stream.append(batch);
+    }
+    if (own != null) {
+      own.committed();
+    }
+  }
+
+  @Override
+  public void leading(long term) {
+    following();
+    LOG.info("leading the ledger in term {}", term);
+    LedgerState state = folder.table().state();
+    leader = new Leader(loop, new Sequencer(loop, consensus, term, state.position()), state, peers, founding);
+    stream.leading(true);
+  }
+
+  @Override
+  public void following() {
+    if (leader != null) {
+      LOG.info("no longer leading the ledger");
+      leader.stop();
+      leader = null;
+      stream.leading(false);
+    }
+  }
+
+  @Override
+  public Promise<Place> copyState(String address) {
+    following();
+    return loop.fork(() -> {
+      folder.copyFrom(address);
+      restartStream();
+      return folder.table().place();
+    });
+  }
+
+  private void restartStream() {
+    LedgerState state = folder.table().state();
+    stream.restart(state.position());
+    if (state.position() > 0) {
+      stream.topology(state.topology());
+    }
+  }
+
+  private Leader leader() {
+    if (leader == null) {
+      throw new Unavailable(peers.self().name() + " does not lead the ledger");
+    }
+    return leader;
+  }
+}

@@ -1,0 +1,128 @@
+package winnow.database.ledger.leader;
+
+import winnow.model.log.Commit;
+import winnow.database.ledger.CommitCalls;
+import java.util.HashMap;
+import winnow.model.log.LedgerRecord;
+import winnow.database.ledger.state.LedgerState;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.database.ledger.state.RecentRequests;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.database.ledger.CommitCalls.Propose;
+import winnow.database.ledger.CommitCalls.Verdict;
+
+/**
+ * Admits commits to the log. Nothing waits between the last check and the append: whatever had to
+ * wait is checked again from the top.
+ */
+final class Admission {
+  /** Commits slow down once stores are this far behind, and stop at the second limit. */
+  private static final long SLOW_AT_LAG_MS = 2_000;
+
+  private static final long REFUSE_AT_LAG_MS = 15_000;
+
+  private record RequestId(long high, long low) {}
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final RecentChanges recent;
+  private final OpenSweeps sweeps;
+  private final Map<RequestId, Sequencer.Appended> inFlight = new HashMap<>();
+  private long nextId;
+  private long storeLagMs;
+  private String fullNode = "";
+  private long refusedForSpaceAt;
+
+  Admission(Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, OpenSweeps sweeps) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.recent = recent;
+    this.sweeps = sweeps;
+    nextId = state.nextId();
+  }
+
+  /** {@code fullNode} names a node whose disk is full, or is empty. */
+  void observe(long storeLagMs, String fullNode) {
+    this.storeLagMs = storeLagMs;
+    if (fullNode.isEmpty() && !this.fullNode.isEmpty()) {
+      refusedForSpaceAt = sequencer.newest();
+    }
+    this.fullNode = fullNode;
+  }
+
+  CommitCalls.Allocated allocate(CommitCalls.Allocate request) {
+    long first = nextId;
+    nextId += request.count();
+    sequencer.append(new LedgerRecord.Allocate(nextId)).await();
+    return new CommitCalls.Allocated(first);
+  }
+
+  Verdict propose(Propose proposal) {
+    if (storeLagMs > REFUSE_AT_LAG_MS) {
+      return new CommitCalls.Overloaded("stores are " + storeLagMs + " ms behind the log");
+    }
+    if (storeLagMs > SLOW_AT_LAG_MS) {
+      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    }
+    while (sweeps.sealsAny(proposal)) {
+      sweeps.awaitSealChange();
+    }
+    RequestKey key = proposal.commit().request();
+    if (inFlight.containsKey(idOf(key)) || state.requests().find(key) != null || !stillValid(proposal)) {
+      return recall(key);
+    }
+    if (proposal.grows() && !fullNode.isEmpty()) {
+      String node = fullNode;
+      Verdict verdict = recall(key);
+      return verdict instanceof CommitCalls.NotCommitted ? new CommitCalls.NoSpace(node) : verdict;
+    }
+    if (sequencer.overloaded()) {
+      return new CommitCalls.Overloaded("the ledger's queue is full");
+    }
+    return admit(proposal.commit());
+  }
+
+  /** Whether the request has committed, once any copy of it that was admitted has. */
+  Verdict recall(RequestKey key) {
+    RecentRequests.Known known = state.requests().find(key);
+    if (known == null) {
+      do {
+        sequencer.confirm();
+      } while (inFlight.containsKey(idOf(key)));
+      known = state.requests().find(key);
+    }
+    if (known == null) {
+      return new CommitCalls.NotCommitted(state.newest());
+    }
+    return known.content() == key.content() ? new CommitCalls.Committed(known.tid()) : new CommitCalls.IdReused(known.tid());
+  }
+
+  private boolean stillValid(Propose proposal) {
+    for (Write write : proposal.commit().writes()) {
+      if (write.id() >= state.nextId()) {
+        return false;
+      }
+    }
+    // A late copy of a proposal that was refused for space must not slip in afterwards.
+    return proposal.validatedAt() > refusedForSpaceAt && recent.stillValid(proposal);
+  }
+
+  private Verdict admit(Commit commit) {
+    Sequencer.Appended appended = sequencer.append(commit);
+    for (Write write : commit.writes()) {
+      recent.written(write.id(), appended.tid());
+    }
+    RequestId id = idOf(commit.request());
+    inFlight.put(id, appended);
+    appended.durable().whenDone(() -> inFlight.remove(id));
+    return new CommitCalls.Committed(appended.await());
+  }
+
+  private static RequestId idOf(RequestKey key) {
+    return new RequestId(key.high(), key.low());
+  }
+}

@@ -1,0 +1,146 @@
+package winnow.database.ledger.leader;
+
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.database.ledger.CommitCalls;
+import winnow.database.ledger.Founding;
+import winnow.model.message.Heartbeat;
+import winnow.model.Ids;
+import winnow.model.message.LedgerCalls;
+import winnow.model.log.LedgerRecord;
+import winnow.database.ledger.state.LedgerState;
+import java.util.List;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.model.log.Notice;
+import winnow.model.message.Order;
+import winnow.model.message.Outcome;
+import winnow.replica.Peers;
+import winnow.model.message.Request;
+import winnow.model.log.RequestKey;
+import winnow.database.placement.Roster;
+import winnow.model.message.Status;
+import java.util.function.Supplier;
+import winnow.model.message.SweepStep;
+import winnow.model.Topology;
+import winnow.runtime.Unavailable;
+import winnow.model.log.Write;
+import java.util.function.BiFunction;
+
+/** The ledger's leader for one term. It starts with no memory but the replayed state. */
+public final class Leader {
+  private static final long CUT_EVERY_MS = 1_000;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Peers peers;
+  private final Roster roster;
+  private final OpenSweeps sweeps;
+  private final Admission admission;
+  private final Steward steward;
+  private final Orders orders;
+  private final Sequencer.Appended firstRecord;
+
+  /** Passes each request to whichever leader the member has at the time. */
+  public static void serve(Network network, Supplier<Leader> current) {
+    route(network, current, CommitCalls.Propose.class, (leader, proposal) -> leader.admission.propose(proposal));
+    route(network, current, CommitCalls.Recall.class, (leader, recall) -> leader.admission.recall(recall.request()));
+    route(network, current, CommitCalls.Allocate.class, (leader, request) -> leader.admission.allocate(request));
+    route(network, current, SweepStep.class, (leader, step) -> leader.sweeps.step(step));
+    route(network, current, Order.Give.class, (leader, order) -> leader.orders.carryOut(order));
+    route(network, current, LedgerCalls.Submit.class, Leader::submit);
+    route(network, current, LedgerCalls.Heartbeats.class, Leader::hear);
+    route(network, current, LedgerCalls.GetNewest.class, (leader, _) -> leader.newest());
+    route(network, current, Status.Get.class, (leader, _) -> leader.status());
+  }
+
+  private static <Q extends Request<R>, R> void route(Network network, Supplier<Leader> current, Class<Q> type,
+      BiFunction<Leader, Q, R> handler) {
+    network.serve(type, request -> {
+      Leader leader = current.get();
+      leader.firstRecord.await();
+      return handler.apply(leader, request);
+    });
+  }
+
+  public Leader(Loop loop, Sequencer sequencer, LedgerState state, Peers peers, Founding founding) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.peers = peers;
+    if (state.position() == 0) {
+      found(sequencer, founding);
+    }
+    RecentChanges recent = new RecentChanges(sequencer.newest());
+    firstRecord = sequencer.append(new Notice.NewLeader());
+    Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
+    roster = new Roster(loop);
+    sweeps = new OpenSweeps(loop, sequencer, state, recent);
+    admission = new Admission(loop, sequencer, state, recent, sweeps);
+    steward = new Steward(sequencer, state, roster, founding);
+    orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
+
+    every(Timekeeper.TICK_MS, timekeeper::tick);
+    every(Timekeeper.TICK_MS, sweeps::expire);
+    every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
+    every(Heartbeat.INTERVAL_MS, () -> admission.observe(steward.storeLagMs(), steward.fullNode()));
+    every(Heartbeat.INTERVAL_MS, steward::place);
+    every(CUT_EVERY_MS, steward::cut);
+  }
+
+  public Sequencer sequencer() {
+    return sequencer;
+  }
+
+  public void stop() {
+    sequencer.stop();
+    sweeps.closeAll();
+  }
+
+  /** A new database's first records. They are small, so they commit as one batch. */
+  private static void found(Sequencer sequencer, Founding founding) {
+    sequencer.append(new Notice.Genesis(founding.partitions(), founding.graceMs()));
+    sequencer.append(tid -> new LedgerRecord.Placement(Topology.unplaced(tid, founding.partitions())));
+    sequencer.append(new Commit(new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
+  }
+
+  private void every(long pauseMs, Runnable duty) {
+    loop.spawn(() -> {
+      try {
+        firstRecord.await();
+        for (loop.sleep(pauseMs); !sequencer.stopped(); loop.sleep(pauseMs)) {
+          duty.run();
+        }
+      } catch (Unavailable e) {
+        // The term is over.
+      }
+    });
+  }
+
+  /** The state at the question is new enough, and stores have had longer to reach it. */
+  private LedgerCalls.Newest newest() {
+    LedgerCalls.Newest newest = state.newest();
+    sequencer.confirm();
+    return newest;
+  }
+
+  private Outcome submit(LedgerCalls.Submit request) {
+    Sequencer.Appended appended = switch (request.record()) {
+      case Notice.Pause pause -> sweeps.pause(pause);
+      case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _ -> sequencer.append(request.record());
+      default -> throw new Unavailable("only the ledger writes a " + request.record().getClass().getSimpleName());
+    };
+    return new Outcome.Accepted(appended.await());
+  }
+
+  private Request.Done hear(LedgerCalls.Heartbeats request) {
+    request.heartbeats().forEach(roster::hear);
+    return new Request.Done();
+  }
+
+  private Status status() {
+    steward.recordAnalysis();
+    return new StatusReport(state, roster, peers, sweeps.describe()).build();
+  }
+}

@@ -1,0 +1,236 @@
+package winnow.database.ledger.leader;
+
+import java.util.BitSet;
+import winnow.database.ledger.CommitCalls;
+import java.util.Comparator;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.database.ledger.state.LedgerState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.model.log.Notice;
+import winnow.model.message.Outcome;
+import winnow.runtime.Promise;
+import winnow.model.message.Status;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.SweepStep;
+import winnow.model.log.Write;
+import winnow.model.message.Outcome.Reason;
+
+/**
+ * The sets that sweeps have condemned, and their seals. They are disjoint, and live only in the
+ * leader's memory: a new leader's first record ends them all.
+ *
+ * <pre>
+ * (none) -Condemn-> open -Seal-> sealed -Execute-> (none)
+ *                   open <-Unseal, Condemn or time- sealed
+ * open, sealed -End, Pause or the lease-> (none)
+ * </pre>
+ */
+final class OpenSweeps {
+  private static final class Sweep {
+    final long id;
+    final long startedAt;
+    final long openedMs;
+    final IdSet members = new IdSet();
+    final BitSet partitions = new BitSet();
+    long lastTid;
+    long leaseUntilMs;
+    long sealUntilMs;
+    boolean sealed;
+    boolean awaitsApproval;
+    boolean approved;
+
+    Sweep(long id, long startedAt, long openedMs) {
+      this.id = id;
+      this.startedAt = startedAt;
+      this.openedMs = openedMs;
+    }
+  }
+
+  private static final Comparator<Sweep> AGE =
+      Comparator.<Sweep>comparingLong(sweep -> sweep.startedAt).thenComparingLong(sweep -> sweep.id);
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final RecentChanges recent;
+  private final Map<Long, Sweep> open = new LinkedHashMap<>();
+  private final IdSet held = new IdSet();
+  private final IdSet sealed = new IdSet();
+  private Promise<Boolean> sealChange = new Promise<>();
+  private boolean paused;
+
+  OpenSweeps(Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.recent = recent;
+    paused = !state.pauseReason().isEmpty();
+  }
+
+  Outcome step(SweepStep request) {
+    Sweep sweep = open.get(request.sweep());
+    if (paused) {
+      return new Outcome.Refused(Reason.PAUSED);
+    }
+    if (sweep == null && request.previous() == 0 && request.step() instanceof SweepStep.Condemn first) {
+      sweep = new Sweep(request.sweep(), first.startedAt(), loop.millis());
+    }
+    boolean chained = !(request.step() instanceof SweepStep.End || request.step() instanceof SweepStep.Renew);
+    if (sweep == null || (chained && request.previous() != sweep.lastTid)) {
+      return new Outcome.Refused(Reason.OUT_OF_TURN);
+    }
+    sweep.leaseUntilMs = loop.millis() + SweepStep.LEASE_MS;
+    return switch (request.step()) {
+      case SweepStep.Condemn condemn -> condemn(sweep, condemn.ids());
+      case SweepStep.Seal _ -> seal(sweep);
+      case SweepStep.Unseal _ -> {
+        unseal(sweep);
+        yield log(sweep, new SweepRecord.Unseal(sweep.id));
+      }
+      case SweepStep.Spare spare -> spare(sweep, spare.ids().and(sweep.members));
+      case SweepStep.Execute execute -> execute(sweep, execute);
+      case SweepStep.End _ -> log(sweep, end(sweep));
+      case SweepStep.Renew _ -> new Outcome.Accepted(sweep.lastTid);
+    };
+  }
+
+  /** Whether the commit writes or links a member of a sealed set. */
+  boolean sealsAny(CommitCalls.Propose proposal) {
+    for (Write write : proposal.commit().writes()) {
+      if (sealed.contains(write.id())) {
+        return true;
+      }
+    }
+    for (long id : proposal.linked()) {
+      if (sealed.contains(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void awaitSealChange() {
+    sealChange.await();
+  }
+
+  /** Lifts the seals and ends the sweeps whose time is up. */
+  void expire() {
+    for (Sweep sweep : List.copyOf(open.values())) {
+      if (loop.millis() >= sweep.leaseUntilMs) {
+        sequencer.append(end(sweep));
+      } else if (loop.millis() >= sweep.sealUntilMs) {
+        unseal(sweep);
+      }
+    }
+  }
+
+  Sequencer.Appended pause(Notice.Pause pause) {
+    paused = true;
+    closeAll();
+    return sequencer.append(pause);
+  }
+
+  Sequencer.Appended resume() {
+    paused = false;
+    return sequencer.append(new Notice.Resume());
+  }
+
+  /** Returns whether such a sweep is open. */
+  boolean approve(long id) {
+    Sweep sweep = open.get(id);
+    if (sweep != null) {
+      sweep.approved = true;
+    }
+    return sweep != null;
+  }
+
+  void closeAll() {
+    List.copyOf(open.values()).forEach(this::close);
+  }
+
+  List<Status.Sweep> describe() {
+    return open.values().stream().map(sweep -> new Status.Sweep(sweep.id, sweep.members.size(),
+        loop.millis() - sweep.openedMs, sweep.sealed, sweep.awaitsApproval)).toList();
+  }
+
+  private Outcome condemn(Sweep sweep, IdSet ids) {
+    if (ids.contains(Ids.ROOT)) {
+      return new Outcome.Refused(Reason.ROOT);
+    }
+    IdSet taken = ids.and(held).without(sweep.members);
+    if (!taken.isEmpty()) {
+      boolean older = open.values().stream().anyMatch(other -> AGE.compare(other, sweep) < 0 && other.members.intersects(taken));
+      return new Outcome.Refused(older ? Reason.OLDER_HOLDS : Reason.YOUNGER_HOLDS);
+    }
+    unseal(sweep); // A seal vouches only for the members that it has covered from its start.
+    open.put(sweep.id, sweep);
+    sweep.members.addAll(ids);
+    held.addAll(ids);
+    ids.forEachBlock(id -> sweep.partitions.set(state.topology().partitionOf(id)));
+    return log(sweep, new SweepRecord.Condemn(sweep.id, ids));
+  }
+
+  private Outcome seal(Sweep sweep) {
+    sweep.awaitsApproval = !sweep.approved && sweep.members.size() > state.sweepLimit();
+    if (sweep.awaitsApproval) {
+      return new Outcome.Refused(Reason.AWAITS_APPROVAL);
+    }
+    sweep.sealed = true;
+    sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
+    sealed.addAll(sweep.members);
+    return log(sweep, new SweepRecord.Seal(sweep.id));
+  }
+
+  private Outcome spare(Sweep sweep, IdSet ids) {
+    sweep.members.removeAll(ids);
+    held.removeAll(ids);
+    lift(ids);
+    return log(sweep, new SweepRecord.Spare(sweep.id, ids));
+  }
+
+  private Outcome execute(Sweep sweep, SweepStep.Execute execute) {
+    if (!sweep.sealed) {
+      return new Outcome.Refused(Reason.NOT_SEALED);
+    }
+    if (execute.horizon() > state.clock().time().floor()) {
+      return new Outcome.Refused(Reason.HORIZON_ABOVE_FLOOR);
+    }
+    recent.reclaimed(sweep.members);
+    close(sweep);
+    return log(sweep, new SweepRecord.Execute(sweep.id, sweep.members.size(), execute.bytes(), sweep.partitions.stream().toArray()));
+  }
+
+  private SweepRecord end(Sweep sweep) {
+    close(sweep);
+    return new SweepRecord.End(sweep.id, sweep.partitions.stream().toArray());
+  }
+
+  private void close(Sweep sweep) {
+    unseal(sweep);
+    held.removeAll(sweep.members);
+    open.remove(sweep.id);
+  }
+
+  private void unseal(Sweep sweep) {
+    if (sweep.sealed) {
+      sweep.sealed = false;
+      lift(sweep.members);
+    }
+  }
+
+  private void lift(IdSet ids) {
+    sealed.removeAll(ids);
+    sealChange.complete(true);
+    sealChange = new Promise<>();
+  }
+
+  private Outcome log(Sweep sweep, SweepRecord record) {
+    Sequencer.Appended appended = sequencer.append(record);
+    sweep.lastTid = appended.tid();
+    return new Outcome.Accepted(appended.await());
+  }
+}

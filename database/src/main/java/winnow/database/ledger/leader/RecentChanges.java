@@ -1,0 +1,72 @@
+package winnow.database.ledger.leader;
+
+import winnow.database.ledger.CommitCalls;
+import winnow.model.IdSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
+/**
+ * The leader's memory of what was written and reclaimed lately, which covers the time between a
+ * commit's validation and its admission. It has two generations, and drops the older as a whole.
+ */
+final class RecentChanges {
+  /** A generation's life. The memory reaches back at least this far. */
+  static final long GENERATION_MS = 10_000;
+
+  private record Generation(long after, Long2LongOpenHashMap written, IdSet reclaimed) {
+    Generation(long after, int expectedWrites) {
+      this(after, new Long2LongOpenHashMap(expectedWrites), new IdSet());
+    }
+  }
+
+  private Generation older;
+  private Generation newer;
+
+  /** Knows nothing up to {@code tid}. */
+  RecentChanges(long tid) {
+    older = new Generation(tid, 0);
+    newer = new Generation(tid, 0);
+  }
+
+  void age(long tid) {
+    older = newer;
+    newer = new Generation(tid, older.written().size());
+  }
+
+  void written(long id, long tid) {
+    newer.written().put(id, tid);
+  }
+
+  void reclaimed(IdSet ids) {
+    newer.reclaimed().addAll(ids);
+  }
+
+  /** Whether nothing that the validation relied on can have changed since. */
+  boolean stillValid(CommitCalls.Propose proposal) {
+    if (proposal.validatedAt() < older.after()) {
+      return false;
+    }
+    for (int i = 0; i < proposal.expected().length; i++) {
+      long id = proposal.expected()[i];
+      long written = lastWrite(id);
+      // Another partition's answer may be older than the very write that this commit builds on.
+      if ((written > proposal.validatedAt() && written != proposal.versions()[i]) || wasReclaimed(id)) {
+        return false;
+      }
+    }
+    for (long id : proposal.linked()) {
+      if (wasReclaimed(id)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long lastWrite(long id) {
+    long tid = newer.written().get(id);
+    return tid != 0 ? tid : older.written().get(id);
+  }
+
+  private boolean wasReclaimed(long id) {
+    return newer.reclaimed().contains(id) || older.reclaimed().contains(id);
+  }
+}

@@ -1,0 +1,167 @@
+package winnow.database.ledger.leader;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.database.ledger.Consensus;
+import winnow.model.log.Entry;
+import winnow.model.log.LogRecord;
+import java.util.function.LongFunction;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import java.util.stream.Stream;
+import winnow.model.log.SweepRecord;
+import winnow.runtime.Unavailable;
+
+/**
+ * Gives TIDs and turns records into batches, for one term.
+ *
+ * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
+ * That holds because a term's batches commit as a prefix, and the deciding state ends with the term.
+ * Only a few batches are in flight, so batches grow with the load and no timer is needed.
+ */
+public final class Sequencer {
+  private static final int MAX_IN_FLIGHT = 2;
+  private static final long BATCH_BYTES = 2 << 20;
+  private static final long MAX_QUEUED_BYTES = 192 << 20;
+
+  /** A record's place, and the moment at which a quorum has it. */
+  record Appended(long tid, Promise<Boolean> durable) {
+    /** In a fiber. Throws Unavailable if the term ends first, with the outcome unknown. */
+    long await() {
+      durable.await();
+      return tid;
+    }
+  }
+
+  private static final class Pending {
+    final Batch batch;
+    final Promise<Boolean> durable = new Promise<>();
+    long bytes;
+    long sentNanos;
+
+    Pending(long previous) {
+      batch = new Batch(previous, new ArrayList<>());
+    }
+  }
+
+  private final Loop loop;
+  private final Consensus consensus;
+  private final long term;
+  private final ArrayDeque<Pending> queued = new ArrayDeque<>();
+  private final ArrayDeque<Pending> inFlight = new ArrayDeque<>();
+  private long newest;
+  private long queuedBytes;
+  private long slowestNanos;
+  private boolean stopped;
+
+  public Sequencer(Loop loop, Consensus consensus, long term, long position) {
+    this.loop = loop;
+    this.consensus = consensus;
+    this.term = term;
+    newest = position;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  /** The batch that commits next, which spares the leader from decoding its own. */
+  public Batch oldestInFlight() {
+    return inFlight.getFirst().batch;
+  }
+
+  /** The oldest batch in flight has committed and been applied. */
+  public void committed() {
+    Pending done = inFlight.remove();
+    queuedBytes -= done.bytes;
+    slowestNanos = Math.max(slowestNanos, loop.nanos() - done.sentNanos);
+    done.durable.complete(true);
+    send();
+  }
+
+  /** The newest TID given, committed or not. */
+  long newest() {
+    return newest;
+  }
+
+  Appended append(LogRecord record) {
+    return append(_ -> record);
+  }
+
+  /** Appends a record that names its own TID. */
+  Appended append(LongFunction<LogRecord> recordAt) {
+    long tid = Math.max(newest + 1, loop.wallMicros());
+    LogRecord record = recordAt.apply(tid);
+    long bytes = roughSize(record);
+    Pending pending = room(bytes);
+    pending.batch.entries().add(new Entry(tid, record));
+    pending.bytes += bytes;
+    queuedBytes += bytes;
+    newest = tid;
+    return new Appended(tid, pending.durable);
+  }
+
+  /** In a fiber: waits for all appended so far, and for proof that this member led after the call. */
+  void confirm() {
+    room(0).durable.await();
+  }
+
+  boolean overloaded() {
+    return queuedBytes > MAX_QUEUED_BYTES;
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
+
+  /** How long the slowest batch since the last call took to commit. */
+  long takeSlowestMicros() {
+    long micros = slowestNanos / 1_000;
+    slowestNanos = 0;
+    return micros;
+  }
+
+  void stop() {
+    stopped = true;
+    Stream.concat(inFlight.stream(), queued.stream()).toList().forEach(pending -> pending.durable.fail(deposed()));
+    inFlight.clear();
+    queued.clear();
+  }
+
+  private Pending room(long bytes) {
+    if (stopped) {
+      throw deposed();
+    }
+    if (queued.isEmpty() || (bytes > 0 && queued.getLast().bytes + bytes > BATCH_BYTES)) {
+      queued.add(new Pending(newest));
+      loop.execute(this::send);
+    }
+    return queued.getLast();
+  }
+
+  private void send() {
+    while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT) {
+      Pending next = queued.remove();
+      next.sentNanos = loop.nanos();
+      inFlight.add(next);
+      consensus.append(term, next.batch.encode());
+    }
+  }
+
+  private static Unavailable deposed() {
+    return new Unavailable("the ledger's leader changed");
+  }
+
+  private static long roughSize(LogRecord record) {
+    return 64 + switch (record) {
+      case Commit commit -> commit.bytes();
+      case SweepRecord.Condemn condemn -> condemn.ids().size();
+      case SweepRecord.Spare spare -> spare.ids().size();
+      case CollectorRecord _ -> 16 << 10;
+      default -> 0;
+    };
+  }
+}

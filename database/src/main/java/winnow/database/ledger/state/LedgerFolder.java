@@ -1,0 +1,136 @@
+package winnow.database.ledger.state;
+
+import winnow.model.log.Batch;
+import winnow.database.ledger.Consensus;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.replica.stream.History;
+import winnow.runtime.KeyValues;
+import winnow.model.log.LedgerRecord;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.Unavailable;
+import winnow.database.ledger.state.LedgerTable.Head;
+
+/**
+ * Keeps a member's table on disk: opens it, saves it every second, and swaps in a peer's.
+ *
+ * <p>Tables are numbered. A copy goes into the next number and counts from the moment its head is
+ * written, so a crash leaves either the old state or the new.
+ */
+public final class LedgerFolder implements History {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerFolder.class);
+  private static final String FOLDER = "ledger";
+  private static final long SAVE_EVERY_MS = 1_000;
+
+  private final Loop loop;
+  private final Disk disk;
+  private final Consensus consensus;
+  private final StateCopy copies;
+  private volatile LedgerTable table;
+  private String path = "";
+  private long newestNumber;
+
+  public LedgerFolder(Loop loop, Network network, Disk disk, Consensus consensus) {
+    this.loop = loop;
+    this.disk = disk;
+    this.consensus = consensus;
+    table = openNewest();
+    copies = new StateCopy(loop, network, this::table);
+    loop.repeat(SAVE_EVERY_MS, this::save);
+  }
+
+  public LedgerTable table() {
+    return table;
+  }
+
+  /** In a fiber: durably replaces the table with that of the member at {@code address}. */
+  public void copyFrom(String address) {
+    String target = nextPath();
+    KeyValues rows = disk.openKeyValues(target);
+    Head head;
+    try {
+      head = copies.fetch(address, rows);
+    } catch (Unavailable e) {
+      discard(rows, target);
+      throw e;
+    }
+    discard(table.rows(), path);
+    table = new LedgerTable(consensus, rows, head);
+    path = target;
+    LOG.info("copied the ledger's state at TID {} from {}", head.state().position(), address);
+  }
+
+  @Override
+  public @Nullable List<Batch> after(long tid, boolean bodies, int maxBytes) {
+    try {
+      return table.log().after(tid, bodies, maxBytes);
+    } catch (Damaged e) {
+      LOG.error("the archive after TID {} is damaged; readers must use another member", tid, e);
+      return null;
+    }
+  }
+
+  private void save() {
+    LedgerTable saving = table;
+    try {
+      if (!copies.pinsLog()) {
+        LedgerRecord.Cut cut = saving.state().cut();
+        loop.awaitOffloaded(() -> saving.log().cut(cut));
+      }
+      saving.save(loop);
+    } catch (Damaged e) {
+      // The node stops, and its next start takes the state from a peer.
+      discard(table.rows(), path);
+      throw e;
+    }
+  }
+
+  private LedgerTable openNewest() {
+    LedgerTable newest = null;
+    for (String name : disk.list(FOLDER).reversed()) {
+      newestNumber = Math.max(newestNumber, Long.parseLong(name));
+      String candidate = FOLDER + "/" + name;
+      if (newest == null && (newest = openWhole(candidate)) != null) {
+        path = candidate;
+      } else {
+        disk.delete(candidate);
+      }
+    }
+    if (newest != null) {
+      return newest;
+    }
+    path = nextPath();
+    return new LedgerTable(consensus, disk.openKeyValues(path), Head.START);
+  }
+
+  private @Nullable LedgerTable openWhole(String candidate) {
+    KeyValues rows = null;
+    try {
+      rows = disk.openKeyValues(candidate);
+      byte[] head = rows.get(LedgerTable.HEAD_KEY);
+      if (head != null) {
+        return new LedgerTable(consensus, rows, Head.decode(head));
+      }
+    } catch (Damaged e) {
+      LOG.error("{} is damaged; this member takes its state from the log or a peer", candidate, e);
+    }
+    if (rows != null) {
+      rows.close();
+    }
+    return null;
+  }
+
+  private String nextPath() {
+    return String.format(java.util.Locale.ROOT, "%s/%08d", FOLDER, ++newestNumber);
+  }
+
+  private void discard(KeyValues rows, String folder) {
+    rows.close();
+    disk.delete(folder);
+  }
+}

@@ -1,0 +1,179 @@
+package winnow.database.ledger.state;
+
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.Ids;
+import winnow.model.message.LedgerCalls;
+import winnow.model.log.LedgerRecord;
+import java.util.List;
+import java.util.Map;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.model.Topology;
+import java.util.TreeMap;
+import winnow.model.log.LedgerRecord.Analysed;
+import winnow.model.log.LedgerRecord.Cut;
+import winnow.model.log.LedgerRecord.Hold;
+
+/** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
+public final class LedgerState {
+  private static final long DEFAULT_SWEEP_LIMIT = 500_000_000;
+
+  /** Counts over the database's life. */
+  public record Totals(long commits, long objectsReclaimed, long bytesReclaimed) {}
+
+  /** The last audit's end, and its findings if it had any. */
+  public record LastAudit(long clockMs, String findings) {}
+
+  record Saved(long position, long lastCommit, long nextId, GraceClock.Saved clock, List<Hold> holds,
+      String pauseReason, long sweepLimit, Totals totals, Topology topology, Cut cut, Analysed analysed,
+      LastAudit lastAudit) {
+    static final Saved START = new Saved(0, 0, Ids.FIRST, GraceClock.Saved.START, List.of(), "", DEFAULT_SWEEP_LIMIT,
+        new Totals(0, 0, 0), Topology.unplaced(0, 0), new Cut(0, 0), new Analysed(0, 0, 0), new LastAudit(0, ""));
+  }
+
+  private final RecentRequests requests;
+  private final GraceClock clock;
+  private final Map<String, Hold> holds = new TreeMap<>();
+  private long position;
+  private long lastCommit;
+  private long nextId;
+  private String pauseReason;
+  private long sweepLimit;
+  private Totals totals;
+  private Topology topology;
+  private Cut cut;
+  private Analysed analysed;
+  private LastAudit lastAudit;
+
+  LedgerState(Saved saved, RecentRequests requests) {
+    this.requests = requests;
+    clock = new GraceClock(saved.clock());
+    saved.holds().forEach(hold -> holds.put(hold.name(), hold));
+    position = saved.position();
+    lastCommit = saved.lastCommit();
+    nextId = saved.nextId();
+    pauseReason = saved.pauseReason();
+    sweepLimit = saved.sweepLimit();
+    totals = saved.totals();
+    topology = saved.topology();
+    cut = saved.cut();
+    analysed = saved.analysed();
+    lastAudit = saved.lastAudit();
+  }
+
+  Saved save() {
+    return new Saved(position, lastCommit, nextId, clock.save(), holds(), pauseReason, sweepLimit, totals, topology, cut,
+        analysed, lastAudit);
+  }
+
+  void apply(Batch batch) {
+    if (batch.previous() != position) {
+      throw new IllegalStateException("the log has a gap: this member is at " + position + " and the next batch follows "
+          + batch.previous() + "; empty this member's folder and start it again");
+    }
+    for (Entry entry : batch.entries()) {
+      position = entry.tid();
+      switch (entry.record()) {
+        case Commit commit -> {
+          lastCommit = position;
+          totals = new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
+          requests.add(commit.request(), position);
+        }
+        case SweepRecord.Execute execute -> totals = new Totals(totals.commits(),
+            totals.objectsReclaimed() + execute.objects(), totals.bytesReclaimed() + execute.bytes());
+        case Notice notice -> apply(notice);
+        case LedgerRecord record -> apply(record);
+        case SweepRecord _, CollectorRecord _ -> {}
+      }
+    }
+  }
+
+  private void apply(Notice notice) {
+    switch (notice) {
+      case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
+      case Notice.Tick tick -> {
+        clock.apply(position, tick, lastCommit);
+        holds.values().removeIf(hold -> hold.untilMs() <= tick.clockMs());
+      }
+      case Notice.Pause pause -> pauseReason = pause.reason();
+      case Notice.Resume _ -> pauseReason = "";
+      case Notice.NewLeader _, Notice.Marker _ -> {}
+    }
+  }
+
+  private void apply(LedgerRecord record) {
+    switch (record) {
+      case LedgerRecord.Allocate allocate -> nextId = allocate.nextId();
+      case LedgerRecord.Placement placement -> topology = placement.topology();
+      case Cut next -> cut = next;
+      case Hold hold -> holds.put(hold.name(), hold);
+      case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
+      case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
+      case LedgerRecord.SetSweepLimit limit -> sweepLimit = limit.objects();
+      case Analysed next -> analysed = new Analysed(Math.max(analysed.position(), next.position()),
+          Math.max(analysed.clockMs(), next.clockMs()), Math.max(analysed.settledMs(), next.settledMs()));
+      case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
+    }
+  }
+
+  public LedgerCalls.Newest newest() {
+    return new LedgerCalls.Newest(position, lastCommit, clock.time().oldestSnapshot(), nextId, analysed.position(),
+        clockMs() - lastAudit.clockMs());
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long nextId() {
+    return nextId;
+  }
+
+  public RecentRequests requests() {
+    return requests;
+  }
+
+  public GraceClock clock() {
+    return clock;
+  }
+
+  public long clockMs() {
+    return clock.time().clockMs();
+  }
+
+  public List<Hold> holds() {
+    return List.copyOf(holds.values());
+  }
+
+  /** Empty unless reclaiming is paused. */
+  public String pauseReason() {
+    return pauseReason;
+  }
+
+  public long sweepLimit() {
+    return sweepLimit;
+  }
+
+  public Totals totals() {
+    return totals;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public Cut cut() {
+    return cut;
+  }
+
+  public Analysed analysed() {
+    return analysed;
+  }
+
+  public LastAudit lastAudit() {
+    return lastAudit;
+  }
+}

@@ -1,0 +1,134 @@
+package winnow.database.ledger.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import winnow.model.log.Batch;
+import winnow.model.codec.Codec;
+import winnow.database.ledger.Consensus;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import java.util.List;
+import winnow.runtime.Loop;
+import winnow.model.codec.Malformed;
+import winnow.database.ledger.Consensus.Place;
+
+/**
+ * A member's state and the table that it is saved in: one head row, and a row of request ids for
+ * each save. A table without a head is an unfinished copy.
+ */
+public final class LedgerTable {
+  /** The interface promises ten minutes. The rest covers a tick that was under way. */
+  private static final long REQUEST_LIFE_MS = 605_000;
+
+  private static final int FORMAT = 1;
+  private static final char REQUESTS = 'r';
+  private static final Codec<Head> HEAD = Codec.of(Head.class);
+  private static final Codec<Requests> REQUESTS_ROW = Codec.of(Requests.class);
+
+  static final byte[] HEAD_KEY = Keys.of('h');
+
+  record Head(Place place, LedgerState.Saved state, RetainedLog.Saved log) {
+    static final Head START = at(Place.START, LedgerState.Saved.START, 0);
+
+    /** The head of a member whose consensus log has nothing up to {@code place}. */
+    static Head at(Place place, LedgerState.Saved state, long archivedAfter) {
+      return new Head(place, state,
+          new RetainedLog.Saved(List.of(new RetainedLog.Mark(state.position(), place.index() + 1)), archivedAfter));
+    }
+
+    static Head decode(byte[] row) {
+      Decoder in = new Decoder(row);
+      long format = in.number();
+      if (format != FORMAT) {
+        throw new Malformed("the ledger's state has format " + format + " and this version reads format " + FORMAT
+            + "; upgrade this node");
+      }
+      return HEAD.read(in);
+    }
+
+    KeyValues.Change toRow() {
+      Encoder out = new Encoder().number(FORMAT);
+      HEAD.write(out, this);
+      return new KeyValues.Change(HEAD_KEY, out.toArray());
+    }
+  }
+
+  private record Requests(long clockMs, long[] entries) {}
+
+  private record RequestsRow(long tid, long clockMs) {}
+
+  private final Consensus consensus;
+  private final KeyValues table;
+  private final RecentRequests requests = new RecentRequests();
+  private final ArrayDeque<RequestsRow> requestRows = new ArrayDeque<>();
+  private final LedgerState state;
+  private final RetainedLog log;
+  private Place place;
+
+  LedgerTable(Consensus consensus, KeyValues table, Head head) {
+    this.consensus = consensus;
+    this.table = table;
+    place = head.place();
+    state = new LedgerState(head.state(), requests);
+    log = new RetainedLog(consensus, table, head.log());
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
+      while (scan.next()) {
+        Requests row = REQUESTS_ROW.decode(scan.value());
+        requests.restore(row.entries());
+        requestRows.add(new RequestsRow(Keys.number(scan.key(), 0), row.clockMs()));
+      }
+    }
+  }
+
+  public LedgerState state() {
+    return state;
+  }
+
+  public Place place() {
+    return place;
+  }
+
+  public void apply(Place at, Batch batch, int bytes) {
+    state.apply(batch);
+    place = at;
+    log.applied(state.position(), at.index(), bytes);
+  }
+
+  RetainedLog log() {
+    return log;
+  }
+
+  KeyValues rows() {
+    return table;
+  }
+
+  /** In a fiber: saves the state, and only then lets consensus drop what the state no longer uses. */
+  void save(Loop loop) {
+    Head head = new Head(place, state.save(), log.save());
+    List<KeyValues.Change> changes = requestChanges();
+    loop.awaitOffloaded(() -> {
+      changes.add(head.toRow());
+      table.write(changes);
+    });
+    consensus.release(head.place(), head.log().marks().getFirst().index() - 1);
+  }
+
+  private List<KeyValues.Change> requestChanges() {
+    List<KeyValues.Change> changes = new ArrayList<>();
+    long now = state.clockMs();
+    while (!requestRows.isEmpty() && now - requestRows.getFirst().clockMs() > REQUEST_LIFE_MS) {
+      long tid = requestRows.remove().tid();
+      requests.forgetThrough(tid);
+      changes.add(new KeyValues.Change(Keys.of(REQUESTS, tid), null));
+    }
+    long[] entries = requests.takeUnsaved();
+    if (entries.length > 0) {
+      requestRows.add(new RequestsRow(state.position(), now));
+      changes.add(new KeyValues.Change(Keys.of(REQUESTS, state.position()), REQUESTS_ROW.encode(new Requests(now, entries))));
+    }
+    return changes;
+  }
+}

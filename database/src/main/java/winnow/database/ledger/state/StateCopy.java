@@ -1,0 +1,135 @@
+package winnow.database.ledger.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import winnow.model.log.Batch;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.model.log.LedgerRecord;
+import java.util.List;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.runtime.Network;
+import java.util.Objects;
+import winnow.model.message.Request;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+import winnow.runtime.Unavailable;
+import winnow.database.ledger.state.LedgerTable.Head;
+
+/**
+ * Copies one member's saved state to another whose log is too far behind.
+ *
+ * <p>The copy includes the log between the cut and the saved state. Stores may not have those
+ * commits yet, and the new member must count as one of their copies.
+ */
+final class StateCopy {
+  private static final long LEASE_MS = 15_000;
+  private static final byte[] NO_MORE = {(byte) 0xFF};
+
+  record Row(byte[] key, byte[] value) {}
+
+  /** The first request of a copy freezes the rows. */
+  record GetRows(long copy, byte[] from) implements Request<RowPage> {}
+
+  record RowPage(List<Row> rows) {}
+
+  record GetLog(long copy, long after) implements Request<RetainedLog.Page> {}
+
+  private record Frozen(LedgerTable source, KeyValues.Snapshot rows, long untilMs) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final Supplier<LedgerTable> current;
+  private final Map<Long, Frozen> copies = new TreeMap<>();
+
+  StateCopy(Loop loop, Network network, Supplier<LedgerTable> current) {
+    this.loop = loop;
+    this.network = network;
+    this.current = current;
+    network.serve(GetRows.class, this::rows);
+    network.serve(GetLog.class, this::log);
+  }
+
+  /** Ends the copies whose lease ran out, and returns whether any other still needs the log. */
+  boolean pinsLog() {
+    for (long copy : List.copyOf(copies.keySet())) {
+      if (Objects.requireNonNull(copies.get(copy)).untilMs() < loop.millis()) {
+        Objects.requireNonNull(copies.remove(copy)).rows().close();
+      }
+    }
+    return !copies.isEmpty();
+  }
+
+  /** In a fiber: fills the empty {@code table} from the member at {@code address}, head last. */
+  Head fetch(String address, KeyValues table) {
+    long copy = loop.random().nextLong();
+    Head head = null;
+    byte[] from = new byte[0];
+    for (List<Row> rows; !(rows = ask(address, new GetRows(copy, from)).rows()).isEmpty(); ) {
+      List<KeyValues.Change> changes = new ArrayList<>();
+      for (Row row : rows) {
+        if (Arrays.equals(row.key(), LedgerTable.HEAD_KEY)) {
+          head = Head.decode(row.value());
+        } else {
+          changes.add(new KeyValues.Change(row.key(), row.value()));
+        }
+      }
+      loop.awaitOffloaded(() -> table.write(changes));
+      from = Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
+    }
+    if (head == null) {
+      throw new Unavailable(address + " has saved no state yet");
+    }
+    LedgerRecord.Cut cut = head.state().cut();
+    long after = Math.max(head.log().marks().getFirst().tid(), Math.min(cut.stores(), cut.index()));
+    while (after < head.state().position()) {
+      RetainedLog.Page page = ask(address, new GetLog(copy, after));
+      loop.awaitOffloaded(() -> table.write(List.of(page.toRow())));
+      after = page.last();
+    }
+    Head own = Head.at(head.place(), head.state(), head.log().archivedAfter());
+    loop.awaitOffloaded(() -> table.write(List.of(own.toRow())));
+    return own;
+  }
+
+  private <R> R ask(String address, Request<R> request) {
+    return network.call(address, request, LEASE_MS).await();
+  }
+
+  private RowPage rows(GetRows request) {
+    if (request.from().length == 0 && !copies.containsKey(request.copy())) {
+      LedgerTable source = current.get();
+      copies.put(request.copy(), new Frozen(source, source.rows().snapshot(), 0));
+    }
+    KeyValueReader frozen = renew(request.copy()).rows();
+    return loop.offload(() -> {
+      List<Row> rows = new ArrayList<>();
+      try (KeyValueReader.Scan scan = frozen.scan(request.from(), NO_MORE)) {
+        for (long bytes = 0; bytes < RetainedLog.PAGE_BYTES && scan.next(); bytes += rows.getLast().value().length) {
+          rows.add(new Row(scan.key(), scan.value()));
+        }
+      }
+      return new RowPage(rows);
+    }).await();
+  }
+
+  private RetainedLog.Page log(GetLog request) {
+    RetainedLog log = renew(request.copy()).source().log();
+    return loop.offload(() -> {
+      List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
+      if (batches == null || batches.isEmpty()) {
+        throw new Unavailable("the log after " + request.after() + " was cut during the copy");
+      }
+      return new RetainedLog.Page(true, batches);
+    }).await();
+  }
+
+  private Frozen renew(long copy) {
+    Frozen frozen = copies.computeIfPresent(copy, (_, old) -> new Frozen(old.source(), old.rows(), loop.millis() + LEASE_MS));
+    if (frozen == null) {
+      throw new Unavailable("the copy's lease ran out");
+    }
+    return frozen;
+  }
+}

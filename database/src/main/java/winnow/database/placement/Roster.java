@@ -1,0 +1,107 @@
+package winnow.database.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import winnow.model.message.Heartbeat;
+import java.util.stream.IntStream;
+import java.util.List;
+import winnow.runtime.Loop;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Role;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import winnow.model.Topology;
+import java.util.TreeMap;
+import winnow.model.message.Heartbeat.Progress;
+
+/** What the leader has heard from each node in its term. A node not yet heard is silent since then. */
+public final class Roster {
+  /** A node that is silent this long is down. */
+  public static final long DOWN_MS = 2_000;
+
+  /** A copy that is at most this far behind the log's clock is caught up. */
+  private static final long CAUGHT_UP_MS = 3_000;
+
+  private record Heard(Heartbeat heartbeat, long atMs, Map<Integer, Progress> replicas, Set<Long> replaced) {}
+
+  private final Loop loop;
+  private final long startMs;
+  private final Map<String, Heard> nodes = new TreeMap<>();
+
+  public Roster(Loop loop) {
+    this.loop = loop;
+    startMs = loop.millis();
+  }
+
+  /** Ignores a heartbeat that was overtaken: a restart voids all that the node said before. */
+  public void hear(Heartbeat heartbeat) {
+    String name = heartbeat.member().name();
+    Heard last = nodes.get(name);
+    Set<Long> replaced = last == null ? new HashSet<>() : last.replaced();
+    if (last != null && last.heartbeat().incarnation() == heartbeat.incarnation()) {
+      if (heartbeat.sequence() <= last.heartbeat().sequence()) {
+        return;
+      }
+    } else if (last != null) {
+      if (replaced.contains(heartbeat.incarnation()) && isUp(name)) {
+        return;
+      }
+      replaced.add(last.heartbeat().incarnation());
+    }
+    Map<Integer, Progress> replicas = new HashMap<>();
+    heartbeat.replicas().forEach(progress -> replicas.put(progress.partition(), progress));
+    nodes.put(name, new Heard(heartbeat, loop.millis(), replicas, replaced));
+  }
+
+  public long silentMs(String name) {
+    Heard heard = nodes.get(name);
+    return loop.millis() - (heard == null ? startMs : heard.atMs());
+  }
+
+  public boolean isUp(String name) {
+    return nodes.containsKey(name) && silentMs(name) < DOWN_MS;
+  }
+
+  /** The newest heartbeat of each node that is up, by name. */
+  public List<Heartbeat> up() {
+    long now = loop.millis();
+    return nodes.values().stream().filter(heard -> now - heard.atMs() < DOWN_MS).map(Heard::heartbeat).toList();
+  }
+
+  public @Nullable Heartbeat last(String name) {
+    Heard heard = nodes.get(name);
+    return heard == null ? null : heard.heartbeat();
+  }
+
+  /** The last that the node said of its copy, however long ago. */
+  public @Nullable Progress progress(String name, int partition) {
+    Heard heard = nodes.get(name);
+    return heard == null ? null : heard.replicas().get(partition);
+  }
+
+  public boolean caughtUp(String name, int partition, long clockMs) {
+    Progress progress = progress(name, partition);
+    return progress != null && isUp(name) && progress.serving() && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
+  }
+
+  /** The last report of each copy of a partition that was serving then. */
+  public List<Progress> serving(Topology topology, Role role, int partition) {
+    List<Progress> reports = new ArrayList<>();
+    for (Topology.Node node : topology.copies(role, partition)) {
+      Progress progress = progress(node.member().name(), partition);
+      if (progress != null && progress.serving()) {
+        reports.add(progress);
+      }
+    }
+    return reports;
+  }
+
+  /** The least, over partitions, of the best copy's figure. A partition with no report gives 0. */
+  public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure) {
+    return IntStream.range(0, topology.partitions())
+        .mapToLong(partition -> serving(topology, role, partition).stream().mapToLong(figure).max().orElse(0))
+        .min().orElse(0);
+  }
+}
