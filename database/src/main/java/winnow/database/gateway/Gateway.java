@@ -57,15 +57,11 @@ public final class Gateway implements Database {
 
   @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
-    Limits.checkReferrers(id, limit);
+    Limits.checkReferrers(id, from, limit);
     return refusing(() -> {
       Newest newest = newestPosition.ask();
-      // Ids end at Long.MAX_VALUE, so nothing comes after it.
-      if (from < 0) {
-        return new IndexCalls.Referrers(Math.min(newest.analysed(), newest.lastCommit()), new long[0]);
-      }
       IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR,
-          new IndexCalls.GetReferrers(cluster.topology().partitionOf(id), newest.analysed(), id, from, (int) limit));
+          new IndexCalls.GetReferrers(cluster.topology().partitionOf(id), id, from, (int) limit));
       // Clients know only the TIDs of commits.
       long lastCommit = (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
       return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());

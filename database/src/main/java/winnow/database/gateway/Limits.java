@@ -22,7 +22,8 @@ final class Limits {
     }
   }
 
-  static void checkReferrers(long id, long limit) {
+  static void checkReferrers(long id, long from, long limit) {
+    inRange(from, "the id that follows after,");
     inRange(id, "id");
     if (limit < 1) {
       throw invalid("limit must be at least 1");
