@@ -1,16 +1,16 @@
 package winnow.database.gateway;
 
-import java.nio.ByteBuffer;
-import winnow.replica.Cluster;
-import winnow.database.ledger.CommitCalls;
-import winnow.runtime.Loop;
-import winnow.model.message.Request;
-import winnow.model.log.RequestKey;
-import java.nio.charset.StandardCharsets;
-import winnow.runtime.Unavailable;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import winnow.database.ledger.CommitCalls;
+import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Request;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
 
 /** Takes a commit through validation and the ledger, validating again as often as it must. */
 final class Commits {
@@ -32,9 +32,10 @@ final class Commits {
     long deadline = loop.millis() + GIVE_UP_MS;
     Newest fresh = null;
     while (loop.millis() < deadline) {
-      Validation validation = fresh == null
-          ? new Validation(loop, cluster, transaction, firstNeed(transaction), Long.MAX_VALUE)
-          : new Validation(loop, cluster, transaction, fresh.position(), fresh.nextId());
+      Validation validation =
+          fresh == null
+              ? new Validation(loop, cluster, transaction, firstNeed(transaction), Long.MAX_VALUE)
+              : new Validation(loop, cluster, transaction, fresh.position(), fresh.nextId());
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
@@ -55,17 +56,27 @@ final class Commits {
           }
           fresh = answer.newest();
         }
-        case CommitCalls.IdReused reused -> throw new Refusal(Refusal.Code.INVALID,
-            "this requestId committed at " + reused.tid() + " with other content; give each commit its own");
-        case CommitCalls.NoSpace full -> throw new Refusal(Refusal.Code.NO_SPACE, "the disk of " + full.node()
-            + " is full; only commits that add no data are taken until space is reclaimed or added");
+        case CommitCalls.IdReused reused ->
+            throw new Refusal(
+                Refusal.Code.INVALID,
+                "this requestId committed at "
+                    + reused.tid()
+                    + " with other content; give each commit its own");
+        case CommitCalls.NoSpace full ->
+            throw new Refusal(
+                Refusal.Code.NO_SPACE,
+                "the disk of "
+                    + full.node()
+                    + " is full; only commits that add no data are taken until space is reclaimed or added");
         case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
       }
     }
     throw new Unavailable("the commit could not be validated in time");
   }
 
-  /** A store that is behind a version that the client has seen would only report a false conflict. */
+  /**
+   * A store that is behind a version that the client has seen would only report a false conflict.
+   */
   private long firstNeed(Api.Transaction transaction) {
     long newestSeen = 0;
     for (Api.Put put : transaction.writes()) {
@@ -78,10 +89,16 @@ final class Commits {
   }
 
   private static RequestKey keyOf(Api.Transaction transaction) {
-    ByteBuffer id = ByteBuffer.wrap(Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
+    ByteBuffer id =
+        ByteBuffer.wrap(
+            Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
     Hasher content = Hashing.murmur3_128().newHasher().putInt(transaction.writes().size());
     for (Api.Put put : transaction.writes()) {
-      content.putLong(put.id()).putLong(put.version()).putInt(put.refs().length).putInt(put.body().length);
+      content
+          .putLong(put.id())
+          .putLong(put.version())
+          .putInt(put.refs().length)
+          .putInt(put.body().length);
       for (long ref : put.refs()) {
         content.putLong(ref);
       }

@@ -1,18 +1,18 @@
 package winnow.database.gateway;
 
-import winnow.model.message.AuditCalls;
-import winnow.replica.Cluster;
+import java.util.function.Supplier;
 import winnow.database.ledger.CommitCalls;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.AuditCalls;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import winnow.model.message.Order;
-import winnow.model.Role;
-import winnow.model.message.Status;
-import java.util.function.Supplier;
-import winnow.model.Topology;
 import winnow.runtime.Unavailable;
-import winnow.model.message.LedgerCalls.Newest;
 
 /** The public interface on one loop. It holds no state that matters, so any gateway will do. */
 public final class Gateway implements Database {
@@ -58,14 +58,19 @@ public final class Gateway implements Database {
   @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
     Limits.checkReferrers(id, from, limit);
-    return refusing(() -> {
-      Newest newest = newestPosition.ask();
-      IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR,
-          new IndexCalls.GetReferrers(cluster.topology().partitionOf(id), id, from, (int) limit));
-      // Clients know only the TIDs of commits.
-      long lastCommit = (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
-      return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());
-    });
+    return refusing(
+        () -> {
+          Newest newest = newestPosition.ask();
+          IndexCalls.Referrers page =
+              cluster.askCopy(
+                  Role.COLLECTOR,
+                  new IndexCalls.GetReferrers(
+                      cluster.topology().partitionOf(id), id, from, (int) limit));
+          // Clients know only the TIDs of commits.
+          long lastCommit =
+              (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
+          return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());
+        });
   }
 
   @Override
@@ -83,31 +88,33 @@ public final class Gateway implements Database {
 
   @Override
   public AuditCalls.Findings audit() {
-    return refusing(() -> {
-      Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
-      for (Topology.Node node : cluster.topology().nodes(Role.COLLECTOR)) {
-        if (node.up()) {
-          AuditCalls.Progress end;
-          try {
-            end = auditOn(node.member().address());
-          } catch (Unavailable e) {
-            failure = e;
-            continue;
+    return refusing(
+        () -> {
+          Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
+          for (Topology.Node node : cluster.topology().nodes(Role.COLLECTOR)) {
+            if (node.up()) {
+              AuditCalls.Progress end;
+              try {
+                end = auditOn(node.member().address());
+              } catch (Unavailable e) {
+                failure = e;
+                continue;
+              }
+              if (end instanceof AuditCalls.Failed failed) {
+                throw new Unavailable("the audit did not finish: " + failed.reason());
+              }
+              return (AuditCalls.Findings) end;
+            }
           }
-          if (end instanceof AuditCalls.Failed failed) {
-            throw new Unavailable("the audit did not finish: " + failed.reason());
-          }
-          return (AuditCalls.Findings) end;
-        }
-      }
-      throw failure;
-    });
+          throw failure;
+        });
   }
 
   private AuditCalls.Progress auditOn(String address) {
     AuditCalls.Poll poll = new AuditCalls.Poll(loop.random().nextLong());
     while (true) {
-      AuditCalls.Progress progress = network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
+      AuditCalls.Progress progress =
+          network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
       if (!(progress instanceof AuditCalls.Running)) {
         return progress;
       }

@@ -33,7 +33,8 @@ final class Limits {
 
   static void checkCommit(Api.Transaction transaction) {
     if (transaction.requestId().isEmpty()) {
-      throw invalid("requestId is missing: give each commit a unique text, and the same one when you send it again");
+      throw invalid(
+          "requestId is missing: give each commit a unique text, and the same one when you send it again");
     }
     atMost(transaction.requestId().length(), Api.MAX_REQUEST_ID_CHARS, "characters in a requestId");
     atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
@@ -61,13 +62,19 @@ final class Limits {
 
   static void atMost(long amount, long limit, String what, long... ids) {
     if (amount > limit) {
-      throw new Refusal(Refusal.Code.TOO_LARGE, amount + " " + what + "; the limit is " + limit, ids);
+      throw new Refusal(
+          Refusal.Code.TOO_LARGE, amount + " " + what + "; the limit is " + limit, ids);
     }
   }
 
   private static void inRange(long number, String what) {
     if (number < 0) {
-      throw invalid(what + " " + Long.toUnsignedString(number) + " is out of range: the largest is " + Long.MAX_VALUE);
+      throw invalid(
+          what
+              + " "
+              + Long.toUnsignedString(number)
+              + " is out of range: the largest is "
+              + Long.MAX_VALUE);
     }
   }
 

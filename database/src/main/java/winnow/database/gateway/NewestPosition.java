@@ -1,12 +1,12 @@
 package winnow.database.gateway;
 
-import winnow.replica.Cluster;
-import winnow.model.message.LedgerCalls;
-import winnow.runtime.Loop;
 import org.jspecify.annotations.Nullable;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
-import winnow.model.message.LedgerCalls.Newest;
 
 /**
  * Asks the ledger where the log ends, once for many callers. A caller never shares a question that

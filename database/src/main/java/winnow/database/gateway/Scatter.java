@@ -1,15 +1,15 @@
 package winnow.database.gateway;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import winnow.model.Ids;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import winnow.runtime.Loop;
 import java.util.Map;
-import winnow.runtime.Promise;
 import java.util.TreeMap;
+import winnow.model.Ids;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Asks the partitions of some ids at once, and returns their answers in the order of the ids. */
@@ -29,24 +29,26 @@ final class Scatter {
     }
     List<T> answers = new ArrayList<>(Collections.nCopies(ids.length, null));
     List<Promise<Boolean>> asked = new ArrayList<>();
-    shares.forEach((partition, share) -> {
-      Promise<Boolean> done = new Promise<>();
-      asked.add(done);
-      loop.spawn(() -> {
-        int[] positions = share.toIntArray();
-        long[] own = new long[positions.length];
-        Arrays.setAll(own, i -> ids[positions[i]]);
-        try {
-          List<T> part = question.ask(partition, own, positions);
-          for (int i = 0; i < positions.length; i++) {
-            answers.set(positions[i], part.get(i));
-          }
-          done.complete(true);
-        } catch (Unavailable | Refusal e) {
-          done.fail(e);
-        }
-      });
-    });
+    shares.forEach(
+        (partition, share) -> {
+          Promise<Boolean> done = new Promise<>();
+          asked.add(done);
+          loop.spawn(
+              () -> {
+                int[] positions = share.toIntArray();
+                long[] own = new long[positions.length];
+                Arrays.setAll(own, i -> ids[positions[i]]);
+                try {
+                  List<T> part = question.ask(partition, own, positions);
+                  for (int i = 0; i < positions.length; i++) {
+                    answers.set(positions[i], part.get(i));
+                  }
+                  done.complete(true);
+                } catch (Unavailable | Refusal e) {
+                  done.fail(e);
+                }
+              });
+        });
     Promise.awaitAll(asked);
     return answers;
   }

@@ -1,17 +1,17 @@
 package winnow.database.gateway;
 
-import winnow.replica.Cluster;
 import java.util.List;
 import java.util.function.LongFunction;
-import winnow.runtime.Loop;
-import winnow.runtime.Promise;
-import winnow.model.Role;
-import winnow.model.message.StoreCalls;
 import java.util.function.Supplier;
-import winnow.runtime.Unavailable;
+import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /** Reads objects from one snapshot, across partitions. */
 final class SnapshotReads {
@@ -29,7 +29,9 @@ final class SnapshotReads {
     Limits.checkRead(ids, at);
     Newest newest = newestPosition.ask();
     if (at > newest.position()) {
-      throw new Refusal(Refusal.Code.INVALID, "at " + at + " is in the future: the newest TID is " + newest.lastCommit());
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "at " + at + " is in the future: the newest TID is " + newest.lastCommit());
     }
     if (at != 0) {
       if (at < newest.oldestSnapshot()) {
@@ -52,14 +54,23 @@ final class SnapshotReads {
     // Partitions that need more than an even share of the limit are asked again, one at a time.
     long share = Api.MAX_READ_BYTES / Math.clamp(ids.length, 1, partitions);
     Budget budget = new Budget();
-    return new Api.Snapshot(at, Scatter.ask(loop, partitions, ids, (partition, own, _) -> {
-      LongFunction<StoreCalls.ReadResult> ask = maxBytes -> cluster.askCopy(Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes));
-      StoreCalls.ReadResult result = ask.apply(share);
-      if (result instanceof StoreCalls.TooLarge) {
-        return budget.inTurn(() -> budget.spend(ask.apply(budget.left), at));
-      }
-      return budget.spend(result, at);
-    }));
+    return new Api.Snapshot(
+        at,
+        Scatter.ask(
+            loop,
+            partitions,
+            ids,
+            (partition, own, _) -> {
+              LongFunction<StoreCalls.ReadResult> ask =
+                  maxBytes ->
+                      cluster.askCopy(
+                          Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes));
+              StoreCalls.ReadResult result = ask.apply(share);
+              if (result instanceof StoreCalls.TooLarge) {
+                return budget.inTurn(() -> budget.spend(ask.apply(budget.left), at));
+              }
+              return budget.spend(result, at);
+            }));
   }
 
   /** Bounds the bytes that one read brings into the gateway. */
@@ -80,8 +91,11 @@ final class SnapshotReads {
         }
       }
       left = 0;
-      throw new Refusal(Refusal.Code.TOO_LARGE, "these objects are over " + (Api.MAX_READ_BYTES >> 20)
-          + " MiB together; read fewer at a time, with the same \"at\"");
+      throw new Refusal(
+          Refusal.Code.TOO_LARGE,
+          "these objects are over "
+              + (Api.MAX_READ_BYTES >> 20)
+              + " MiB together; read fewer at a time, with the same \"at\"");
     }
 
     List<Stored> inTurn(Supplier<List<Stored>> read) {
@@ -98,6 +112,8 @@ final class SnapshotReads {
   }
 
   private static Refusal tooOld(long at, long oldest) {
-    return new Refusal(Refusal.Code.SNAPSHOT_TOO_OLD, "snapshot " + at + " has left the grace window: the oldest readable is " + oldest);
+    return new Refusal(
+        Refusal.Code.SNAPSHOT_TOO_OLD,
+        "snapshot " + at + " has left the grace window: the oldest readable is " + oldest);
   }
 }

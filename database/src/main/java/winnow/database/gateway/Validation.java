@@ -2,23 +2,23 @@ package winnow.database.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import winnow.replica.Cluster;
-import winnow.model.log.Commit;
-import winnow.database.ledger.CommitCalls;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import winnow.database.gateway.Refusal.Code;
+import winnow.database.ledger.CommitCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import java.util.List;
-import winnow.runtime.Loop;
-import java.util.Map;
 import winnow.model.ReferenceDiff;
-import winnow.model.log.RequestKey;
 import winnow.model.Role;
-import winnow.model.message.StoreCalls;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
-import winnow.database.gateway.Refusal.Code;
+import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Head;
 import winnow.model.message.StoreCalls.State;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
 
 /**
  * One attempt to validate a commit against the stores. A replica may be behind, so a refusal from
@@ -49,8 +49,11 @@ final class Validation {
     List<Api.Check> checks = transaction.checks();
     long[] expected = new long[puts.size() + checks.size()];
     long[] versions = new long[expected.length];
-    Arrays.setAll(expected, i -> i < puts.size() ? puts.get(i).id() : checks.get(i - puts.size()).id());
-    Arrays.setAll(versions, i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
+    Arrays.setAll(
+        expected, i -> i < puts.size() ? puts.get(i).id() : checks.get(i - puts.size()).id());
+    Arrays.setAll(
+        versions,
+        i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
 
     List<Head> heads = inspect(expected, puts.size());
     for (int i = 0; i < expected.length; i++) {
@@ -65,15 +68,23 @@ final class Validation {
     for (int i = 0; i < puts.size(); i++) {
       Api.Put put = puts.get(i);
       Head head = heads.get(i);
-      writes.add(put.version() == 0 ? Write.creating(put.id(), put.refs(), put.body())
-          : Write.replacing(put.id(), head.refs(), put.refs(), put.body()));
+      writes.add(
+          put.version() == 0
+              ? Write.creating(put.id(), put.refs(), put.body())
+              : Write.replacing(put.id(), head.refs(), put.refs(), put.body()));
       for (long id : ReferenceDiff.of(put.id(), head.refs(), put.refs()).added()) {
         added.add(id);
       }
       replacedRefs += head.refs().length;
-      growth += Write.bytes(put.refs(), put.body().length) - Write.bytes(head.refs(), head.size()) + (put.version() == 0 ? 1 : 0);
+      growth +=
+          Write.bytes(put.refs(), put.body().length)
+              - Write.bytes(head.refs(), head.size())
+              + (put.version() == 0 ? 1 : 0);
     }
-    Limits.atMost(replacedRefs, Api.MAX_REPLACED_REFS, "references in the versions that this commit replaces");
+    Limits.atMost(
+        replacedRefs,
+        Api.MAX_REPLACED_REFS,
+        "references in the versions that this commit replaces");
 
     puts.forEach(put -> added.remove(put.id())); // These exist, and the ledger watches them anyway.
     long[] linked = added.toArray();
@@ -84,19 +95,30 @@ final class Validation {
       }
     }
     refuseOnFaults();
-    return new CommitCalls.Propose(new Commit(key, writes), validatedAt, expected, versions, linked, growth > 0);
+    return new CommitCalls.Propose(
+        new Commit(key, writes), validatedAt, expected, versions, linked, growth > 0);
   }
 
   /** The first {@code withRefs} heads come with their references. */
   private List<Head> inspect(long[] ids, int withRefs) {
-    return Scatter.ask(loop, cluster.topology().partitions(), ids, (partition, own, positions) -> {
-      int found = Arrays.binarySearch(positions, withRefs);
-      int split = found < 0 ? -found - 1 : found;
-      StoreCalls.Inspected answer = cluster.askCopy(Role.STORE,
-          new StoreCalls.Inspect(partition, need, Arrays.copyOf(own, split), Arrays.copyOfRange(own, split, own.length)));
-      validatedAt = Math.min(validatedAt, answer.position());
-      return answer.heads();
-    });
+    return Scatter.ask(
+        loop,
+        cluster.topology().partitions(),
+        ids,
+        (partition, own, positions) -> {
+          int found = Arrays.binarySearch(positions, withRefs);
+          int split = found < 0 ? -found - 1 : found;
+          StoreCalls.Inspected answer =
+              cluster.askCopy(
+                  Role.STORE,
+                  new StoreCalls.Inspect(
+                      partition,
+                      need,
+                      Arrays.copyOf(own, split),
+                      Arrays.copyOfRange(own, split, own.length)));
+          validatedAt = Math.min(validatedAt, answer.position());
+          return answer.heads();
+        });
   }
 
   private void compare(long id, long version, Head head, boolean written) {
@@ -115,16 +137,26 @@ final class Validation {
 
   private void refuseOnFaults() {
     // A conflict is the one fault that is worth retrying, so any other is named first.
-    for (Code code : List.of(Code.INVALID, Code.RECLAIMED, Code.DANGLING_REFERENCE, Code.CONFLICT)) {
+    for (Code code :
+        List.of(Code.INVALID, Code.RECLAIMED, Code.DANGLING_REFERENCE, Code.CONFLICT)) {
       IdSet ids = faults.get(code);
       if (ids != null) {
-        String which = "object " + ids.next(0) + (ids.size() > 1 ? " (and " + (ids.size() - 1) + " more)" : "");
-        throw new Refusal(code, switch (code) {
-          case INVALID -> which + " cannot be created: its id was never handed out; get ids from /v1/ids";
-          case RECLAIMED -> which + " was reclaimed, and its id cannot be used again";
-          case DANGLING_REFERENCE -> "the commit refers to " + which + ", which was reclaimed or never created";
-          default -> which + " does not have the version that the commit expects; read it again";
-        }, ids.take(MAX_IDS_NAMED).toArray());
+        String which =
+            "object "
+                + ids.next(0)
+                + (ids.size() > 1 ? " (and " + (ids.size() - 1) + " more)" : "");
+        throw new Refusal(
+            code,
+            switch (code) {
+              case INVALID ->
+                  which + " cannot be created: its id was never handed out; get ids from /v1/ids";
+              case RECLAIMED -> which + " was reclaimed, and its id cannot be used again";
+              case DANGLING_REFERENCE ->
+                  "the commit refers to " + which + ", which was reclaimed or never created";
+              default ->
+                  which + " does not have the version that the commit expects; read it again";
+            },
+            ids.take(MAX_IDS_NAMED).toArray());
       }
     }
   }

@@ -1,10 +1,10 @@
 package winnow.database.ledger;
 
+import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
-import winnow.model.log.RequestKey;
-import winnow.model.codec.Tag;
 
 /** What gateways ask the ledger's leader on behalf of applications. */
 public final class CommitCalls {
@@ -18,7 +18,13 @@ public final class CommitCalls {
    * @param linked the older objects that gain a referrer
    * @param grows whether it leaves more data stored than it found
    */
-  public record Propose(Commit commit, long validatedAt, long[] expected, long[] versions, long[] linked, boolean grows)
+  public record Propose(
+      Commit commit,
+      long validatedAt,
+      long[] expected,
+      long[] versions,
+      long[] linked,
+      boolean grows)
       implements Request<Verdict> {}
 
   /** Asks whether a request has committed, or is about to. */

@@ -1,6 +1,5 @@
 package winnow.database.ledger;
 
-
 /**
  * What a new database starts with. An existing one takes these from its log.
  *

@@ -1,23 +1,23 @@
 package winnow.database.ledger;
 
-import winnow.model.log.Batch;
-import winnow.runtime.Disk;
 import java.util.function.Function;
-import winnow.replica.stream.History;
-import winnow.database.ledger.leader.Leader;
-import winnow.database.ledger.state.LedgerFolder;
-import winnow.database.ledger.state.LedgerState;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.database.ledger.Consensus.Place;
+import winnow.database.ledger.leader.Leader;
+import winnow.database.ledger.leader.Sequencer;
+import winnow.database.ledger.state.LedgerFolder;
+import winnow.database.ledger.state.LedgerState;
+import winnow.model.log.Batch;
+import winnow.replica.Peers;
+import winnow.replica.stream.History;
+import winnow.replica.stream.StreamSink;
+import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import org.jspecify.annotations.Nullable;
-import winnow.replica.Peers;
 import winnow.runtime.Promise;
-import winnow.database.ledger.leader.Sequencer;
-import winnow.replica.stream.StreamSink;
 import winnow.runtime.Unavailable;
-import winnow.database.ledger.Consensus.Place;
 
 /**
  * One member of the ledger. It replays the committed log into its state and its feed; while it
@@ -35,16 +35,29 @@ public final class LedgerMember implements Consensus.Listener {
   private @Nullable Leader leader;
 
   /** Call on {@code loop}. {@code feed} makes the member's feed from the log on its disk. */
-  public static void start(Loop loop, Network network, Disk disk, Consensus consensus, Peers peers, Founding founding,
+  public static void start(
+      Loop loop,
+      Network network,
+      Disk disk,
+      Consensus consensus,
+      Peers peers,
+      Founding founding,
       Function<History, StreamSink> feed) {
     LedgerFolder folder = new LedgerFolder(loop, network, disk, consensus);
-    LedgerMember member = new LedgerMember(loop, consensus, peers, founding, folder, feed.apply(folder));
+    LedgerMember member =
+        new LedgerMember(loop, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, member::leader);
     member.restartStream();
     consensus.start(folder.table().place(), member);
   }
 
-  private LedgerMember(Loop loop, Consensus consensus, Peers peers, Founding founding, LedgerFolder folder, StreamSink stream) {
+  private LedgerMember(
+      Loop loop,
+      Consensus consensus,
+      Peers peers,
+      Founding founding,
+      LedgerFolder folder,
+      StreamSink stream) {
     this.loop = loop;
     this.consensus = consensus;
     this.peers = peers;
@@ -55,7 +68,8 @@ public final class LedgerMember implements Consensus.Listener {
 
   @Override
   public void committed(Place place, byte[] entry) {
-    Sequencer own = leader != null && leader.sequencer().term() == place.term() ? leader.sequencer() : null;
+    Sequencer own =
+        leader != null && leader.sequencer().term() == place.term() ? leader.sequencer() : null;
     Batch batch = own != null ? own.oldestInFlight() : Batch.decode(entry);
     LedgerState state = folder.table().state();
     long topology = state.topology().version();
@@ -76,7 +90,9 @@ public final class LedgerMember implements Consensus.Listener {
     following();
     LOG.info("leading the ledger in term {}", term);
     LedgerState state = folder.table().state();
-    leader = new Leader(loop, new Sequencer(loop, consensus, term, state.position()), state, peers, founding);
+    leader =
+        new Leader(
+            loop, new Sequencer(loop, consensus, term, state.position()), state, peers, founding);
     stream.leading(true);
   }
 
@@ -93,11 +109,12 @@ public final class LedgerMember implements Consensus.Listener {
   @Override
   public Promise<Place> copyState(String address) {
     following();
-    return loop.fork(() -> {
-      folder.copyFrom(address);
-      restartStream();
-      return folder.table().place();
-    });
+    return loop.fork(
+        () -> {
+          folder.copyFrom(address);
+          restartStream();
+          return folder.table().place();
+        });
   }
 
   private void restartStream() {

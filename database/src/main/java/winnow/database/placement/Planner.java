@@ -2,24 +2,24 @@ package winnow.database.placement;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import winnow.model.codec.Codec;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import winnow.database.ledger.Founding;
 import java.util.HashMap;
-import winnow.model.message.Heartbeat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import winnow.model.Role;
 import java.util.Set;
-import java.util.stream.Stream;
-import winnow.model.Topology;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.database.ledger.Founding;
+import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.Topology.Node;
+import winnow.model.codec.Codec;
+import winnow.model.message.Heartbeat;
 
 /** Works out the next topology from the last one and from what the nodes report. */
 public final class Planner {
@@ -36,7 +36,8 @@ public final class Planner {
 
   /** Why the node cannot be drained, or nothing if it can. */
   public static String objectionToDraining(Topology topology, String name) {
-    Optional<Node> node = topology.nodes().stream().filter(each -> each.member().name().equals(name)).findAny();
+    Optional<Node> node =
+        topology.nodes().stream().filter(each -> each.member().name().equals(name)).findAny();
     if (node.isEmpty()) {
       return "no node has that name; status lists the nodes";
     }
@@ -44,9 +45,17 @@ public final class Planner {
     if (role != Role.STORE && role != Role.COLLECTOR) {
       return "a " + role.word() + " holds no partitions; only stores and collectors are drained";
     }
-    long others = topology.nodes(role).stream().filter(each -> each.up() && !each.draining() && !each.equals(node.get())).count();
-    return others >= Spread.COPIES ? ""
-        : "only " + others + " other " + role.word() + "s are up, and three copies need three; add one first";
+    long others =
+        topology.nodes(role).stream()
+            .filter(each -> each.up() && !each.draining() && !each.equals(node.get()))
+            .count();
+    return others >= Spread.COPIES
+        ? ""
+        : "only "
+            + others
+            + " other "
+            + role.word()
+            + "s are up, and three copies need three; add one first";
   }
 
   /**
@@ -59,53 +68,90 @@ public final class Planner {
     for (Node node : last.nodes()) {
       String name = node.member().name();
       // A new leader that has yet to hear from a node goes by what its predecessor knew.
-      nodes.put(name, new Node(node.member(), node.up() && roster.silentMs(name) < Roster.DOWN_MS,
-          node.draining() || drain.contains(name)));
+      nodes.put(
+          name,
+          new Node(
+              node.member(),
+              node.up() && roster.silentMs(name) < Roster.DOWN_MS,
+              node.draining() || drain.contains(name)));
     }
     for (Heartbeat heartbeat : roster.up()) {
       Node known = nodes.get(heartbeat.member().name());
       if (known == null || known.member().role() == heartbeat.member().role()) {
-        nodes.put(heartbeat.member().name(), new Node(heartbeat.member(), true, known != null && known.draining()));
+        nodes.put(
+            heartbeat.member().name(),
+            new Node(heartbeat.member(), true, known != null && known.draining()));
       }
     }
     List<List<String>> stores = place(last, Role.STORE, founding.stores(), nodes.values(), clockMs);
-    List<List<String>> collectors = place(last, Role.COLLECTOR, founding.collectors(), nodes.values(), clockMs);
+    List<List<String>> collectors =
+        place(last, Role.COLLECTOR, founding.collectors(), nodes.values(), clockMs);
 
-    Set<String> holding = Stream.concat(stores.stream(), collectors.stream()).flatMap(List::stream).collect(Collectors.toSet());
-    List<Node> kept = nodes.values().stream().filter(node -> node.up() || !unwanted(node) || holding.contains(node.member().name())).toList();
+    Set<String> holding =
+        Stream.concat(stores.stream(), collectors.stream())
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    List<Node> kept =
+        nodes.values().stream()
+            .filter(node -> node.up() || !unwanted(node) || holding.contains(node.member().name()))
+            .toList();
     Map<String, Integer> positions = new HashMap<>();
     kept.forEach(node -> positions.put(node.member().name(), positions.size()));
-    Topology next = new Topology(last.version(), last.partitions(), kept, positions(stores, positions), positions(collectors, positions));
+    Topology next =
+        new Topology(
+            last.version(),
+            last.partitions(),
+            kept,
+            positions(stores, positions),
+            positions(collectors, positions));
     Codec<Topology> codec = Codec.of(Topology.class);
     return Arrays.equals(codec.encode(next), codec.encode(last)) ? null : next;
   }
 
-  private List<List<String>> place(Topology last, Role role, int founders, Collection<Node> nodes, long clockMs) {
+  private List<List<String>> place(
+      Topology last, Role role, int founders, Collection<Node> nodes, long clockMs) {
     Map<String, Spread.Holder> holders = new TreeMap<>();
     for (Node node : nodes) {
       if (node.member().role() == role) {
-        holders.put(node.member().name(), new Spread.Holder(node.member(), node.up(), unwanted(node)));
+        holders.put(
+            node.member().name(), new Spread.Holder(node.member(), node.up(), unwanted(node)));
       }
     }
     List<List<Spread.Holder>> partitions = new ArrayList<>();
     for (int partition = 0; partition < last.partitions(); partition++) {
-      partitions.add(last.copies(role, partition).stream().map(node -> holders.get(node.member().name()))
-          .collect(Collectors.toCollection(ArrayList::new)));
+      partitions.add(
+          last.copies(role, partition).stream()
+              .map(node -> holders.get(node.member().name()))
+              .collect(Collectors.toCollection(ArrayList::new)));
     }
-    Spread spread = new Spread(holders.values(), partitions, (name, partition) -> roster.caughtUp(name, partition, clockMs));
+    Spread spread =
+        new Spread(
+            holders.values(),
+            partitions,
+            (name, partition) -> roster.caughtUp(name, partition, clockMs));
     if (!partitions.getFirst().isEmpty()) {
       spread.improve();
-    } else if (holders.values().stream().filter(holder -> holder.up && !holder.unwanted).count() >= Math.max(1, founders)) {
+    } else if (holders.values().stream().filter(holder -> holder.up && !holder.unwanted).count()
+        >= Math.max(1, founders)) {
       spread.found();
     }
-    return partitions.stream().map(copies -> copies.stream().map(holder -> holder.name).toList()).toList();
+    return partitions.stream()
+        .map(copies -> copies.stream().map(holder -> holder.name).toList())
+        .toList();
   }
 
   private boolean unwanted(Node node) {
     return node.draining() || roster.silentMs(node.member().name()) >= DEAD_MS;
   }
 
-  private static List<int[]> positions(List<List<String>> placement, Map<String, Integer> positions) {
-    return placement.stream().map(copies -> copies.stream().mapToInt(name -> Objects.requireNonNull(positions.get(name))).toArray()).toList();
+  private static List<int[]> positions(
+      List<List<String>> placement, Map<String, Integer> positions) {
+    return placement.stream()
+        .map(
+            copies ->
+                copies.stream()
+                    .mapToInt(name -> Objects.requireNonNull(positions.get(name)))
+                    .toArray())
+        .toList();
   }
 }

@@ -3,20 +3,22 @@ package winnow.database.placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import winnow.model.message.Heartbeat;
-import java.util.stream.IntStream;
 import java.util.List;
-import winnow.runtime.Loop;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
-import java.util.Set;
-import java.util.function.ToLongFunction;
 import winnow.model.Topology;
-import java.util.TreeMap;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.runtime.Loop;
 
-/** What the leader has heard from each node in its term. A node not yet heard is silent since then. */
+/**
+ * What the leader has heard from each node in its term. A node not yet heard is silent since then.
+ */
 public final class Roster {
   /** A node that is silent this long is down. */
   public static final long DOWN_MS = 2_000;
@@ -24,7 +26,8 @@ public final class Roster {
   /** A copy that is at most this far behind the log's clock is caught up. */
   private static final long CAUGHT_UP_MS = 3_000;
 
-  private record Heard(Heartbeat heartbeat, long atMs, Map<Integer, Progress> replicas, Set<Long> replaced) {}
+  private record Heard(
+      Heartbeat heartbeat, long atMs, Map<Integer, Progress> replicas, Set<Long> replaced) {}
 
   private final Loop loop;
   private final long startMs;
@@ -67,7 +70,10 @@ public final class Roster {
   /** The newest heartbeat of each node that is up, by name. */
   public List<Heartbeat> up() {
     long now = loop.millis();
-    return nodes.values().stream().filter(heard -> now - heard.atMs() < DOWN_MS).map(Heard::heartbeat).toList();
+    return nodes.values().stream()
+        .filter(heard -> now - heard.atMs() < DOWN_MS)
+        .map(Heard::heartbeat)
+        .toList();
   }
 
   public @Nullable Heartbeat last(String name) {
@@ -83,7 +89,10 @@ public final class Roster {
 
   public boolean caughtUp(String name, int partition, long clockMs) {
     Progress progress = progress(name, partition);
-    return progress != null && isUp(name) && progress.serving() && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
+    return progress != null
+        && isUp(name)
+        && progress.serving()
+        && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
   }
 
   /** The last report of each copy of a partition that was serving then. */
@@ -101,7 +110,10 @@ public final class Roster {
   /** The least, over partitions, of the best copy's figure. A partition with no report gives 0. */
   public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure) {
     return IntStream.range(0, topology.partitions())
-        .mapToLong(partition -> serving(topology, role, partition).stream().mapToLong(figure).max().orElse(0))
-        .min().orElse(0);
+        .mapToLong(
+            partition ->
+                serving(topology, role, partition).stream().mapToLong(figure).max().orElse(0))
+        .min()
+        .orElse(0);
   }
 }

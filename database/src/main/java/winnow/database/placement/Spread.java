@@ -4,15 +4,15 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import winnow.model.Member;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Member;
 
 /**
  * One round of placing one role's partitions: three copies each, on different racks, evenly spread.
  *
- * <p>A copy moves in two steps. A newcomer is added at the end of the list; once the three that will
- * stay are all caught up, the one that is least wanted goes. So a move never lowers the number of
- * good copies, and a node takes in only a few copies at a time.
+ * <p>A copy moves in two steps. A newcomer is added at the end of the list; once the three that
+ * will stay are all caught up, the one that is least wanted goes. So a move never lowers the number
+ * of good copies, and a node takes in only a few copies at a time.
  */
 final class Spread {
   static final int COPIES = 3;
@@ -80,7 +80,8 @@ final class Spread {
     int lightest = open.stream().mapToInt(holder -> holder.load).min().orElse(Integer.MAX_VALUE);
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Holder> copies = partitions.get(partition);
-      if (copies.size() == COPIES && allCaughtUp(partition, copies)
+      if (copies.size() == COPIES
+          && allCaughtUp(partition, copies)
           && (racks(copies) < COPIES || leastWanted(copies).load - 1 > lightest)) {
         startMove(copies);
       }
@@ -95,7 +96,11 @@ final class Spread {
     Holder leaver = newcomer.unwanted ? newcomer : leastWanted(copies.subList(0, COPIES));
     List<Holder> staying = without(copies, leaver);
     leaver.load--;
-    boolean safe = staying.stream().allMatch(holder -> readiness.caughtUp(holder.name, partition) || (holder.unwanted && !leaver.up));
+    boolean safe =
+        staying.stream()
+            .allMatch(
+                holder ->
+                    readiness.caughtUp(holder.name, partition) || (holder.unwanted && !leaver.up));
     if (newcomer.unwanted || (safe && readiness.caughtUp(newcomer.name, partition))) {
       copies.getFirst().leads--;
       copies.remove(leaver);
@@ -114,7 +119,8 @@ final class Spread {
     }
     if (leaver != null) {
       long racks = racks(staying) + (sharesRack(newcomer, staying) ? 0 : 1);
-      boolean better = racks > racks(copies) || (racks == racks(copies) && newcomer.load + 1 < leaver.load);
+      boolean better =
+          racks > racks(copies) || (racks == racks(copies) && newcomer.load + 1 < leaver.load);
       if (!leaver.unwanted && !better) {
         return;
       }
@@ -126,16 +132,21 @@ final class Spread {
   }
 
   private @Nullable Holder best(List<Holder> copies, List<Holder> staying) {
-    return open.stream().filter(holder -> !copies.contains(holder))
-        .min(Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, staying)).thenComparingInt(holder -> holder.load))
+    return open.stream()
+        .filter(holder -> !copies.contains(holder))
+        .min(
+            Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, staying))
+                .thenComparingInt(holder -> holder.load))
         .orElse(null);
   }
 
   private static Holder leastWanted(List<Holder> copies) {
-    return Collections.max(copies, Comparator.<Holder, Boolean>comparing(holder -> holder.unwanted)
-        .thenComparing(holder -> holder.unwanted && !holder.up)
-        .thenComparing(holder -> sharesRack(holder, without(copies, holder)))
-        .thenComparingInt(holder -> holder.load));
+    return Collections.max(
+        copies,
+        Comparator.<Holder, Boolean>comparing(holder -> holder.unwanted)
+            .thenComparing(holder -> holder.unwanted && !holder.up)
+            .thenComparing(holder -> sharesRack(holder, without(copies, holder)))
+            .thenComparingInt(holder -> holder.load));
   }
 
   /** The first copy runs the partition's sweeps, so that duty is spread too. */

@@ -1,15 +1,15 @@
 package winnow.database.placement;
 
-import winnow.model.message.Heartbeat;
 import java.util.List;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord.Cut;
+import winnow.model.message.Heartbeat;
 
 /**
- * How far the log may be cut. Two fsynced copies of every partition are the rule. Beyond it, the cut
- * waits for any other copy that could still catch up from the log, which is cheaper than copying.
- * Distances between TIDs are roughly microseconds; they bear only on that cost.
+ * How far the log may be cut. Two fsynced copies of every partition are the rule. Beyond it, the
+ * cut waits for any other copy that could still catch up from the log, which is cheaper than
+ * copying. Distances between TIDs are roughly microseconds; they bear only on that cost.
  */
 public final class Truncation {
   private static final int SAFE_COPIES = 2;
@@ -33,11 +33,16 @@ public final class Truncation {
     return new Cut(stores, Math.min(index, stores));
   }
 
-  private static long advance(long last, Topology topology, Role role, Roster roster, boolean shortOfSpace) {
+  private static long advance(
+      long last, Topology topology, Role role, Roster roster, boolean shortOfSpace) {
     long cut = Long.MAX_VALUE;
     for (int partition = 0; partition < topology.partitions(); partition++) {
       List<Topology.Node> copies = topology.copies(role, partition);
-      long[] durable = roster.serving(topology, role, partition).stream().mapToLong(Heartbeat.Progress::durable).sorted().toArray();
+      long[] durable =
+          roster.serving(topology, role, partition).stream()
+              .mapToLong(Heartbeat.Progress::durable)
+              .sorted()
+              .toArray();
       int needed = Math.clamp(copies.size(), 1, SAFE_COPIES);
       if (durable.length < needed) {
         return last;
@@ -47,7 +52,9 @@ public final class Truncation {
       for (Topology.Node copy : copies) {
         Heartbeat.Progress progress = roster.progress(copy.member().name(), partition);
         long needs = progress == null ? last : progress.durable();
-        if (!shortOfSpace && roster.silentMs(copy.member().name()) < PATIENCE_MS && needs >= last
+        if (!shortOfSpace
+            && roster.silentMs(copy.member().name()) < PATIENCE_MS
+            && needs >= last
             && (needs == 0 || safe - needs < MAX_PIN_MICROS)) {
           cut = Math.min(cut, needs);
         }

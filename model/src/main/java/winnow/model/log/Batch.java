@@ -43,6 +43,14 @@ public record Batch(long previous, List<Entry> entries) {
 
   /** The same batch, for readers that need only the graph. */
   public Batch withoutBodies() {
-    return new Batch(previous, entries.stream().map(entry -> entry.record() instanceof Commit commit ? new Entry(entry.tid(), commit.withoutBodies()) : entry).toList());
+    return new Batch(
+        previous,
+        entries.stream()
+            .map(
+                entry ->
+                    entry.record() instanceof Commit commit
+                        ? new Entry(entry.tid(), commit.withoutBodies())
+                        : entry)
+            .toList());
   }
 }

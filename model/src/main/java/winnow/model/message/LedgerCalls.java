@@ -8,8 +8,8 @@ public final class LedgerCalls {
   private LedgerCalls() {}
 
   /**
-   * Appends a {@link CollectorRecord}, a Marker, a Pause or an Audited. A repeated request may append
-   * it again.
+   * Appends a {@link CollectorRecord}, a Marker, a Pause or an Audited. A repeated request may
+   * append it again.
    */
   public record Submit(LogRecord record) implements Request<Outcome> {}
 
@@ -25,7 +25,13 @@ public final class LedgerCalls {
    * @param analysed every index partition has been seen at this position
    * @param sinceAuditMs how long ago, on the log's clock, the last audit ended
    */
-  public record Newest(long position, long lastCommit, long oldestSnapshot, long nextId, long analysed, long sinceAuditMs) {}
+  public record Newest(
+      long position,
+      long lastCommit,
+      long oldestSnapshot,
+      long nextId,
+      long analysed,
+      long sinceAuditMs) {}
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
   public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}

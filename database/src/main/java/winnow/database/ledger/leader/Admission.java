@@ -1,17 +1,17 @@
 package winnow.database.ledger.leader;
 
-import winnow.model.log.Commit;
-import winnow.database.ledger.CommitCalls;
 import java.util.HashMap;
-import winnow.model.log.LedgerRecord;
-import winnow.database.ledger.state.LedgerState;
-import winnow.runtime.Loop;
 import java.util.Map;
-import winnow.database.ledger.state.RecentRequests;
-import winnow.model.log.RequestKey;
-import winnow.model.log.Write;
+import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.CommitCalls.Propose;
 import winnow.database.ledger.CommitCalls.Verdict;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.ledger.state.RecentRequests;
+import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.runtime.Loop;
 
 /**
  * Admits commits to the log. Nothing waits between the last check and the append: whatever had to
@@ -36,7 +36,8 @@ final class Admission {
   private String fullNode = "";
   private long refusedForSpaceAt;
 
-  Admission(Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, OpenSweeps sweeps) {
+  Admission(
+      Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, OpenSweeps sweeps) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -72,7 +73,9 @@ final class Admission {
       sweeps.awaitSealChange();
     }
     RequestKey key = proposal.commit().request();
-    if (inFlight.containsKey(idOf(key)) || state.requests().find(key) != null || !stillValid(proposal)) {
+    if (inFlight.containsKey(idOf(key))
+        || state.requests().find(key) != null
+        || !stillValid(proposal)) {
       return recall(key);
     }
     if (proposal.grows() && !fullNode.isEmpty()) {
@@ -98,7 +101,9 @@ final class Admission {
     if (known == null) {
       return new CommitCalls.NotCommitted(state.newest());
     }
-    return known.content() == key.content() ? new CommitCalls.Committed(known.tid()) : new CommitCalls.IdReused(known.tid());
+    return known.content() == key.content()
+        ? new CommitCalls.Committed(known.tid())
+        : new CommitCalls.IdReused(known.tid());
   }
 
   private boolean stillValid(Propose proposal) {

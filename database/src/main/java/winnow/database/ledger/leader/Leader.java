@@ -1,31 +1,31 @@
 package winnow.database.ledger.leader;
 
-import winnow.model.log.CollectorRecord;
-import winnow.model.log.Commit;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.Founding;
-import winnow.model.message.Heartbeat;
-import winnow.model.Ids;
-import winnow.model.message.LedgerCalls;
-import winnow.model.log.LedgerRecord;
 import winnow.database.ledger.state.LedgerState;
-import java.util.List;
-import winnow.runtime.Loop;
-import winnow.runtime.Network;
+import winnow.database.placement.Roster;
+import winnow.model.Ids;
+import winnow.model.Topology;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
-import winnow.replica.Peers;
 import winnow.model.message.Request;
-import winnow.model.log.RequestKey;
-import winnow.database.placement.Roster;
 import winnow.model.message.Status;
-import java.util.function.Supplier;
 import winnow.model.message.SweepStep;
-import winnow.model.Topology;
+import winnow.replica.Peers;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
-import winnow.model.log.Write;
-import java.util.function.BiFunction;
 
 /** The ledger's leader for one term. It starts with no memory but the replayed state. */
 public final class Leader {
@@ -44,9 +44,21 @@ public final class Leader {
 
   /** Passes each request to whichever leader the member has at the time. */
   public static void serve(Network network, Supplier<Leader> current) {
-    route(network, current, CommitCalls.Propose.class, (leader, proposal) -> leader.admission.propose(proposal));
-    route(network, current, CommitCalls.Recall.class, (leader, recall) -> leader.admission.recall(recall.request()));
-    route(network, current, CommitCalls.Allocate.class, (leader, request) -> leader.admission.allocate(request));
+    route(
+        network,
+        current,
+        CommitCalls.Propose.class,
+        (leader, proposal) -> leader.admission.propose(proposal));
+    route(
+        network,
+        current,
+        CommitCalls.Recall.class,
+        (leader, recall) -> leader.admission.recall(recall.request()));
+    route(
+        network,
+        current,
+        CommitCalls.Allocate.class,
+        (leader, request) -> leader.admission.allocate(request));
     route(network, current, SweepStep.class, (leader, step) -> leader.sweeps.step(step));
     route(network, current, Order.Give.class, (leader, order) -> leader.orders.carryOut(order));
     route(network, current, LedgerCalls.Submit.class, Leader::submit);
@@ -55,13 +67,15 @@ public final class Leader {
     route(network, current, Status.Get.class, (leader, _) -> leader.status());
   }
 
-  private static <Q extends Request<R>, R> void route(Network network, Supplier<Leader> current, Class<Q> type,
-      BiFunction<Leader, Q, R> handler) {
-    network.serve(type, request -> {
-      Leader leader = current.get();
-      leader.firstRecord.await();
-      return handler.apply(leader, request);
-    });
+  private static <Q extends Request<R>, R> void route(
+      Network network, Supplier<Leader> current, Class<Q> type, BiFunction<Leader, Q, R> handler) {
+    network.serve(
+        type,
+        request -> {
+          Leader leader = current.get();
+          leader.firstRecord.await();
+          return handler.apply(leader, request);
+        });
   }
 
   public Leader(Loop loop, Sequencer sequencer, LedgerState state, Peers peers, Founding founding) {
@@ -101,21 +115,25 @@ public final class Leader {
   /** A new database's first records. They are small, so they commit as one batch. */
   private static void found(Sequencer sequencer, Founding founding) {
     sequencer.append(new Notice.Genesis(founding.partitions(), founding.graceMs()));
-    sequencer.append(tid -> new LedgerRecord.Placement(Topology.unplaced(tid, founding.partitions())));
-    sequencer.append(new Commit(new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
+    sequencer.append(
+        tid -> new LedgerRecord.Placement(Topology.unplaced(tid, founding.partitions())));
+    sequencer.append(
+        new Commit(
+            new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
   }
 
   private void every(long pauseMs, Runnable duty) {
-    loop.spawn(() -> {
-      try {
-        firstRecord.await();
-        for (loop.sleep(pauseMs); !sequencer.stopped(); loop.sleep(pauseMs)) {
-          duty.run();
-        }
-      } catch (Unavailable e) {
-        // The term is over.
-      }
-    });
+    loop.spawn(
+        () -> {
+          try {
+            firstRecord.await();
+            for (loop.sleep(pauseMs); !sequencer.stopped(); loop.sleep(pauseMs)) {
+              duty.run();
+            }
+          } catch (Unavailable e) {
+            // The term is over.
+          }
+        });
   }
 
   /** The state at the question is new enough, and stores have had longer to reach it. */
@@ -126,11 +144,15 @@ public final class Leader {
   }
 
   private Outcome submit(LedgerCalls.Submit request) {
-    Sequencer.Appended appended = switch (request.record()) {
-      case Notice.Pause pause -> sweeps.pause(pause);
-      case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _ -> sequencer.append(request.record());
-      default -> throw new Unavailable("only the ledger writes a " + request.record().getClass().getSimpleName());
-    };
+    Sequencer.Appended appended =
+        switch (request.record()) {
+          case Notice.Pause pause -> sweeps.pause(pause);
+          case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _ ->
+              sequencer.append(request.record());
+          default ->
+              throw new Unavailable(
+                  "only the ledger writes a " + request.record().getClass().getSimpleName());
+        };
     return new Outcome.Accepted(appended.await());
   }
 

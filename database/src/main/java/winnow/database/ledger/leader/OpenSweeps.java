@@ -1,23 +1,23 @@
 package winnow.database.ledger.leader;
 
 import java.util.BitSet;
-import winnow.database.ledger.CommitCalls;
 import java.util.Comparator;
-import winnow.model.IdSet;
-import winnow.model.Ids;
-import winnow.database.ledger.state.LedgerState;
 import java.util.LinkedHashMap;
 import java.util.List;
-import winnow.runtime.Loop;
 import java.util.Map;
+import winnow.database.ledger.CommitCalls;
+import winnow.database.ledger.state.LedgerState;
+import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.log.Notice;
-import winnow.model.message.Outcome;
-import winnow.runtime.Promise;
-import winnow.model.message.Status;
 import winnow.model.log.SweepRecord;
-import winnow.model.message.SweepStep;
 import winnow.model.log.Write;
+import winnow.model.message.Outcome;
 import winnow.model.message.Outcome.Reason;
+import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 
 /**
  * The sets that sweeps have condemned, and their seals. They are disjoint, and live only in the
@@ -51,7 +51,8 @@ final class OpenSweeps {
   }
 
   private static final Comparator<Sweep> AGE =
-      Comparator.<Sweep>comparingLong(sweep -> sweep.startedAt).thenComparingLong(sweep -> sweep.id);
+      Comparator.<Sweep>comparingLong(sweep -> sweep.startedAt)
+          .thenComparingLong(sweep -> sweep.id);
 
   private final Loop loop;
   private final Sequencer sequencer;
@@ -76,10 +77,13 @@ final class OpenSweeps {
     if (paused) {
       return new Outcome.Refused(Reason.PAUSED);
     }
-    if (sweep == null && request.previous() == 0 && request.step() instanceof SweepStep.Condemn first) {
+    if (sweep == null
+        && request.previous() == 0
+        && request.step() instanceof SweepStep.Condemn first) {
       sweep = new Sweep(request.sweep(), first.startedAt(), loop.millis());
     }
-    boolean chained = !(request.step() instanceof SweepStep.End || request.step() instanceof SweepStep.Renew);
+    boolean chained =
+        !(request.step() instanceof SweepStep.End || request.step() instanceof SweepStep.Renew);
     if (sweep == null || (chained && request.previous() != sweep.lastTid)) {
       return new Outcome.Refused(Reason.OUT_OF_TURN);
     }
@@ -153,8 +157,16 @@ final class OpenSweeps {
   }
 
   List<Status.Sweep> describe() {
-    return open.values().stream().map(sweep -> new Status.Sweep(sweep.id, sweep.members.size(),
-        loop.millis() - sweep.openedMs, sweep.sealed, sweep.awaitsApproval)).toList();
+    return open.values().stream()
+        .map(
+            sweep ->
+                new Status.Sweep(
+                    sweep.id,
+                    sweep.members.size(),
+                    loop.millis() - sweep.openedMs,
+                    sweep.sealed,
+                    sweep.awaitsApproval))
+        .toList();
   }
 
   private Outcome condemn(Sweep sweep, IdSet ids) {
@@ -163,7 +175,9 @@ final class OpenSweeps {
     }
     IdSet taken = ids.and(held).without(sweep.members);
     if (!taken.isEmpty()) {
-      boolean older = open.values().stream().anyMatch(other -> AGE.compare(other, sweep) < 0 && other.members.intersects(taken));
+      boolean older =
+          open.values().stream()
+              .anyMatch(other -> AGE.compare(other, sweep) < 0 && other.members.intersects(taken));
       return new Outcome.Refused(older ? Reason.OLDER_HOLDS : Reason.YOUNGER_HOLDS);
     }
     unseal(sweep); // A seal vouches only for the members that it has covered from its start.
@@ -201,7 +215,10 @@ final class OpenSweeps {
     }
     recent.reclaimed(sweep.members);
     close(sweep);
-    return log(sweep, new SweepRecord.Execute(sweep.id, sweep.members.size(), execute.bytes(), sweep.partitions.stream().toArray()));
+    return log(
+        sweep,
+        new SweepRecord.Execute(
+            sweep.id, sweep.members.size(), execute.bytes(), sweep.partitions.stream().toArray()));
   }
 
   private SweepRecord end(Sweep sweep) {

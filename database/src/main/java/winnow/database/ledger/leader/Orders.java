@@ -1,8 +1,8 @@
 package winnow.database.ledger.leader;
 
 import winnow.database.ledger.state.GraceClock;
-import winnow.model.log.LedgerRecord;
 import winnow.database.ledger.state.LedgerState;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Order;
 
@@ -19,7 +19,12 @@ final class Orders {
   private final OpenSweeps sweeps;
   private final Steward steward;
 
-  Orders(Sequencer sequencer, LedgerState state, Timekeeper timekeeper, OpenSweeps sweeps, Steward steward) {
+  Orders(
+      Sequencer sequencer,
+      LedgerState state,
+      Timekeeper timekeeper,
+      OpenSweeps sweeps,
+      Steward steward) {
     this.sequencer = sequencer;
     this.state = state;
     this.timekeeper = timekeeper;
@@ -29,25 +34,32 @@ final class Orders {
 
   Order.Answer carryOut(Order.Give request) {
     sequencer.confirm();
-    return new Order.Answer(switch (request.order()) {
-      case Order.Pause pause -> pause(pause.reason());
-      case Order.Resume _ -> done(sweeps.resume());
-      case Order.Hold hold -> hold(hold);
-      case Order.ReleaseHold release -> done(sequencer.append(new LedgerRecord.ReleaseHold(release.name())));
-      case Order.SetGrace grace -> setGrace(grace.graceMs());
-      case Order.SetSweepLimit limit -> limit.objects() < 1 ? "the sweep limit must be at least 1 object"
-          : done(sequencer.append(new LedgerRecord.SetSweepLimit(limit.objects())));
-      case Order.Approve approve -> sweeps.approve(approve.sweep()) ? DONE
-          : "no sweep " + approve.sweep() + " is open; status lists those that are";
-      case Order.Drain drain -> steward.drain(drain.node());
-    });
+    return new Order.Answer(
+        switch (request.order()) {
+          case Order.Pause pause -> pause(pause.reason());
+          case Order.Resume _ -> done(sweeps.resume());
+          case Order.Hold hold -> hold(hold);
+          case Order.ReleaseHold release ->
+              done(sequencer.append(new LedgerRecord.ReleaseHold(release.name())));
+          case Order.SetGrace grace -> setGrace(grace.graceMs());
+          case Order.SetSweepLimit limit ->
+              limit.objects() < 1
+                  ? "the sweep limit must be at least 1 object"
+                  : done(sequencer.append(new LedgerRecord.SetSweepLimit(limit.objects())));
+          case Order.Approve approve ->
+              sweeps.approve(approve.sweep())
+                  ? DONE
+                  : "no sweep " + approve.sweep() + " is open; status lists those that are";
+          case Order.Drain drain -> steward.drain(drain.node());
+        });
   }
 
   private String pause(String reason) {
     if (reason.length() > MAX_TEXT_CHARS) {
       return "a pause's reason may have at most " + MAX_TEXT_CHARS + " characters";
     }
-    return done(sweeps.pause(new Notice.Pause(reason.isBlank() ? "paused by an operator" : reason)));
+    return done(
+        sweeps.pause(new Notice.Pause(reason.isBlank() ? "paused by an operator" : reason)));
   }
 
   private String hold(Order.Hold hold) {
@@ -57,10 +69,14 @@ final class Orders {
     if (hold.lifetimeMs() < 1 || hold.lifetimeMs() > MAX_HOLD_MS) {
       return "a hold must last between 1 ms and 365 days";
     }
-    if (state.holds().stream().filter(other -> !other.name().equals(hold.name())).count() >= MAX_HOLDS) {
+    if (state.holds().stream().filter(other -> !other.name().equals(hold.name())).count()
+        >= MAX_HOLDS) {
       return "there are " + MAX_HOLDS + " holds already; release one first";
     }
-    timekeeper.inTurn(() -> new LedgerRecord.Hold(hold.name(), state.clock().time().floor(), state.clockMs() + hold.lifetimeMs()));
+    timekeeper.inTurn(
+        () ->
+            new LedgerRecord.Hold(
+                hold.name(), state.clock().time().floor(), state.clockMs() + hold.lifetimeMs()));
     return DONE;
   }
 

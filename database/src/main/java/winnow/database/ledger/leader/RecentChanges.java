@@ -1,8 +1,8 @@
 package winnow.database.ledger.leader;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.IdSet;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * The leader's memory of what was written and reclaimed lately, which covers the time between a
@@ -49,7 +49,8 @@ final class RecentChanges {
       long id = proposal.expected()[i];
       long written = lastWrite(id);
       // Another partition's answer may be older than the very write that this commit builds on.
-      if ((written > proposal.validatedAt() && written != proposal.versions()[i]) || wasReclaimed(id)) {
+      if ((written > proposal.validatedAt() && written != proposal.versions()[i])
+          || wasReclaimed(id)) {
         return false;
       }
     }

@@ -2,25 +2,25 @@ package winnow.database.ledger.leader;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import winnow.database.ledger.Consensus;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
-import winnow.database.ledger.Consensus;
 import winnow.model.log.Entry;
 import winnow.model.log.LogRecord;
-import java.util.function.LongFunction;
+import winnow.model.log.SweepRecord;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
-import java.util.stream.Stream;
-import winnow.model.log.SweepRecord;
 import winnow.runtime.Unavailable;
 
 /**
  * Gives TIDs and turns records into batches, for one term.
  *
  * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
- * That holds because a term's batches commit as a prefix, and the deciding state ends with the term.
- * Only a few batches are in flight, so batches grow with the load and no timer is needed.
+ * That holds because a term's batches commit as a prefix, and the deciding state ends with the
+ * term. Only a few batches are in flight, so batches grow with the load and no timer is needed.
  */
 public final class Sequencer {
   private static final int MAX_IN_FLIGHT = 2;
@@ -104,7 +104,9 @@ public final class Sequencer {
     return new Appended(tid, pending.durable);
   }
 
-  /** In a fiber: waits for all appended so far, and for proof that this member led after the call. */
+  /**
+   * In a fiber: waits for all appended so far, and for proof that this member led after the call.
+   */
   void confirm() {
     room(0).durable.await();
   }
@@ -126,7 +128,9 @@ public final class Sequencer {
 
   void stop() {
     stopped = true;
-    Stream.concat(inFlight.stream(), queued.stream()).toList().forEach(pending -> pending.durable.fail(deposed()));
+    Stream.concat(inFlight.stream(), queued.stream())
+        .toList()
+        .forEach(pending -> pending.durable.fail(deposed()));
     inFlight.clear();
     queued.clear();
   }
@@ -156,12 +160,13 @@ public final class Sequencer {
   }
 
   private static long roughSize(LogRecord record) {
-    return 64 + switch (record) {
-      case Commit commit -> commit.bytes();
-      case SweepRecord.Condemn condemn -> condemn.ids().size();
-      case SweepRecord.Spare spare -> spare.ids().size();
-      case CollectorRecord _ -> 16 << 10;
-      default -> 0;
-    };
+    return 64
+        + switch (record) {
+          case Commit commit -> commit.bytes();
+          case SweepRecord.Condemn condemn -> condemn.ids().size();
+          case SweepRecord.Spare spare -> spare.ids().size();
+          case CollectorRecord _ -> 16 << 10;
+          default -> 0;
+        };
   }
 }

@@ -1,21 +1,21 @@
 package winnow.database.ledger.leader;
 
 import java.util.ArrayList;
-import winnow.model.message.Heartbeat;
-import java.util.stream.IntStream;
-import winnow.model.log.LedgerRecord;
-import winnow.database.ledger.state.LedgerState;
 import java.util.List;
-import winnow.model.Member;
-import winnow.replica.Peers;
-import winnow.model.Role;
-import winnow.database.placement.Roster;
 import java.util.Set;
-import winnow.model.message.Status;
-import java.util.stream.Stream;
-import winnow.model.Topology;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Roster;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.model.message.Status;
+import winnow.replica.Peers;
 
 /** Puts the leader's knowledge into a status. What is not known to be done counts as lagging. */
 final class StatusReport {
@@ -49,13 +49,33 @@ final class StatusReport {
     long tid = state.newest().lastCommit();
     LedgerRecord.Analysed analysed = state.analysed();
     LedgerState.Totals totals = state.totals();
-    long purgeLag = lag(roster.slowest(topology, Role.STORE, Progress::clockMs), roster.slowest(topology, Role.STORE, Progress::settledMs));
-    List<Status.Hold> holds = state.holds().stream().map(hold -> new Status.Hold(hold.name(), hold.floor(), hold.untilMs() - now)).toList();
-    return new Status(tid, Math.min(tid, analysed.position()), state.clock().graceMs(),
-        analysed.position() >= tid ? 0 : now - analysed.clockMs(), lag(analysed.clockMs(), analysed.settledMs()), purgeLag,
-        totals.objectsReclaimed(), totals.bytesReclaimed(), healthy, state.pauseReason(), blockers, totals.commits(),
-        topology.partitions(), state.sweepLimit(), peers.self().name(), topology.nodes().stream().map(this::describe).toList(),
-        holds, sweeps);
+    long purgeLag =
+        lag(
+            roster.slowest(topology, Role.STORE, Progress::clockMs),
+            roster.slowest(topology, Role.STORE, Progress::settledMs));
+    List<Status.Hold> holds =
+        state.holds().stream()
+            .map(hold -> new Status.Hold(hold.name(), hold.floor(), hold.untilMs() - now))
+            .toList();
+    return new Status(
+        tid,
+        Math.min(tid, analysed.position()),
+        state.clock().graceMs(),
+        analysed.position() >= tid ? 0 : now - analysed.clockMs(),
+        lag(analysed.clockMs(), analysed.settledMs()),
+        purgeLag,
+        totals.objectsReclaimed(),
+        totals.bytesReclaimed(),
+        healthy,
+        state.pauseReason(),
+        blockers,
+        totals.commits(),
+        topology.partitions(),
+        state.sweepLimit(),
+        peers.self().name(),
+        topology.nodes().stream().map(this::describe).toList(),
+        holds,
+        sweeps);
   }
 
   private long lag(long reportedAtMs, long settledMs) {
@@ -65,10 +85,21 @@ final class StatusReport {
 
   private void findUnhealthy() {
     List<Heartbeat> up = roster.up();
-    note("ledger members that are down or not yet proven", peers.ledgers().stream()
-        .filter(address -> up.stream().noneMatch(node -> node.ready() && node.member().address().equals(address)))
-        .map(address -> topology.nodes(Role.LEDGER).stream().map(Topology.Node::member)
-            .filter(member -> member.address().equals(address)).map(Member::name).findAny().orElse(address)));
+    note(
+        "ledger members that are down or not yet proven",
+        peers.ledgers().stream()
+            .filter(
+                address ->
+                    up.stream()
+                        .noneMatch(node -> node.ready() && node.member().address().equals(address)))
+            .map(
+                address ->
+                    topology.nodes(Role.LEDGER).stream()
+                        .map(Topology.Node::member)
+                        .filter(member -> member.address().equals(address))
+                        .map(Member::name)
+                        .findAny()
+                        .orElse(address)));
     for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
       if (topology.copies(role, 0).isEmpty()) {
         blockers.add("waiting for more " + role.word() + "s to join before placing the partitions");
@@ -93,20 +124,45 @@ final class StatusReport {
       blockers.add("reclaiming is paused: " + state.pauseReason());
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
-    note("nodes whose disk is full", roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
+    note(
+        "nodes whose disk is full",
+        roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
     for (Status.Sweep sweep : sweeps) {
       if (sweep.awaitsApproval()) {
-        blockers.add("sweep " + sweep.id() + " of " + sweep.objects() + " objects is past the limit of " + state.sweepLimit()
-            + " and waits for approval");
+        blockers.add(
+            "sweep "
+                + sweep.id()
+                + " of "
+                + sweep.objects()
+                + " objects is past the limit of "
+                + state.sweepLimit()
+                + " and waits for approval");
       } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
-        blockers.add("sweep " + sweep.id() + " has condemned " + sweep.objects() + " objects in " + sweep.ageMs() / 1_000 + " s");
+        blockers.add(
+            "sweep "
+                + sweep.id()
+                + " has condemned "
+                + sweep.objects()
+                + " objects in "
+                + sweep.ageMs() / 1_000
+                + " s");
       }
     }
-    note("index partitions with no copy that serves", partitions(partition -> topology.copies(Role.COLLECTOR, partition).stream()
-        .noneMatch(copy -> serves(copy.member().name(), partition))));
-    note("index partitions with work that is over 10 s late", partitions(partition ->
-        roster.serving(topology, Role.COLLECTOR, partition).stream().mapToLong(progress -> state.clockMs() - progress.settledMs())
-            .min().orElse(0) > NOTEWORTHY_LAG_MS));
+    note(
+        "index partitions with no copy that serves",
+        partitions(
+            partition ->
+                topology.copies(Role.COLLECTOR, partition).stream()
+                    .noneMatch(copy -> serves(copy.member().name(), partition))));
+    note(
+        "index partitions with work that is over 10 s late",
+        partitions(
+            partition ->
+                roster.serving(topology, Role.COLLECTOR, partition).stream()
+                        .mapToLong(progress -> state.clockMs() - progress.settledMs())
+                        .min()
+                        .orElse(0)
+                    > NOTEWORTHY_LAG_MS));
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
     }
@@ -124,7 +180,13 @@ final class StatusReport {
   private void note(String what, Stream<String> which) {
     List<String> names = which.toList();
     if (names.size() > MAX_NAMED) {
-      blockers.add(what + ": " + String.join(", ", names.subList(0, MAX_NAMED)) + " and " + (names.size() - MAX_NAMED) + " more");
+      blockers.add(
+          what
+              + ": "
+              + String.join(", ", names.subList(0, MAX_NAMED))
+              + " and "
+              + (names.size() - MAX_NAMED)
+              + " more");
     } else if (!names.isEmpty()) {
       blockers.add(what + ": " + String.join(", ", names));
     }
@@ -136,8 +198,17 @@ final class StatusReport {
     if (last == null) {
       return new Status.Node(node.member(), false, node.draining(), 0, 0, 0, List.of());
     }
-    long serving = last.replicas().stream().filter(progress -> roster.caughtUp(name, progress.partition(), state.clockMs())).count();
-    return new Status.Node(node.member(), roster.isUp(name), node.draining(), last.replicas().size(), (int) serving,
-        last.freeBytes(), last.counters());
+    long serving =
+        last.replicas().stream()
+            .filter(progress -> roster.caughtUp(name, progress.partition(), state.clockMs()))
+            .count();
+    return new Status.Node(
+        node.member(),
+        roster.isUp(name),
+        node.draining(),
+        last.replicas().size(),
+        (int) serving,
+        last.freeBytes(),
+        last.counters());
   }
 }

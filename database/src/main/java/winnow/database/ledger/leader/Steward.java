@@ -1,19 +1,19 @@
 package winnow.database.ledger.leader;
 
-import winnow.database.ledger.Founding;
-import winnow.model.message.Heartbeat;
-import winnow.model.log.LedgerRecord;
-import winnow.database.ledger.state.LedgerState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import winnow.model.Member;
-import winnow.database.placement.Planner;
-import winnow.runtime.Promise;
-import winnow.model.Role;
-import winnow.database.placement.Roster;
 import java.util.Set;
-import winnow.model.Topology;
+import winnow.database.ledger.Founding;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Planner;
+import winnow.database.placement.Roster;
 import winnow.database.placement.Truncation;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.runtime.Promise;
 
 /** Turns what the nodes report into records: the topology, the log's cut, the index's progress. */
 final class Steward {
@@ -49,7 +49,8 @@ final class Steward {
   /** In a fiber. */
   void cut() {
     awaitPlaced();
-    boolean shortOfSpace = roster.up().stream().anyMatch(node -> node.full() && node.member().role() == Role.LEDGER);
+    boolean shortOfSpace =
+        roster.up().stream().anyMatch(node -> node.full() && node.member().role() == Role.LEDGER);
     LedgerRecord.Cut cut = Truncation.next(state.cut(), state.topology(), roster, shortOfSpace);
     if (!cut.equals(state.cut())) {
       sequencer.append(cut);
@@ -60,10 +61,11 @@ final class Steward {
   /** In a fiber. It also confirms that this member leads. */
   void recordAnalysis() {
     Topology topology = state.topology();
-    LedgerRecord.Analysed analysed = new LedgerRecord.Analysed(
-        roster.slowest(topology, Role.COLLECTOR, Progress::position),
-        roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
-        roster.slowest(topology, Role.COLLECTOR, Progress::settledMs));
+    LedgerRecord.Analysed analysed =
+        new LedgerRecord.Analysed(
+            roster.slowest(topology, Role.COLLECTOR, Progress::position),
+            roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
+            roster.slowest(topology, Role.COLLECTOR, Progress::settledMs));
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);
     }
@@ -72,8 +74,13 @@ final class Steward {
 
   /** A node that holds commits and is down to its reserve of disk, or nothing. */
   String fullNode() {
-    return roster.up().stream().filter(Heartbeat::full).map(Heartbeat::member)
-        .filter(member -> member.role() == Role.STORE || member.role() == Role.LEDGER).map(Member::name).findFirst().orElse("");
+    return roster.up().stream()
+        .filter(Heartbeat::full)
+        .map(Heartbeat::member)
+        .filter(member -> member.role() == Role.STORE || member.role() == Role.LEDGER)
+        .map(Member::name)
+        .findFirst()
+        .orElse("");
   }
 
   /**
@@ -108,7 +115,8 @@ final class Steward {
   private void place(Set<String> drain) {
     Topology next = planner.next(state.topology(), state.clockMs(), drain);
     if (next != null) {
-      placing = sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid))).durable();
+      placing =
+          sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid))).durable();
       placing.await();
     }
   }

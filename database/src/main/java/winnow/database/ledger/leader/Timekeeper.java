@@ -1,10 +1,10 @@
 package winnow.database.ledger.leader;
 
+import java.util.function.Supplier;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.log.LogRecord;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
-import java.util.function.Supplier;
 
 /** Advances the log's clock, and keeps a tick from racing an order that bears on the floor. */
 final class Timekeeper {
@@ -28,15 +28,18 @@ final class Timekeeper {
 
   /** In a fiber. */
   void tick() {
-    inTurn(() -> {
-      long now = loop.millis();
-      long step = Math.min(now - lastTickMs, MAX_STEP_MS);
-      lastTickMs = now;
-      return state.clock().next(step, !state.holds().isEmpty(), sequencer.takeSlowestMicros());
-    });
+    inTurn(
+        () -> {
+          long now = loop.millis();
+          long step = Math.min(now - lastTickMs, MAX_STEP_MS);
+          lastTickMs = now;
+          return state.clock().next(step, !state.holds().isEmpty(), sequencer.takeSlowestMicros());
+        });
   }
 
-  /** In a fiber: commits a record that is made from a state in which all earlier ones are applied. */
+  /**
+   * In a fiber: commits a record that is made from a state in which all earlier ones are applied.
+   */
   void inTurn(Supplier<LogRecord> record) {
     while (!newestRecord.succeeded()) {
       newestRecord.await();

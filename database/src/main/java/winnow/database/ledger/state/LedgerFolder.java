@@ -1,20 +1,20 @@
 package winnow.database.ledger.state;
 
-import winnow.model.log.Batch;
-import winnow.database.ledger.Consensus;
-import winnow.runtime.Damaged;
-import winnow.runtime.Disk;
-import winnow.replica.stream.History;
-import winnow.runtime.KeyValues;
-import winnow.model.log.LedgerRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.database.ledger.Consensus;
+import winnow.database.ledger.state.LedgerTable.Head;
+import winnow.model.log.Batch;
+import winnow.model.log.LedgerRecord;
+import winnow.replica.stream.History;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import org.jspecify.annotations.Nullable;
 import winnow.runtime.Unavailable;
-import winnow.database.ledger.state.LedgerTable.Head;
 
 /**
  * Keeps a member's table on disk: opens it, saves it every second, and swaps in a peer's.

@@ -1,21 +1,21 @@
 package winnow.database.ledger.state;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import winnow.model.Ids;
+import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
-import winnow.model.Ids;
-import winnow.model.message.LedgerCalls;
 import winnow.model.log.LedgerRecord;
-import java.util.List;
-import java.util.Map;
-import winnow.model.log.Notice;
-import winnow.model.log.SweepRecord;
-import winnow.model.Topology;
-import java.util.TreeMap;
 import winnow.model.log.LedgerRecord.Analysed;
 import winnow.model.log.LedgerRecord.Cut;
 import winnow.model.log.LedgerRecord.Hold;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.LedgerCalls;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
 public final class LedgerState {
@@ -27,11 +27,33 @@ public final class LedgerState {
   /** The last audit's end, and its findings if it had any. */
   public record LastAudit(long clockMs, String findings) {}
 
-  record Saved(long position, long lastCommit, long nextId, GraceClock.Saved clock, List<Hold> holds,
-      String pauseReason, long sweepLimit, Totals totals, Topology topology, Cut cut, Analysed analysed,
+  record Saved(
+      long position,
+      long lastCommit,
+      long nextId,
+      GraceClock.Saved clock,
+      List<Hold> holds,
+      String pauseReason,
+      long sweepLimit,
+      Totals totals,
+      Topology topology,
+      Cut cut,
+      Analysed analysed,
       LastAudit lastAudit) {
-    static final Saved START = new Saved(0, 0, Ids.FIRST, GraceClock.Saved.START, List.of(), "", DEFAULT_SWEEP_LIMIT,
-        new Totals(0, 0, 0), Topology.unplaced(0, 0), new Cut(0, 0), new Analysed(0, 0, 0), new LastAudit(0, ""));
+    static final Saved START =
+        new Saved(
+            0,
+            0,
+            Ids.FIRST,
+            GraceClock.Saved.START,
+            List.of(),
+            "",
+            DEFAULT_SWEEP_LIMIT,
+            new Totals(0, 0, 0),
+            Topology.unplaced(0, 0),
+            new Cut(0, 0),
+            new Analysed(0, 0, 0),
+            new LastAudit(0, ""));
   }
 
   private final RecentRequests requests;
@@ -65,25 +87,45 @@ public final class LedgerState {
   }
 
   Saved save() {
-    return new Saved(position, lastCommit, nextId, clock.save(), holds(), pauseReason, sweepLimit, totals, topology, cut,
-        analysed, lastAudit);
+    return new Saved(
+        position,
+        lastCommit,
+        nextId,
+        clock.save(),
+        holds(),
+        pauseReason,
+        sweepLimit,
+        totals,
+        topology,
+        cut,
+        analysed,
+        lastAudit);
   }
 
   void apply(Batch batch) {
     if (batch.previous() != position) {
-      throw new IllegalStateException("the log has a gap: this member is at " + position + " and the next batch follows "
-          + batch.previous() + "; empty this member's folder and start it again");
+      throw new IllegalStateException(
+          "the log has a gap: this member is at "
+              + position
+              + " and the next batch follows "
+              + batch.previous()
+              + "; empty this member's folder and start it again");
     }
     for (Entry entry : batch.entries()) {
       position = entry.tid();
       switch (entry.record()) {
         case Commit commit -> {
           lastCommit = position;
-          totals = new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
+          totals =
+              new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
         }
-        case SweepRecord.Execute execute -> totals = new Totals(totals.commits(),
-            totals.objectsReclaimed() + execute.objects(), totals.bytesReclaimed() + execute.bytes());
+        case SweepRecord.Execute execute ->
+            totals =
+                new Totals(
+                    totals.commits(),
+                    totals.objectsReclaimed() + execute.objects(),
+                    totals.bytesReclaimed() + execute.bytes());
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
         case SweepRecord _, CollectorRecord _ -> {}
@@ -113,14 +155,23 @@ public final class LedgerState {
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
       case LedgerRecord.SetSweepLimit limit -> sweepLimit = limit.objects();
-      case Analysed next -> analysed = new Analysed(Math.max(analysed.position(), next.position()),
-          Math.max(analysed.clockMs(), next.clockMs()), Math.max(analysed.settledMs(), next.settledMs()));
+      case Analysed next ->
+          analysed =
+              new Analysed(
+                  Math.max(analysed.position(), next.position()),
+                  Math.max(analysed.clockMs(), next.clockMs()),
+                  Math.max(analysed.settledMs(), next.settledMs()));
       case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
     }
   }
 
   public LedgerCalls.Newest newest() {
-    return new LedgerCalls.Newest(position, lastCommit, clock.time().oldestSnapshot(), nextId, analysed.position(),
+    return new LedgerCalls.Newest(
+        position,
+        lastCommit,
+        clock.time().oldestSnapshot(),
+        nextId,
+        analysed.position(),
         clockMs() - lastAudit.clockMs());
   }
 

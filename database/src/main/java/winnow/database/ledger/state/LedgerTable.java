@@ -2,18 +2,18 @@ package winnow.database.ledger.state;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import winnow.model.log.Batch;
-import winnow.model.codec.Codec;
+import java.util.List;
 import winnow.database.ledger.Consensus;
+import winnow.database.ledger.Consensus.Place;
+import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
+import winnow.model.codec.Malformed;
+import winnow.model.log.Batch;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
-import java.util.List;
 import winnow.runtime.Loop;
-import winnow.model.codec.Malformed;
-import winnow.database.ledger.Consensus.Place;
 
 /**
  * A member's state and the table that it is saved in: one head row, and a row of request ids for
@@ -35,16 +35,23 @@ public final class LedgerTable {
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */
     static Head at(Place place, LedgerState.Saved state, long archivedAfter) {
-      return new Head(place, state,
-          new RetainedLog.Saved(List.of(new RetainedLog.Mark(state.position(), place.index() + 1)), archivedAfter));
+      return new Head(
+          place,
+          state,
+          new RetainedLog.Saved(
+              List.of(new RetainedLog.Mark(state.position(), place.index() + 1)), archivedAfter));
     }
 
     static Head decode(byte[] row) {
       Decoder in = new Decoder(row);
       long format = in.number();
       if (format != FORMAT) {
-        throw new Malformed("the ledger's state has format " + format + " and this version reads format " + FORMAT
-            + "; upgrade this node");
+        throw new Malformed(
+            "the ledger's state has format "
+                + format
+                + " and this version reads format "
+                + FORMAT
+                + "; upgrade this node");
       }
       return HEAD.read(in);
     }
@@ -105,14 +112,17 @@ public final class LedgerTable {
     return table;
   }
 
-  /** In a fiber: saves the state, and only then lets consensus drop what the state no longer uses. */
+  /**
+   * In a fiber: saves the state, and only then lets consensus drop what the state no longer uses.
+   */
   void save(Loop loop) {
     Head head = new Head(place, state.save(), log.save());
     List<KeyValues.Change> changes = requestChanges();
-    loop.awaitOffloaded(() -> {
-      changes.add(head.toRow());
-      table.write(changes);
-    });
+    loop.awaitOffloaded(
+        () -> {
+          changes.add(head.toRow());
+          table.write(changes);
+        });
     consensus.release(head.place(), head.log().marks().getFirst().index() - 1);
   }
 
@@ -127,7 +137,10 @@ public final class LedgerTable {
     long[] entries = requests.takeUnsaved();
     if (entries.length > 0) {
       requestRows.add(new RequestsRow(state.position(), now));
-      changes.add(new KeyValues.Change(Keys.of(REQUESTS, state.position()), REQUESTS_ROW.encode(new Requests(now, entries))));
+      changes.add(
+          new KeyValues.Change(
+              Keys.of(REQUESTS, state.position()),
+              REQUESTS_ROW.encode(new Requests(now, entries))));
     }
     return changes;
   }

@@ -1,7 +1,7 @@
 package winnow.database.ledger.state;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.RequestKey;
 
@@ -35,7 +35,9 @@ public final class RecentRequests {
       return null;
     }
     int at = slot(table, key.high(), key.low());
-    return table[at + TID] > forgottenThrough ? new Known(table[at + CONTENT], table[at + TID]) : null;
+    return table[at + TID] > forgottenThrough
+        ? new Known(table[at + CONTENT], table[at + TID])
+        : null;
   }
 
   void add(RequestKey key, long tid) {
@@ -67,7 +69,10 @@ public final class RecentRequests {
 
   private void rebuild(int index) {
     long[] old = tables[index];
-    int[] kept = IntStream.iterate(0, at -> at < old.length, at -> at + WIDTH).filter(at -> old[at + TID] > forgottenThrough).toArray();
+    int[] kept =
+        IntStream.iterate(0, at -> at < old.length, at -> at + WIDTH)
+            .filter(at -> old[at + TID] > forgottenThrough)
+            .toArray();
     tables[index] = new long[(kept.length * 2 + 4) * WIDTH];
     used[index] = 0;
     for (int at : kept) {

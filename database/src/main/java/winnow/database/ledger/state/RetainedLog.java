@@ -1,19 +1,19 @@
 package winnow.database.ledger.state;
 
 import java.util.ArrayList;
-import winnow.model.log.Batch;
-import winnow.model.codec.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.Consensus;
+import winnow.model.codec.Codec;
+import winnow.model.log.Batch;
+import winnow.model.log.LedgerRecord;
 import winnow.replica.stream.History;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
-import winnow.model.log.LedgerRecord;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import winnow.runtime.Unavailable;
-import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Finds old batches by TID: in the consensus log, or below its start in the archive.
@@ -140,7 +140,9 @@ final class RetainedLog implements History {
     List<Batch> batches = new ArrayList<>();
     long bytes = 0;
     try {
-      for (long index = from.getValue().index(); index < last.index() && bytes < maxBytes; index++) {
+      for (long index = from.getValue().index();
+          index < last.index() && bytes < maxBytes;
+          index++) {
         byte[] entry = consensus.read(index);
         if (entry == null) {
           continue;

@@ -2,20 +2,20 @@ package winnow.database.ledger.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import winnow.database.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Request;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
-import winnow.model.log.LedgerRecord;
-import java.util.List;
 import winnow.runtime.Loop;
-import java.util.Map;
 import winnow.runtime.Network;
-import java.util.Objects;
-import winnow.model.message.Request;
-import java.util.function.Supplier;
-import java.util.TreeMap;
 import winnow.runtime.Unavailable;
-import winnow.database.ledger.state.LedgerTable.Head;
 
 /**
  * Copies one member's saved state to another whose log is too far behind.
@@ -103,30 +103,39 @@ final class StateCopy {
       copies.put(request.copy(), new Frozen(source, source.rows().snapshot(), 0));
     }
     KeyValueReader frozen = renew(request.copy()).rows();
-    return loop.offload(() -> {
-      List<Row> rows = new ArrayList<>();
-      try (KeyValueReader.Scan scan = frozen.scan(request.from(), NO_MORE)) {
-        for (long bytes = 0; bytes < RetainedLog.PAGE_BYTES && scan.next(); bytes += rows.getLast().value().length) {
-          rows.add(new Row(scan.key(), scan.value()));
-        }
-      }
-      return new RowPage(rows);
-    }).await();
+    return loop.offload(
+            () -> {
+              List<Row> rows = new ArrayList<>();
+              try (KeyValueReader.Scan scan = frozen.scan(request.from(), NO_MORE)) {
+                for (long bytes = 0;
+                    bytes < RetainedLog.PAGE_BYTES && scan.next();
+                    bytes += rows.getLast().value().length) {
+                  rows.add(new Row(scan.key(), scan.value()));
+                }
+              }
+              return new RowPage(rows);
+            })
+        .await();
   }
 
   private RetainedLog.Page log(GetLog request) {
     RetainedLog log = renew(request.copy()).source().log();
-    return loop.offload(() -> {
-      List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
-      if (batches == null || batches.isEmpty()) {
-        throw new Unavailable("the log after " + request.after() + " was cut during the copy");
-      }
-      return new RetainedLog.Page(true, batches);
-    }).await();
+    return loop.offload(
+            () -> {
+              List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
+              if (batches == null || batches.isEmpty()) {
+                throw new Unavailable(
+                    "the log after " + request.after() + " was cut during the copy");
+              }
+              return new RetainedLog.Page(true, batches);
+            })
+        .await();
   }
 
   private Frozen renew(long copy) {
-    Frozen frozen = copies.computeIfPresent(copy, (_, old) -> new Frozen(old.source(), old.rows(), loop.millis() + LEASE_MS));
+    Frozen frozen =
+        copies.computeIfPresent(
+            copy, (_, old) -> new Frozen(old.source(), old.rows(), loop.millis() + LEASE_MS));
     if (frozen == null) {
       throw new Unavailable("the copy's lease ran out");
     }

@@ -1,0 +1,79 @@
+package winnow.audit;
+
+import winnow.model.message.AuditCalls;
+import winnow.replica.Cluster;
+import winnow.model.log.CollectorRecord;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.message.LedgerCalls;
+import winnow.model.log.LedgerRecord;
+import java.util.List;
+import winnow.model.log.LogRecord;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.model.log.Notice;
+import winnow.model.message.Outcome;
+import java.util.stream.Stream;
+
+/**
+ * One run of the full collector, at one marker, while commits and reclaiming go on. It deletes
+ * nothing: missed orphans are handed to the collector, and any other finding pauses reclaiming.
+ */
+final class Audit {
+  private static final int MAX_EXAMPLES = 20;
+  private static final int SUSPECTS_IN_A_RECORD = 50_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+
+  Audit(Loop loop, Network network, Cluster cluster) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+  }
+
+  /** In a fiber. Throws Unavailable if a copy that it relies on goes away. */
+  AuditCalls.Findings run() {
+    try (Panel panel = new Panel(loop, network, cluster.topology(), submit(new Notice.Marker()))) {
+      Comparison comparison = new Comparison(loop, panel);
+      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores());
+      long reachable = mark.from(IdSet.of(Ids.ROOT));
+      long pending = mark.from(comparison.covered());
+      IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();
+      if (!missed.isEmpty()) {
+        mark.from(missed); // Their references may dangle too.
+      }
+
+      List<String> examples = Stream.of(
+          describe("references lead to objects that do not exist: ", mark.missing()),
+          describe("orphans that the collector would never have found: ", missed),
+          comparison.replicaMismatches(), comparison.indexMismatches()).flatMap(List::stream).limit(MAX_EXAMPLES).toList();
+      AuditCalls.Findings findings = new AuditCalls.Findings(panel.marker(), reachable, comparison.objects(), missed.size(),
+          mark.missing().size(), comparison.indexMismatches().size(), comparison.replicaMismatches().size(), examples);
+      actOn(findings, missed);
+      return findings;
+    }
+  }
+
+  private void actOn(AuditCalls.Findings findings, IdSet missed) {
+    String summary = findings.examples().isEmpty() ? "" : findings.missedOrphans() + " missed orphans, "
+        + findings.danglingReferences() + " dangling references, " + findings.indexMismatches() + " index mismatches and "
+        + findings.replicaMismatches() + " store copies that differ";
+    if (findings.danglingReferences() + findings.indexMismatches() + findings.replicaMismatches() > 0) {
+      submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
+    }
+    while (!missed.isEmpty()) {
+      submit(new CollectorRecord.Suspect(missed.take(SUSPECTS_IN_A_RECORD)));
+    }
+    submit(new LedgerRecord.Audited(summary));
+  }
+
+  private static List<String> describe(String what, IdSet ids) {
+    return ids.isEmpty() ? List.of() : List.of(what + ids.copy().take(MAX_EXAMPLES));
+  }
+
+  private long submit(LogRecord record) {
+    return ((Outcome.Accepted) cluster.askLedger(new LedgerCalls.Submit(record))).tid();
+  }
+}

@@ -1,0 +1,88 @@
+package winnow.audit;
+
+import winnow.model.message.AuditCalls;
+import winnow.replica.Cluster;
+import java.util.HashMap;
+import winnow.model.message.LedgerCalls;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.model.Member;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.runtime.Unavailable;
+
+/** Runs audits on a collector node, one at a time: on demand, and once a day. */
+public final class Auditor {
+  /** On the log's clock, from the end of the last audit. */
+  public static final long SCHEDULE_MS = 24 * 3_600_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+  private static final long CHECK_SCHEDULE_MS = 600_000;
+  private static final long KEEP_RESULT_MS = 60_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Audit audit;
+  private final Map<Long, Promise<AuditCalls.Progress>> asked = new HashMap<>();
+  private Promise<AuditCalls.Progress> newest = Promise.of(new AuditCalls.Running());
+  private boolean newestStarted = true;
+
+  /** Call on {@code loop}. */
+  public static void start(Loop loop, Network network, Cluster cluster, Member self) {
+    Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster));
+    network.serve(AuditCalls.Poll.class, auditor::poll);
+    loop.repeat(CHECK_SCHEDULE_MS, () -> auditor.runIfDue(self));
+  }
+
+  private Auditor(Loop loop, Cluster cluster, Audit audit) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.audit = audit;
+  }
+
+  private AuditCalls.Progress poll(AuditCalls.Poll poll) {
+    Promise<AuditCalls.Progress> result = asked.computeIfAbsent(poll.audit(), id -> {
+      Promise<AuditCalls.Progress> next = enqueue();
+      next.whenDone(() -> loop.after(KEEP_RESULT_MS, () -> asked.remove(id)));
+      return next;
+    });
+    return result.isDone() ? result.await() : new AuditCalls.Running();
+  }
+
+  private void runIfDue(Member self) {
+    boolean first = cluster.topology().nodes(Role.COLLECTOR).stream().filter(Topology.Node::up).limit(1)
+        .anyMatch(node -> node.member().name().equals(self.name()));
+    if (first && newest.isDone() && cluster.askLedger(new LedgerCalls.GetNewest()).sinceAuditMs() >= SCHEDULE_MS) {
+      enqueue().await();
+    }
+  }
+
+  /** An audit whose marker comes after this call. All who ask before it starts share it. */
+  private Promise<AuditCalls.Progress> enqueue() {
+    if (newestStarted) {
+      Promise<AuditCalls.Progress> previous = newest;
+      newestStarted = false;
+      newest = loop.fork(() -> {
+        previous.await();
+        newestStarted = true;
+        return run();
+      });
+    }
+    return newest;
+  }
+
+  private AuditCalls.Progress run() {
+    try {
+      AuditCalls.Findings findings = audit.run();
+      LOG.info("audit: {}", findings);
+      return findings;
+    } catch (Unavailable e) {
+      LOG.warn("the audit did not finish: {}", e.getMessage());
+      return new AuditCalls.Failed(e.getMessage());
+    }
+  }
+}

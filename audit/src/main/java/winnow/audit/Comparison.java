@@ -1,0 +1,137 @@
+package winnow.audit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import winnow.model.IdSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.model.Role;
+
+/**
+ * Compares store copies with each other, and every index copy with the stores, by sums of hashes.
+ *
+ * <p>The index must hold the stores' graph plus the unreleased references of reclaimed objects. A
+ * reclaimed referrer is excused only while its own row still lists the reference, since nothing else
+ * would ever release it.
+ */
+final class Comparison {
+  private record IndexTotals(long rows, long edges) {}
+
+  private final Panel panel;
+  private final long[] objects;
+  private final long[] expectedRows;
+  private final long[] expectedEdges;
+  private final List<Calls.Unreleased> unreleased;
+  private final List<String> replicaMismatches = new ArrayList<>();
+  private final List<String> indexMismatches = new ArrayList<>();
+  private final IdSet covered = new IdSet();
+  private final List<Witness> soundStores = new ArrayList<>();
+
+  /** In a fiber. */
+  Comparison(Loop loop, Panel panel) {
+    this.panel = panel;
+    objects = new long[panel.partitions()];
+    expectedRows = new long[panel.partitions()];
+    expectedEdges = new long[panel.partitions()];
+    unreleased = IntStream.range(0, panel.partitions()).mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet())).toList();
+
+    Promise<List<List<IndexTotals>>> summing = loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
+    List<List<Calls.StoreSums>> stores = panel.askAll(Role.STORE, this::sumStore);
+    for (int partition = 0; partition < panel.partitions(); partition++) {
+      compareStores(partition, stores.get(partition));
+    }
+    List<List<IndexTotals>> indexes = summing.await();
+    panel.askAll(Role.COLLECTOR, copy -> compareIndex(copy,
+        indexes.get(copy.partition()).get(panel.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
+  }
+
+  long objects() {
+    return Arrays.stream(objects).sum();
+  }
+
+  /** For each partition, a store copy that agrees with the most others. */
+  List<Witness> soundStores() {
+    return soundStores;
+  }
+
+  /** What the collector will get to by itself: queued ids, and targets of unreleased references. */
+  IdSet covered() {
+    return covered;
+  }
+
+  List<String> replicaMismatches() {
+    return replicaMismatches;
+  }
+
+  List<String> indexMismatches() {
+    return indexMismatches;
+  }
+
+  private Calls.StoreSums sumStore(Witness copy) {
+    Calls.StoreSums total = new Calls.StoreSums(0, 0, 0, 0, new long[panel.partitions()]);
+    while (total.next() != Calls.END) {
+      Calls.StoreSums slice = copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), total.next()));
+      add(total.edges(), slice.edges());
+      total = new Calls.StoreSums(slice.next(), total.objects() + slice.objects(), total.contents() + slice.contents(),
+          total.rows() + slice.rows(), total.edges());
+    }
+    return total;
+  }
+
+  private IndexTotals sumIndex(Witness copy) {
+    long rows = 0;
+    long edges = 0;
+    for (long from = 0; from != Calls.END; ) {
+      Calls.IndexSums slice = copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from));
+      rows += slice.rows();
+      edges += slice.edges();
+      for (Calls.Unreleased share : slice.unreleased()) {
+        unreleased.get(share.partition()).referrers().addAll(share.referrers());
+        unreleased.get(share.partition()).targets().addAll(share.targets());
+      }
+      from = slice.next();
+    }
+    return new IndexTotals(rows, edges);
+  }
+
+  private void compareStores(int partition, List<Calls.StoreSums> sums) {
+    List<Witness> copies = panel.copies(Role.STORE).get(partition);
+    // Starting from a different copy for each partition spreads the marking over the nodes.
+    int sound = IntStream.range(0, sums.size()).map(i -> (i + partition) % sums.size()).boxed()
+        .max(Comparator.comparingLong(i -> sums.stream().filter(other -> other.contents() == sums.get(i).contents()).count()))
+        .orElseThrow();
+    for (int i = 0; i < sums.size(); i++) {
+      if (sums.get(i).contents() != sums.get(sound).contents()) {
+        replicaMismatches.add(copies.get(i) + " differs from the copy on " + copies.get(sound).node().name());
+      }
+    }
+    soundStores.add(copies.get(sound));
+    objects[partition] = sums.get(sound).objects();
+    expectedRows[partition] = sums.get(sound).rows();
+    add(expectedEdges, sums.get(sound).edges());
+  }
+
+  private boolean compareIndex(Witness copy, IndexTotals totals) {
+    int partition = copy.partition();
+    long edges = totals.edges();
+    IdSet willVisit = copy.ask(new Calls.GetQueued(partition, panel.marker())).ids().copy();
+    for (IdSet targets = unreleased.get(partition).targets().copy(); !targets.isEmpty(); ) {
+      Calls.FoundUnreleased found = copy.ask(new Calls.FindUnreleased(partition, panel.marker(),
+          unreleased.get(partition).referrers(), targets.take(Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE)));
+      edges -= found.edges();
+      willVisit.addAll(found.targets());
+    }
+    covered.addAll(willVisit);
+    if (totals.rows() != expectedRows[partition]) {
+      return indexMismatches.add("the objects or referents of index " + copy + " differ from the stores");
+    }
+    return edges != expectedEdges[partition] && indexMismatches.add("the referrers of index " + copy + " differ from the stores");
+  }
+
+  private static void add(long[] total, long[] more) {
+    Arrays.setAll(total, i -> total[i] + more[i]);
+  }
+}

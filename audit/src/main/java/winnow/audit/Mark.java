@@ -1,0 +1,98 @@
+package winnow.audit;
+
+import java.util.ArrayDeque;
+import winnow.model.IdSet;
+import java.util.List;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.runtime.Promise;
+
+/**
+ * A plain mark over the stores' checkpoints. Each partition follows its own references and keeps its
+ * own marks; this only carries ids from one to another. Marks add up over calls to {@link #from}.
+ */
+final class Mark {
+  private static final int IDS_IN_A_REQUEST = Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE;
+
+  private static final class Partition {
+    final Witness store;
+    final IdSet referenced = new IdSet();
+    final IdSet seeds = new IdSet();
+    long step;
+    boolean working;
+
+    Partition(Witness store) {
+      this.store = store;
+    }
+  }
+
+  private final Loop loop;
+  private final long marker;
+  private final List<Partition> partitions;
+  private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
+  private final IdSet missing = new IdSet();
+  private long marked;
+
+  Mark(Loop loop, long marker, List<Witness> stores) {
+    this.loop = loop;
+    this.marker = marker;
+    partitions = stores.stream().map(Partition::new).toList();
+  }
+
+  /** In a fiber: marks all that the seeds reach, and returns how many objects that newly marked. */
+  long from(IdSet seeds) {
+    long before = marked;
+    Map<Integer, IdSet> shares = seeds.byPartition(partitions.size());
+    for (Partition partition : partitions) {
+      partition.seeds.addAll(shares.getOrDefault(partition.store.partition(), new IdSet()));
+      wake(partition);
+    }
+    while (!workers.isEmpty()) {
+      workers.remove().await();
+    }
+    return marked - before;
+  }
+
+  /** Ids that a marked object refers to, and that name no object. */
+  IdSet missing() {
+    return missing;
+  }
+
+  /** In a fiber. */
+  IdSet unmarked() {
+    IdSet ids = new IdSet();
+    Promise.awaitAll(partitions.stream().map(partition -> loop.fork(() -> {
+      for (long from = 0; from != Calls.END; ) {
+        Calls.Unmarked slice = partition.store.ask(new Calls.GetUnmarked(partition.store.partition(), marker, from));
+        ids.addAll(slice.ids());
+        from = slice.next();
+      }
+      return true;
+    })).toList());
+    return ids;
+  }
+
+  private void wake(Partition partition) {
+    if (!partition.working) {
+      partition.working = true;
+      workers.add(loop.fork(() -> work(partition)));
+    }
+  }
+
+  private boolean work(Partition partition) {
+    Calls.Marked reply;
+    do {
+      reply = partition.store.ask(new Calls.Mark(partition.store.partition(), marker, partition.step++,
+          partition.referenced.take(Integer.MAX_VALUE), partition.seeds.take(IDS_IN_A_REQUEST)));
+      marked += reply.objects();
+      missing.addAll(reply.missing());
+      for (Calls.Frontier frontier : reply.elsewhere()) {
+        Partition other = partitions.get(frontier.partition());
+        other.referenced.addAll(frontier.ids());
+        wake(other);
+      }
+    } while (reply.more() || !partition.referenced.isEmpty() || !partition.seeds.isEmpty());
+    partition.working = false;
+    return true;
+  }
+}

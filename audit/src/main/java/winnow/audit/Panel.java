@@ -1,0 +1,91 @@
+package winnow.audit;
+
+import java.util.ArrayList;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.List;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import java.util.Optional;
+import winnow.runtime.Promise;
+import winnow.model.Role;
+import java.util.stream.Stream;
+import winnow.model.Topology;
+import winnow.runtime.Unavailable;
+
+/** The copies that have the checkpoint of one marker. It keeps their leases alive until closed. */
+final class Panel implements AutoCloseable {
+  private static final long KEEP_EVERY_MS = 3_000;
+
+  private final Loop loop;
+  private final long marker;
+  private final List<List<Witness>> stores;
+  private final List<List<Witness>> indexes;
+  private boolean closed;
+
+  /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
+  Panel(Loop loop, Network network, Topology topology, long marker) {
+    this.loop = loop;
+    this.marker = marker;
+    stores = gather(network, topology, Role.STORE);
+    indexes = gather(network, topology, Role.COLLECTOR);
+    loop.spawn(() -> {
+      while (!closed) {
+        Stream.concat(stores.stream(), indexes.stream()).flatMap(List::stream).forEach(witness ->
+            network.call(witness.node().address(), new Calls.Keep(witness.partition(), marker), KEEP_EVERY_MS));
+        loop.sleep(KEEP_EVERY_MS);
+      }
+    });
+  }
+
+  long marker() {
+    return marker;
+  }
+
+  int partitions() {
+    return stores.size();
+  }
+
+  /** For each partition, its copies. */
+  List<List<Witness>> copies(Role role) {
+    return role == Role.STORE ? stores : indexes;
+  }
+
+  /** In a fiber: asks every copy at once, and returns the answers for each partition. */
+  <T> List<List<T>> askAll(Role role, Function<Witness, T> question) {
+    return forkAll(copies(role), question).stream().map(Promise::awaitAll).toList();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private <T> List<List<Promise<T>>> forkAll(List<List<Witness>> witnesses, Function<Witness, T> question) {
+    return witnesses.stream().map(copies -> copies.stream().map(copy -> loop.fork(() -> question.apply(copy))).toList()).toList();
+  }
+
+  private List<List<Witness>> gather(Network network, Topology topology, Role role) {
+    List<List<Witness>> candidates = IntStream.range(0, topology.partitions())
+        .mapToObj(partition -> topology.copies(role, partition).stream().filter(Topology.Node::up)
+            .map(node -> new Witness(network, node.member(), partition)).toList()).toList();
+    List<List<Witness>> panel = new ArrayList<>();
+    for (List<Promise<Optional<Witness>>> answers : forkAll(candidates, this::ifReady)) {
+      List<Witness> copies = Promise.awaitAll(answers).stream().flatMap(Optional::stream).toList();
+      if (copies.isEmpty()) {
+        throw new Unavailable("no " + role.word() + " of partition " + panel.size() + " is up and caught up");
+      }
+      panel.add(copies);
+    }
+    return panel;
+  }
+
+  private Optional<Witness> ifReady(Witness witness) {
+    try {
+      witness.ask(new Calls.Keep(witness.partition(), marker));
+      return Optional.of(witness);
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
+  }
+}
