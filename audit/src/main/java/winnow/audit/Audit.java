@@ -1,19 +1,19 @@
 package winnow.audit;
 
-import winnow.model.message.AuditCalls;
-import winnow.replica.Cluster;
-import winnow.model.log.CollectorRecord;
+import java.util.List;
+import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.message.LedgerCalls;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
-import java.util.List;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
+import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import winnow.model.log.Notice;
-import winnow.model.message.Outcome;
-import java.util.stream.Stream;
 
 /**
  * One run of the full collector, at one marker, while commits and reclaiming go on. It deletes
@@ -45,22 +45,44 @@ final class Audit {
         mark.from(missed); // Their references may dangle too.
       }
 
-      List<String> examples = Stream.of(
-          describe("references lead to objects that do not exist: ", mark.missing()),
-          describe("orphans that the collector would never have found: ", missed),
-          comparison.replicaMismatches(), comparison.indexMismatches()).flatMap(List::stream).limit(MAX_EXAMPLES).toList();
-      AuditCalls.Findings findings = new AuditCalls.Findings(panel.marker(), reachable, comparison.objects(), missed.size(),
-          mark.missing().size(), comparison.indexMismatches().size(), comparison.replicaMismatches().size(), examples);
+      List<String> examples =
+          Stream.of(
+                  describe("references lead to objects that do not exist: ", mark.missing()),
+                  describe("orphans that the collector would never have found: ", missed),
+                  comparison.replicaMismatches(),
+                  comparison.indexMismatches())
+              .flatMap(List::stream)
+              .limit(MAX_EXAMPLES)
+              .toList();
+      AuditCalls.Findings findings =
+          new AuditCalls.Findings(
+              panel.marker(),
+              reachable,
+              comparison.objects(),
+              missed.size(),
+              mark.missing().size(),
+              comparison.indexMismatches().size(),
+              comparison.replicaMismatches().size(),
+              examples);
       actOn(findings, missed);
       return findings;
     }
   }
 
   private void actOn(AuditCalls.Findings findings, IdSet missed) {
-    String summary = findings.examples().isEmpty() ? "" : findings.missedOrphans() + " missed orphans, "
-        + findings.danglingReferences() + " dangling references, " + findings.indexMismatches() + " index mismatches and "
-        + findings.replicaMismatches() + " store copies that differ";
-    if (findings.danglingReferences() + findings.indexMismatches() + findings.replicaMismatches() > 0) {
+    String summary =
+        findings.examples().isEmpty()
+            ? ""
+            : findings.missedOrphans()
+                + " missed orphans, "
+                + findings.danglingReferences()
+                + " dangling references, "
+                + findings.indexMismatches()
+                + " index mismatches and "
+                + findings.replicaMismatches()
+                + " store copies that differ";
+    if (findings.danglingReferences() + findings.indexMismatches() + findings.replicaMismatches()
+        > 0) {
       submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
     }
     while (!missed.isEmpty()) {

@@ -1,18 +1,18 @@
 package winnow.audit;
 
-import winnow.model.message.AuditCalls;
-import winnow.replica.Cluster;
 import java.util.HashMap;
-import winnow.model.message.LedgerCalls;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.runtime.Loop;
-import java.util.Map;
 import winnow.model.Member;
-import winnow.runtime.Network;
-import winnow.runtime.Promise;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Runs audits on a collector node, one at a time: on demand, and once a day. */
@@ -45,18 +45,26 @@ public final class Auditor {
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {
-    Promise<AuditCalls.Progress> result = asked.computeIfAbsent(poll.audit(), id -> {
-      Promise<AuditCalls.Progress> next = enqueue();
-      next.whenDone(() -> loop.after(KEEP_RESULT_MS, () -> asked.remove(id)));
-      return next;
-    });
+    Promise<AuditCalls.Progress> result =
+        asked.computeIfAbsent(
+            poll.audit(),
+            id -> {
+              Promise<AuditCalls.Progress> next = enqueue();
+              next.whenDone(() -> loop.after(KEEP_RESULT_MS, () -> asked.remove(id)));
+              return next;
+            });
     return result.isDone() ? result.await() : new AuditCalls.Running();
   }
 
   private void runIfDue(Member self) {
-    boolean first = cluster.topology().nodes(Role.COLLECTOR).stream().filter(Topology.Node::up).limit(1)
-        .anyMatch(node -> node.member().name().equals(self.name()));
-    if (first && newest.isDone() && cluster.askLedger(new LedgerCalls.GetNewest()).sinceAuditMs() >= SCHEDULE_MS) {
+    boolean first =
+        cluster.topology().nodes(Role.COLLECTOR).stream()
+            .filter(Topology.Node::up)
+            .limit(1)
+            .anyMatch(node -> node.member().name().equals(self.name()));
+    if (first
+        && newest.isDone()
+        && cluster.askLedger(new LedgerCalls.GetNewest()).sinceAuditMs() >= SCHEDULE_MS) {
       enqueue().await();
     }
   }
@@ -66,11 +74,13 @@ public final class Auditor {
     if (newestStarted) {
       Promise<AuditCalls.Progress> previous = newest;
       newestStarted = false;
-      newest = loop.fork(() -> {
-        previous.await();
-        newestStarted = true;
-        return run();
-      });
+      newest =
+          loop.fork(
+              () -> {
+                previous.await();
+                newestStarted = true;
+                return run();
+              });
     }
     return newest;
   }

@@ -1,7 +1,7 @@
 package winnow.audit;
 
-import winnow.model.IdSet;
 import java.util.List;
+import winnow.model.IdSet;
 import winnow.model.message.Request;
 
 /**
@@ -35,7 +35,8 @@ final class Calls {
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}
 
-  record FindUnreleased(int partition, long marker, IdSet referrers, IdSet targets) implements Request<FoundUnreleased> {}
+  record FindUnreleased(int partition, long marker, IdSet referrers, IdSet targets)
+      implements Request<FoundUnreleased> {}
 
   /** The living targets that do list such a referrer, and the sum over those edges. */
   record FoundUnreleased(IdSet targets, long edges) {}
@@ -51,7 +52,8 @@ final class Calls {
    * @param referenced ids that something refers to, which must exist
    * @param seeds ids to start from, if they exist
    */
-  record Mark(int partition, long marker, long step, IdSet referenced, IdSet seeds) implements Request<Marked> {}
+  record Mark(int partition, long marker, long step, IdSet referenced, IdSet seeds)
+      implements Request<Marked> {}
 
   record Marked(long objects, IdSet missing, List<Frontier> elsewhere, boolean more) {}
 

@@ -3,19 +3,19 @@ package winnow.audit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import winnow.model.IdSet;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import winnow.model.IdSet;
+import winnow.model.Role;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
-import winnow.model.Role;
 
 /**
  * Compares store copies with each other, and every index copy with the stores, by sums of hashes.
  *
  * <p>The index must hold the stores' graph plus the unreleased references of reclaimed objects. A
- * reclaimed referrer is excused only while its own row still lists the reference, since nothing else
- * would ever release it.
+ * reclaimed referrer is excused only while its own row still lists the reference, since nothing
+ * else would ever release it.
  */
 final class Comparison {
   private record IndexTotals(long rows, long edges) {}
@@ -36,16 +36,26 @@ final class Comparison {
     objects = new long[panel.partitions()];
     expectedRows = new long[panel.partitions()];
     expectedEdges = new long[panel.partitions()];
-    unreleased = IntStream.range(0, panel.partitions()).mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet())).toList();
+    unreleased =
+        IntStream.range(0, panel.partitions())
+            .mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()))
+            .toList();
 
-    Promise<List<List<IndexTotals>>> summing = loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
+    Promise<List<List<IndexTotals>>> summing =
+        loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
     List<List<Calls.StoreSums>> stores = panel.askAll(Role.STORE, this::sumStore);
     for (int partition = 0; partition < panel.partitions(); partition++) {
       compareStores(partition, stores.get(partition));
     }
     List<List<IndexTotals>> indexes = summing.await();
-    panel.askAll(Role.COLLECTOR, copy -> compareIndex(copy,
-        indexes.get(copy.partition()).get(panel.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
+    panel.askAll(
+        Role.COLLECTOR,
+        copy ->
+            compareIndex(
+                copy,
+                indexes
+                    .get(copy.partition())
+                    .get(panel.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
   }
 
   long objects() {
@@ -73,10 +83,16 @@ final class Comparison {
   private Calls.StoreSums sumStore(Witness copy) {
     Calls.StoreSums total = new Calls.StoreSums(0, 0, 0, 0, new long[panel.partitions()]);
     while (total.next() != Calls.END) {
-      Calls.StoreSums slice = copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), total.next()));
+      Calls.StoreSums slice =
+          copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), total.next()));
       add(total.edges(), slice.edges());
-      total = new Calls.StoreSums(slice.next(), total.objects() + slice.objects(), total.contents() + slice.contents(),
-          total.rows() + slice.rows(), total.edges());
+      total =
+          new Calls.StoreSums(
+              slice.next(),
+              total.objects() + slice.objects(),
+              total.contents() + slice.contents(),
+              total.rows() + slice.rows(),
+              total.edges());
     }
     return total;
   }
@@ -100,12 +116,21 @@ final class Comparison {
   private void compareStores(int partition, List<Calls.StoreSums> sums) {
     List<Witness> copies = panel.copies(Role.STORE).get(partition);
     // Starting from a different copy for each partition spreads the marking over the nodes.
-    int sound = IntStream.range(0, sums.size()).map(i -> (i + partition) % sums.size()).boxed()
-        .max(Comparator.comparingLong(i -> sums.stream().filter(other -> other.contents() == sums.get(i).contents()).count()))
-        .orElseThrow();
+    int sound =
+        IntStream.range(0, sums.size())
+            .map(i -> (i + partition) % sums.size())
+            .boxed()
+            .max(
+                Comparator.comparingLong(
+                    i ->
+                        sums.stream()
+                            .filter(other -> other.contents() == sums.get(i).contents())
+                            .count()))
+            .orElseThrow();
     for (int i = 0; i < sums.size(); i++) {
       if (sums.get(i).contents() != sums.get(sound).contents()) {
-        replicaMismatches.add(copies.get(i) + " differs from the copy on " + copies.get(sound).node().name());
+        replicaMismatches.add(
+            copies.get(i) + " differs from the copy on " + copies.get(sound).node().name());
       }
     }
     soundStores.add(copies.get(sound));
@@ -119,16 +144,23 @@ final class Comparison {
     long edges = totals.edges();
     IdSet willVisit = copy.ask(new Calls.GetQueued(partition, panel.marker())).ids().copy();
     for (IdSet targets = unreleased.get(partition).targets().copy(); !targets.isEmpty(); ) {
-      Calls.FoundUnreleased found = copy.ask(new Calls.FindUnreleased(partition, panel.marker(),
-          unreleased.get(partition).referrers(), targets.take(Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE)));
+      Calls.FoundUnreleased found =
+          copy.ask(
+              new Calls.FindUnreleased(
+                  partition,
+                  panel.marker(),
+                  unreleased.get(partition).referrers(),
+                  targets.take(Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE)));
       edges -= found.edges();
       willVisit.addAll(found.targets());
     }
     covered.addAll(willVisit);
     if (totals.rows() != expectedRows[partition]) {
-      return indexMismatches.add("the objects or referents of index " + copy + " differ from the stores");
+      return indexMismatches.add(
+          "the objects or referents of index " + copy + " differ from the stores");
     }
-    return edges != expectedEdges[partition] && indexMismatches.add("the referrers of index " + copy + " differ from the stores");
+    return edges != expectedEdges[partition]
+        && indexMismatches.add("the referrers of index " + copy + " differ from the stores");
   }
 
   private static void add(long[] total, long[] more) {

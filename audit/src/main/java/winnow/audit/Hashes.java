@@ -1,7 +1,7 @@
 package winnow.audit;
 
-import winnow.model.view.StoreView;
 import it.unimi.dsi.fastutil.HashCommon;
+import winnow.model.view.StoreView;
 
 /** The hashes that stores and index replicas sum, so that the auditor need not move their rows. */
 final class Hashes {
@@ -20,7 +20,9 @@ final class Hashes {
   }
 
   static long contents(StoreView.Header header) {
-    return then(then(row(header.id(), header.size(), header.refs()), header.version()), header.bodyChecksum());
+    return then(
+        then(row(header.id(), header.size(), header.refs()), header.version()),
+        header.bodyChecksum());
   }
 
   private static long then(long hash, long value) {

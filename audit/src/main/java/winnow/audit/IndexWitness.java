@@ -1,13 +1,13 @@
 package winnow.audit;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.view.IndexView;
-import java.util.List;
-import java.util.Map;
 import winnow.replica.Replica;
-import java.util.TreeMap;
 
 /** An index copy's part in audits: it sums its rows, and tells what it has yet to look at. */
 public final class IndexWitness {
@@ -19,9 +19,15 @@ public final class IndexWitness {
     IndexWitness witness = new IndexWitness(replica, new Slices<>(replica, view));
     replica.network().serve(Calls.Keep.class, replica.partition(), witness.slices::keep);
     replica.network().serve(Calls.SumIndex.class, replica.partition(), witness::sum);
-    replica.network().serve(Calls.FindUnreleased.class, replica.partition(), witness::findUnreleased);
-    replica.network().serve(Calls.GetQueued.class, replica.partition(),
-        request -> new Calls.Queued(witness.slices.step(request.marker(), IndexView::queued)));
+    replica
+        .network()
+        .serve(Calls.FindUnreleased.class, replica.partition(), witness::findUnreleased);
+    replica
+        .network()
+        .serve(
+            Calls.GetQueued.class,
+            replica.partition(),
+            request -> new Calls.Queued(witness.slices.step(request.marker(), IndexView::queued)));
   }
 
   private IndexWitness(Replica replica, Slices<IndexView> slices) {
@@ -30,43 +36,58 @@ public final class IndexWitness {
   }
 
   private Calls.IndexSums sum(Calls.SumIndex request) {
-    var sums = new Object() {
-      long rows;
-      long edges;
-    };
+    var sums =
+        new Object() {
+          long rows;
+          long edges;
+        };
     Map<Integer, Calls.Unreleased> unreleased = new TreeMap<>();
-    long next = slices.scan(request.marker(), request.from(), IndexView::scan, IndexView.Row::id, row -> {
-      if (!row.reclaimed()) {
-        sums.rows += Hashes.row(row.id(), row.size(), row.referents());
-        sums.edges += sum(row.referrers(), row.id());
-        return;
-      }
-      for (long target : row.referents()) {
-        Calls.Unreleased share = unreleased.computeIfAbsent(Ids.partition(target, replica.partitions()),
-            partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()));
-        share.referrers().add(row.id());
-        share.targets().add(target);
-      }
-    });
+    long next =
+        slices.scan(
+            request.marker(),
+            request.from(),
+            IndexView::scan,
+            IndexView.Row::id,
+            row -> {
+              if (!row.reclaimed()) {
+                sums.rows += Hashes.row(row.id(), row.size(), row.referents());
+                sums.edges += sum(row.referrers(), row.id());
+                return;
+              }
+              for (long target : row.referents()) {
+                Calls.Unreleased share =
+                    unreleased.computeIfAbsent(
+                        Ids.partition(target, replica.partitions()),
+                        partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()));
+                share.referrers().add(row.id());
+                share.targets().add(target);
+              }
+            });
     return new Calls.IndexSums(next, sums.rows, sums.edges, List.copyOf(unreleased.values()));
   }
 
   private Calls.FoundUnreleased findUnreleased(Calls.FindUnreleased request) {
     Replica.Checkpoint checkpoint = replica.checkpoint(request.marker());
-    return slices.step(request.marker(), view -> {
-      IdSet found = new IdSet();
-      long edges = 0;
-      for (long target : request.targets().without(checkpoint.reclaimed().among(request.targets())).toArray()) {
-        for (IndexView.Row row : view.scan(target, 1)) {
-          IdSet dead = row.referrers().and(request.referrers());
-          if (row.id() == target && !dead.isEmpty()) {
-            found.add(target);
-            edges += sum(dead, target);
+    return slices.step(
+        request.marker(),
+        view -> {
+          IdSet found = new IdSet();
+          long edges = 0;
+          for (long target :
+              request
+                  .targets()
+                  .without(checkpoint.reclaimed().among(request.targets()))
+                  .toArray()) {
+            for (IndexView.Row row : view.scan(target, 1)) {
+              IdSet dead = row.referrers().and(request.referrers());
+              if (row.id() == target && !dead.isEmpty()) {
+                found.add(target);
+                edges += sum(dead, target);
+              }
+            }
           }
-        }
-      }
-      return new Calls.FoundUnreleased(found, edges);
-    });
+          return new Calls.FoundUnreleased(found, edges);
+        });
   }
 
   private static long sum(IdSet referrers, long id) {

@@ -1,15 +1,16 @@
 package winnow.audit;
 
 import java.util.ArrayDeque;
-import winnow.model.IdSet;
 import java.util.List;
-import winnow.runtime.Loop;
 import java.util.Map;
+import winnow.model.IdSet;
+import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
 /**
- * A plain mark over the stores' checkpoints. Each partition follows its own references and keeps its
- * own marks; this only carries ids from one to another. Marks add up over calls to {@link #from}.
+ * A plain mark over the stores' checkpoints. Each partition follows its own references and keeps
+ * its own marks; this only carries ids from one to another. Marks add up over calls to {@link
+ * #from}.
  */
 final class Mark {
   private static final int IDS_IN_A_REQUEST = Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE;
@@ -61,14 +62,23 @@ final class Mark {
   /** In a fiber. */
   IdSet unmarked() {
     IdSet ids = new IdSet();
-    Promise.awaitAll(partitions.stream().map(partition -> loop.fork(() -> {
-      for (long from = 0; from != Calls.END; ) {
-        Calls.Unmarked slice = partition.store.ask(new Calls.GetUnmarked(partition.store.partition(), marker, from));
-        ids.addAll(slice.ids());
-        from = slice.next();
-      }
-      return true;
-    })).toList());
+    Promise.awaitAll(
+        partitions.stream()
+            .map(
+                partition ->
+                    loop.fork(
+                        () -> {
+                          for (long from = 0; from != Calls.END; ) {
+                            Calls.Unmarked slice =
+                                partition.store.ask(
+                                    new Calls.GetUnmarked(
+                                        partition.store.partition(), marker, from));
+                            ids.addAll(slice.ids());
+                            from = slice.next();
+                          }
+                          return true;
+                        }))
+            .toList());
     return ids;
   }
 
@@ -82,8 +92,14 @@ final class Mark {
   private boolean work(Partition partition) {
     Calls.Marked reply;
     do {
-      reply = partition.store.ask(new Calls.Mark(partition.store.partition(), marker, partition.step++,
-          partition.referenced.take(Integer.MAX_VALUE), partition.seeds.take(IDS_IN_A_REQUEST)));
+      reply =
+          partition.store.ask(
+              new Calls.Mark(
+                  partition.store.partition(),
+                  marker,
+                  partition.step++,
+                  partition.referenced.take(Integer.MAX_VALUE),
+                  partition.seeds.take(IDS_IN_A_REQUEST)));
       marked += reply.objects();
       missing.addAll(reply.missing());
       for (Calls.Frontier frontier : reply.elsewhere()) {

@@ -1,16 +1,16 @@
 package winnow.audit;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.List;
+import java.util.stream.Stream;
+import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import java.util.Optional;
 import winnow.runtime.Promise;
-import winnow.model.Role;
-import java.util.stream.Stream;
-import winnow.model.Topology;
 import winnow.runtime.Unavailable;
 
 /** The copies that have the checkpoint of one marker. It keeps their leases alive until closed. */
@@ -29,13 +29,20 @@ final class Panel implements AutoCloseable {
     this.marker = marker;
     stores = gather(network, topology, Role.STORE);
     indexes = gather(network, topology, Role.COLLECTOR);
-    loop.spawn(() -> {
-      while (!closed) {
-        Stream.concat(stores.stream(), indexes.stream()).flatMap(List::stream).forEach(witness ->
-            network.call(witness.node().address(), new Calls.Keep(witness.partition(), marker), KEEP_EVERY_MS));
-        loop.sleep(KEEP_EVERY_MS);
-      }
-    });
+    loop.spawn(
+        () -> {
+          while (!closed) {
+            Stream.concat(stores.stream(), indexes.stream())
+                .flatMap(List::stream)
+                .forEach(
+                    witness ->
+                        network.call(
+                            witness.node().address(),
+                            new Calls.Keep(witness.partition(), marker),
+                            KEEP_EVERY_MS));
+            loop.sleep(KEEP_EVERY_MS);
+          }
+        });
   }
 
   long marker() {
@@ -61,19 +68,29 @@ final class Panel implements AutoCloseable {
     closed = true;
   }
 
-  private <T> List<List<Promise<T>>> forkAll(List<List<Witness>> witnesses, Function<Witness, T> question) {
-    return witnesses.stream().map(copies -> copies.stream().map(copy -> loop.fork(() -> question.apply(copy))).toList()).toList();
+  private <T> List<List<Promise<T>>> forkAll(
+      List<List<Witness>> witnesses, Function<Witness, T> question) {
+    return witnesses.stream()
+        .map(copies -> copies.stream().map(copy -> loop.fork(() -> question.apply(copy))).toList())
+        .toList();
   }
 
   private List<List<Witness>> gather(Network network, Topology topology, Role role) {
-    List<List<Witness>> candidates = IntStream.range(0, topology.partitions())
-        .mapToObj(partition -> topology.copies(role, partition).stream().filter(Topology.Node::up)
-            .map(node -> new Witness(network, node.member(), partition)).toList()).toList();
+    List<List<Witness>> candidates =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(
+                partition ->
+                    topology.copies(role, partition).stream()
+                        .filter(Topology.Node::up)
+                        .map(node -> new Witness(network, node.member(), partition))
+                        .toList())
+            .toList();
     List<List<Witness>> panel = new ArrayList<>();
     for (List<Promise<Optional<Witness>>> answers : forkAll(candidates, this::ifReady)) {
       List<Witness> copies = Promise.awaitAll(answers).stream().flatMap(Optional::stream).toList();
       if (copies.isEmpty()) {
-        throw new Unavailable("no " + role.word() + " of partition " + panel.size() + " is up and caught up");
+        throw new Unavailable(
+            "no " + role.word() + " of partition " + panel.size() + " is up and caught up");
       }
       panel.add(copies);
     }

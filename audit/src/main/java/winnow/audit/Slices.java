@@ -1,11 +1,11 @@
 package winnow.audit;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.List;
-import winnow.replica.Replica;
-import winnow.model.message.Request;
 import java.util.function.ToLongFunction;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
 
 /** Reads a replica's checkpoint off its loop, in small steps that are paced as background work. */
 final class Slices<V> {
@@ -36,15 +36,21 @@ final class Slices<V> {
   }
 
   /** In a fiber: visits one slice of rows, on other threads, and returns where the next starts. */
-  <R> long scan(long marker, long from, Pages<V, R> pages, ToLongFunction<R> idOf, Consumer<R> visitor) {
+  <R> long scan(
+      long marker, long from, Pages<V, R> pages, ToLongFunction<R> idOf, Consumer<R> visitor) {
     long next = from;
     for (int i = 0; i < STEPS_IN_A_SLICE && next != Calls.END; i++) {
       long start = next;
-      next = step(marker, frozen -> {
-        List<R> rows = pages.read(frozen, start, STEP_ROWS);
-        rows.forEach(visitor);
-        return rows.isEmpty() || idOf.applyAsLong(rows.getLast()) == Long.MAX_VALUE ? Calls.END : idOf.applyAsLong(rows.getLast()) + 1;
-      });
+      next =
+          step(
+              marker,
+              frozen -> {
+                List<R> rows = pages.read(frozen, start, STEP_ROWS);
+                rows.forEach(visitor);
+                return rows.isEmpty() || idOf.applyAsLong(rows.getLast()) == Long.MAX_VALUE
+                    ? Calls.END
+                    : idOf.applyAsLong(rows.getLast()) + 1;
+              });
     }
     return next;
   }

@@ -1,19 +1,21 @@
 package winnow.audit;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import java.util.List;
-import java.util.Map;
-import winnow.runtime.Promise;
 import winnow.model.ReferenceDiff;
-import winnow.replica.Replica;
 import winnow.model.view.StoreView;
-import java.util.TreeMap;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
-/** A store copy's part in audits: it sums its headers, and follows references inside its partition. */
+/**
+ * A store copy's part in audits: it sums its headers, and follows references inside its partition.
+ */
 public final class StoreWitness {
   private static final long FORGET_EVERY_MS = 30_000;
 
@@ -37,8 +39,16 @@ public final class StoreWitness {
     replica.network().serve(Calls.SumStore.class, replica.partition(), witness::sum);
     replica.network().serve(Calls.Mark.class, replica.partition(), witness::mark);
     replica.network().serve(Calls.GetUnmarked.class, replica.partition(), witness::unmarked);
-    replica.loop().repeat(FORGET_EVERY_MS,
-        () -> witness.markings.values().removeIf(marking -> replica.loop().millis() - marking.usedAtMs > FORGET_EVERY_MS));
+    replica
+        .loop()
+        .repeat(
+            FORGET_EVERY_MS,
+            () ->
+                witness
+                    .markings
+                    .values()
+                    .removeIf(
+                        marking -> replica.loop().millis() - marking.usedAtMs > FORGET_EVERY_MS));
   }
 
   private StoreWitness(Replica replica, Slices<StoreView> slices) {
@@ -52,21 +62,28 @@ public final class StoreWitness {
   }
 
   private Calls.StoreSums sum(Calls.SumStore request) {
-    var sums = new Object() {
-      long objects;
-      long contents;
-      long rows;
-    };
+    var sums =
+        new Object() {
+          long objects;
+          long contents;
+          long rows;
+        };
     long[] edges = new long[replica.partitions()];
-    long next = slices.scan(request.marker(), request.from(), StoreView::scan, StoreView.Header::id, header -> {
-      long[] referents = ReferenceDiff.referents(header.id(), header.refs());
-      sums.objects++;
-      sums.contents += Hashes.contents(header);
-      sums.rows += Hashes.row(header.id(), header.size(), referents);
-      for (long referent : referents) {
-        edges[Ids.partition(referent, edges.length)] += Hashes.edge(header.id(), referent);
-      }
-    });
+    long next =
+        slices.scan(
+            request.marker(),
+            request.from(),
+            StoreView::scan,
+            StoreView.Header::id,
+            header -> {
+              long[] referents = ReferenceDiff.referents(header.id(), header.refs());
+              sums.objects++;
+              sums.contents += Hashes.contents(header);
+              sums.rows += Hashes.row(header.id(), header.size(), referents);
+              for (long referent : referents) {
+                edges[Ids.partition(referent, edges.length)] += Hashes.edge(header.id(), referent);
+              }
+            });
     return new Calls.StoreSums(next, sums.objects, sums.contents, sums.rows, edges);
   }
 
@@ -89,17 +106,21 @@ public final class StoreWitness {
     marking.todo.addAll(referenced);
     IdSet seeds = request.seeds().without(marking.seen);
     if (!seeds.isEmpty()) {
-      slices.step(request.marker(), view -> {
-        view.read(seeds, header -> reach(marking, header.id()));
-        return true;
-      });
+      slices.step(
+          request.marker(),
+          view -> {
+            view.read(seeds, header -> reach(marking, header.id()));
+            return true;
+          });
     }
     long objects = 0;
     for (int i = 0; i < Slices.STEPS_IN_A_SLICE && !marking.todo.isEmpty(); i++) {
       objects += slices.step(request.marker(), view -> follow(view, marking, elsewhere, missing));
     }
     List<Calls.Frontier> frontiers = new ArrayList<>();
-    elsewhere.byPartition(replica.partitions()).forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
+    elsewhere
+        .byPartition(replica.partitions())
+        .forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
     return new Calls.Marked(objects, missing, frontiers, !marking.todo.isEmpty());
   }
 
@@ -109,16 +130,18 @@ public final class StoreWitness {
     for (int left = Slices.STEP_ROWS; left > 0 && !marking.todo.isEmpty(); ) {
       IdSet ids = marking.todo.take(left);
       IdSet found = new IdSet();
-      view.read(ids, header -> {
-        found.add(header.id());
-        for (long ref : header.refs()) {
-          if (Ids.partition(ref, replica.partitions()) == replica.partition()) {
-            reach(marking, ref);
-          } else {
-            elsewhere.add(ref);
-          }
-        }
-      });
+      view.read(
+          ids,
+          header -> {
+            found.add(header.id());
+            for (long ref : header.refs()) {
+              if (Ids.partition(ref, replica.partitions()) == replica.partition()) {
+                reach(marking, ref);
+              } else {
+                elsewhere.add(ref);
+              }
+            }
+          });
       missing.addAll(ids.without(found));
       objects += found.size();
       left -= (int) ids.size();
@@ -134,7 +157,13 @@ public final class StoreWitness {
 
   private Calls.Unmarked unmarked(Calls.GetUnmarked request) {
     IdSet all = new IdSet();
-    long next = slices.scan(request.marker(), request.from(), StoreView::scan, StoreView.Header::id, header -> all.add(header.id()));
+    long next =
+        slices.scan(
+            request.marker(),
+            request.from(),
+            StoreView::scan,
+            StoreView.Header::id,
+            header -> all.add(header.id()));
     Marking marking = marking(request.marker());
     if (marking.step < 0) {
       throw new Unavailable("this copy has lost the marks of the audit at " + request.marker());

@@ -1,8 +1,8 @@
 package winnow.audit;
 
 import winnow.model.Member;
-import winnow.runtime.Network;
 import winnow.model.message.Request;
+import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
 /** One copy of one partition, which an audit questions from start to end. */

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
 
@@ -59,7 +60,8 @@ final class Spread {
   /** Places a new database's partitions, all at once. */
   void found() {
     for (List<Holder> copies : partitions) {
-      for (Holder next; copies.size() < COPIES && (next = best(copies, copies)) != null; ) {
+      while (copies.size() < Math.min(COPIES, open.size())) {
+        Holder next = Objects.requireNonNull(best(copies, copies));
         copies.add(next);
         next.load++;
       }

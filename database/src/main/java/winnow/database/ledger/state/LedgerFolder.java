@@ -95,7 +95,9 @@ public final class LedgerFolder implements History {
     for (String name : disk.list(FOLDER).reversed()) {
       newestNumber = Math.max(newestNumber, Long.parseLong(name));
       String candidate = FOLDER + "/" + name;
-      if (newest == null && (newest = openWhole(candidate)) != null) {
+      LedgerTable whole = newest == null ? openWhole(candidate) : null;
+      if (whole != null) {
+        newest = whole;
         path = candidate;
       } else {
         disk.delete(candidate);

@@ -65,8 +65,8 @@ final class StateCopy {
   Head fetch(String address, KeyValues table) {
     long copy = loop.random().nextLong();
     Head head = null;
-    byte[] from = new byte[0];
-    for (List<Row> rows; !(rows = ask(address, new GetRows(copy, from)).rows()).isEmpty(); ) {
+    List<Row> rows = ask(address, new GetRows(copy, new byte[0])).rows();
+    while (!rows.isEmpty()) {
       List<KeyValues.Change> changes = new ArrayList<>();
       for (Row row : rows) {
         if (Arrays.equals(row.key(), LedgerTable.HEAD_KEY)) {
@@ -76,7 +76,8 @@ final class StateCopy {
         }
       }
       loop.awaitOffloaded(() -> table.write(changes));
-      from = Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
+      byte[] last = rows.getLast().key();
+      rows = ask(address, new GetRows(copy, Arrays.copyOf(last, last.length + 1))).rows();
     }
     if (head == null) {
       throw new Unavailable(address + " has saved no state yet");
