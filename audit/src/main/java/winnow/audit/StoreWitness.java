@@ -8,6 +8,7 @@ import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
+import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
