@@ -67,6 +67,9 @@ public interface Replica {
   /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
   Checkpoint checkpoint(long markerTid);
 
+  /** Gives up a checkpoint now, instead of a minute after its last use. */
+  default void releaseCheckpoint(long markerTid) {}
+
   /** The rows and reclaimed ids at one TID. They may be read from offloaded work. */
   interface Checkpoint {
     KeyValueReader rows();

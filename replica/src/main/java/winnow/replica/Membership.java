@@ -1,0 +1,163 @@
+package winnow.replica;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.Heartbeat;
+import winnow.replica.routing.Announcement;
+import winnow.replica.routing.Routes;
+import winnow.replica.routing.RoutingCalls;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/**
+ * A node's place in the cluster: it reports by heartbeat, and learns the topology by long polls.
+ * Thread-safe.
+ */
+public final class Membership {
+  private static final long POLL_PAUSE_MS = 20;
+
+  /** A topology, and the addresses that this node draws from it. */
+  private record View(@Nullable Topology topology, List<String> ledgers, List<String> relays) {}
+
+  private final Host host;
+  private final Peers peers;
+  private final Loop loop;
+  private final Map<Integer, Heartbeat.Progress> progress = new ConcurrentSkipListMap<>();
+  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private final Announcement<Topology> announced = new Announcement<>();
+  private volatile View view;
+  private volatile boolean ready = true;
+  private int polls;
+
+  public Membership(Host host, Peers peers) {
+    this.host = host;
+    this.peers = peers;
+    this.view = new View(null, peers.ledgers(), List.of());
+    this.loop = host.newLoop("membership");
+    loop.execute(this::start);
+  }
+
+  public Cluster cluster(Loop caller) {
+    return new Routes(host, caller, this);
+  }
+
+  /** Sets what heartbeats say of this node. */
+  public void ready(boolean isReady) {
+    ready = isReady;
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  /** The newest that this node has heard of; null at first. */
+  public @Nullable Topology topology() {
+    return view.topology();
+  }
+
+  /** The ledger's members: those that this node was started with, and those that joined since. */
+  public List<String> ledgers() {
+    return view.ledgers();
+  }
+
+  /** The relays that are up, this node's own first. None if this node serves the stream itself. */
+  public List<String> relays() {
+    return view.relays();
+  }
+
+  /** Runs the task on that loop now, and after each change of topology. */
+  public void watch(Loop watcher, Runnable task) {
+    watchers.add(() -> watcher.execute(task));
+    watcher.execute(task);
+  }
+
+  /** Adopts the topology, unless a newer one is known. */
+  public synchronized void learn(Topology topology) {
+    Topology known = topology();
+    if (known == null || topology.version() > known.version()) {
+      view = new View(topology, ledgersIn(topology), relaysIn(topology));
+      loop.execute(() -> announced.set(topology));
+      watchers.forEach(Runnable::run);
+    }
+  }
+
+  /** Puts a replica's progress into the heartbeats from now on. */
+  public void report(Heartbeat.Progress replica) {
+    progress.put(replica.partition(), replica);
+  }
+
+  public void stopReporting(int partition) {
+    progress.remove(partition);
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  List<Heartbeat.Progress> progress() {
+    return List.copyOf(progress.values());
+  }
+
+  private void start() {
+    Network network = host.network(loop);
+    if (servesStream()) {
+      network.serve(
+          RoutingCalls.AwaitTopology.class,
+          request -> announced.await(topology -> topology.version() > request.version()));
+    }
+    new Pulse(host, loop, this).start();
+    polls = loop.random().nextInt(1 << 16);
+    loop.repeat(POLL_PAUSE_MS, () -> pollTopology(network));
+  }
+
+  /** Each poll goes to another source, so one that is out of date costs only a second. */
+  private void pollTopology(Network network) {
+    View known = view;
+    int poll = polls++;
+    // Now and then the ledger is asked even so: every relay known to this node may be gone.
+    boolean direct = known.relays().isEmpty() || poll % 17 == 0;
+    List<String> sources = direct ? known.ledgers() : known.relays();
+    long version = known.topology() == null ? -1 : known.topology().version();
+    learn(
+        network
+            .call(
+                sources.get(Math.floorMod(poll, sources.size())),
+                new RoutingCalls.AwaitTopology(version),
+                RoutingCalls.HOLD_MS * 5 / 4)
+            .await());
+  }
+
+  private boolean servesStream() {
+    return peers.self().role() == Role.LEDGER || peers.self().role() == Role.RELAY;
+  }
+
+  private List<String> ledgersIn(Topology topology) {
+    Stream<String> joined =
+        topology.nodes(Role.LEDGER).stream().map(node -> node.member().address());
+    return Stream.concat(peers.ledgers().stream(), joined).distinct().toList();
+  }
+
+  private List<String> relaysIn(Topology topology) {
+    List<String> relays = new ArrayList<>();
+    for (Topology.Node relay : topology.nodes(Role.RELAY)) {
+      if (relay.up() && !relay.draining() && !servesStream()) {
+        relays.add(relay.member().address());
+      }
+    }
+    // The nodes of one role take the relays in turn, which spreads them exactly.
+    List<Member> alike =
+        topology.nodes(peers.self().role()).stream().map(Topology.Node::member).toList();
+    Collections.rotate(relays, alike.indexOf(peers.self()));
+    return List.copyOf(relays);
+  }
+}

@@ -1,0 +1,67 @@
+package winnow.replica;
+
+import java.util.List;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.runtime.Disk;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** Sends a node's heartbeats: through its relay if it has one that works, else to the leader. */
+final class Pulse {
+  private static final long RELAY_TIMEOUT_MS = 400;
+  private static final long LEDGER_TIMEOUT_MS = 1_000;
+  private static final int RELAYS_TO_TRY = 2;
+
+  private final Host host;
+  private final Loop loop;
+  private final Network network;
+  private final Membership membership;
+  private final Cluster cluster;
+  private final long incarnation;
+  private long sequence;
+  private int relaysSkipped;
+
+  Pulse(Host host, Loop loop, Membership membership) {
+    this.host = host;
+    this.loop = loop;
+    this.network = host.network(loop);
+    this.membership = membership;
+    this.cluster = membership.cluster(loop);
+    this.incarnation = loop.random().nextLong();
+  }
+
+  /** Each beat goes on its own, so that a lost one does not delay the next. */
+  void start() {
+    loop.repeat(Heartbeat.INTERVAL_MS, () -> loop.fork(this::beat));
+  }
+
+  private Request.Done beat() {
+    Disk disk = host.disk();
+    LedgerCalls.Heartbeats beat =
+        new LedgerCalls.Heartbeats(
+            List.of(
+                new Heartbeat(
+                    membership.peers().self(),
+                    incarnation,
+                    ++sequence,
+                    membership.isReady(),
+                    disk.isFull(),
+                    disk.freeBytes(),
+                    membership.progress(),
+                    host.counters().read())));
+    List<String> relays = membership.relays();
+    for (int i = 0; i < Math.min(RELAYS_TO_TRY, relays.size()); i++) {
+      int skipped = relaysSkipped;
+      try {
+        return network.call(relays.get(skipped % relays.size()), beat, RELAY_TIMEOUT_MS).await();
+      } catch (Unavailable e) {
+        relaysSkipped = Math.max(relaysSkipped, skipped + 1);
+      }
+    }
+    return cluster.askLedger(beat, LEDGER_TIMEOUT_MS);
+  }
+}

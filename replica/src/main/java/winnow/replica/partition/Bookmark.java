@@ -1,0 +1,47 @@
+package winnow.replica.partition;
+
+import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.model.codec.Malformed;
+import winnow.model.log.Notice;
+import winnow.runtime.Keys;
+
+/**
+ * Where in the log a copy's rows stand. It is written in the same atomic write as they are, and a
+ * table without one is an unfinished copy.
+ *
+ * @param placedAt the version of the newest topology known to give this node the partition
+ */
+record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) {
+  private static final int FORMAT = 1;
+  private static final Codec<Bookmark> CODEC = Codec.of(Bookmark.class);
+
+  static byte[] key() {
+    return Keys.of('B');
+  }
+
+  static Bookmark start(long placedAt) {
+    return new Bookmark(0, Notice.Tick.START, false, placedAt);
+  }
+
+  static Bookmark decode(byte[] row) {
+    Decoder in = new Decoder(row);
+    long format = in.number();
+    if (format != FORMAT) {
+      throw new Malformed(
+          "a partition is stored in format "
+              + format
+              + " and this version reads format "
+              + FORMAT
+              + "; upgrade this node");
+    }
+    return CODEC.read(in);
+  }
+
+  byte[] encode() {
+    Encoder out = new Encoder().number(FORMAT);
+    CODEC.write(out, this);
+    return out.toArray();
+  }
+}

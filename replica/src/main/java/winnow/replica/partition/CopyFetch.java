@@ -1,0 +1,140 @@
+package winnow.replica.partition;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import winnow.model.message.Request;
+import winnow.runtime.Damaged;
+import winnow.runtime.DataFile;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/** One attempt to copy a partition from a peer into a new generation. It runs in a fiber. */
+final class CopyFetch {
+  private static final long CALL_TIMEOUT_MS = 3_000;
+  private static final int TRIES = 3;
+  private static final long RETRY_PAUSE_MS = 100;
+  private static final long SYNC_BYTES = 8 << 20;
+
+  private final Lane<?> lane;
+  private final Loop loop;
+  private final Disk disk;
+  private final int partition;
+  private final String peer;
+  private final long copy;
+  private final long startedAt;
+  private final LongAdder bytesCopied;
+
+  CopyFetch(Lane<?> lane, int partition, String peer) {
+    this.lane = lane;
+    this.loop = lane.loop();
+    this.disk = lane.host().disk();
+    this.partition = partition;
+    this.peer = peer;
+    this.copy = loop.random().nextLong();
+    this.startedAt = loop.millis();
+    this.bytesCopied = lane.host().counters().get("replica_bytes_copied");
+  }
+
+  /**
+   * Returns the finished generation, or removes what there is of it and throws.
+   *
+   * @param pinLog is told the position from which the copy will need the log
+   */
+  Folder.Opened run(long placedAt, LongConsumer pinLog) {
+    try {
+      CopyCalls.Offer offer = ask(new CopyCalls.Begin(partition, copy));
+      Bookmark theirs = Bookmark.decode(offer.bookmark());
+      pinLog.accept(theirs.position());
+      return fill(offer, new Bookmark(theirs.position(), theirs.time(), theirs.paused(), placedAt));
+    } finally {
+      lane.network().call(peer, new CopyCalls.End(partition, copy), CALL_TIMEOUT_MS);
+    }
+  }
+
+  private Folder.Opened fill(CopyCalls.Offer offer, Bookmark bookmark) {
+    Folder folder = loop.offload(() -> Folder.fresh(disk, partition)).await();
+    KeyValues table = loop.offload(folder::openTable).await();
+    try {
+      copyRows(folder, table);
+      offer.files().forEach(file -> copyFile(folder, file));
+      return loop.offload(() -> folder.finish(table, bookmark)).await();
+    } catch (Unavailable | Damaged e) {
+      loop.awaitOffloaded(
+          () -> {
+            table.close();
+            folder.delete();
+          });
+      throw e;
+    }
+  }
+
+  private void copyRows(Folder folder, KeyValues table) {
+    byte[] from = {0};
+    while (from.length > 0) {
+      ensureRoom(folder);
+      CopyCalls.RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from));
+      List<KeyValues.Change> changes = new ArrayList<>();
+      for (CopyCalls.Row row : page.rows()) {
+        changes.add(new KeyValues.Change(row.key(), row.value()));
+        bytesCopied.add(row.key().length + row.value().length);
+      }
+      loop.awaitOffloaded(() -> table.write(changes));
+      from = page.next();
+    }
+  }
+
+  private void copyFile(Folder folder, CopyCalls.File source) {
+    String path = folder.files() + "/" + source.name();
+    try (DataFile file = loop.offload(() -> disk.openFile(path)).await()) {
+      long unsynced = 0;
+      for (long offset = 0; offset < source.size(); ) {
+        ensureRoom(folder);
+        CopyCalls.FilePart part =
+            ask(new CopyCalls.ReadFile(partition, copy, source.name(), offset, source.size()));
+        long bytes = part.extents().stream().mapToLong(extent -> extent.bytes().length).sum();
+        loop.awaitOffloaded(
+            () ->
+                part.extents().forEach(it -> file.write(it.offset(), ByteBuffer.wrap(it.bytes()))));
+        bytesCopied.add(bytes);
+        offset = part.next();
+        // Small fsyncs as it goes, since one large one would stall the node's other writers.
+        unsynced += bytes;
+        if (unsynced >= SYNC_BYTES || offset >= source.size()) {
+          loop.awaitOffloaded(file::sync);
+          unsynced = 0;
+        }
+      }
+    }
+  }
+
+  /**
+   * If both generations do not fit, the old one goes: the peer has just shown that it has better.
+   */
+  private void ensureRoom(Folder folder) {
+    if (disk.isFull()) {
+      loop.awaitOffloaded(folder::deleteOthers);
+    }
+    if (disk.isFull()) {
+      throw new Unavailable("this node's disk is full; free some space, or drain the node");
+    }
+  }
+
+  private <R> R ask(Request<R> request) {
+    for (int tries = 1; ; tries++) {
+      lane.pacer().pace(loop.millis() - startedAt);
+      try {
+        return lane.network().call(peer, request, CALL_TIMEOUT_MS * tries).await();
+      } catch (Unavailable e) {
+        if (tries == TRIES) {
+          throw e;
+        }
+        loop.sleep(RETRY_PAUSE_MS);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package winnow.replica.partition;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+import winnow.replica.partition.CopyCalls.Extent;
+import winnow.runtime.DataFile;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/**
+ * Lets peers copy a replica while it goes on working.
+ *
+ * <p>The rows come from a snapshot. The files are read later and may have grown, but from before
+ * the snapshot until the copy ends nothing in them is freed. So the peer gets what a crash at the
+ * snapshot could have left here.
+ */
+final class CopySource {
+  private static final int PAGE = DataFile.PAGE_BYTES;
+  private static final byte[] ZEROS = new byte[PAGE];
+  private static final byte[] PAST_ALL_KEYS = {(byte) 0xFF};
+  private static final int ROW_PAGE_BYTES = 512 << 10;
+  private static final int FILE_PART_BYTES = 1 << 20;
+
+  private final Replica replica;
+  private final Saver saver;
+  private final Leases leases;
+
+  CopySource(Replica replica, Saver saver) {
+    this.replica = replica;
+    this.saver = saver;
+    this.leases = new Leases(replica.loop(), CopyCalls.LEASE_MS);
+  }
+
+  void serve() {
+    Network network = replica.network();
+    int partition = replica.partition();
+    network.serve(CopyCalls.Begin.class, partition, this::begin);
+    network.serve(CopyCalls.ReadRows.class, partition, this::readRows);
+    network.serve(CopyCalls.ReadFile.class, partition, this::readFile);
+    network.serve(
+        CopyCalls.End.class,
+        partition,
+        end -> {
+          leases.release(end.copy());
+          return new Request.Done();
+        });
+  }
+
+  boolean isActive() {
+    return !leases.isEmpty();
+  }
+
+  void expire() {
+    leases.expire();
+  }
+
+  private CopyCalls.Offer begin(CopyCalls.Begin request) {
+    leases.addIfAbsent(request.copy(), saver::snapshot);
+    return whileLeased(
+        request.copy(),
+        rows -> {
+          List<CopyCalls.File> files = new ArrayList<>();
+          for (String name : replica.disk().list(replica.filesFolder())) {
+            try (DataFile file = open(name)) {
+              files.add(new CopyCalls.File(name, file.size()));
+            }
+          }
+          return new CopyCalls.Offer(Objects.requireNonNull(rows.get(Bookmark.key())), files);
+        });
+  }
+
+  private CopyCalls.RowPage readRows(CopyCalls.ReadRows request) {
+    return whileLeased(
+        request.copy(),
+        rows -> {
+          List<CopyCalls.Row> page = new ArrayList<>();
+          byte[] bookmark = Bookmark.key();
+          long bytes = 0;
+          try (KeyValueReader.Scan scan = rows.scan(request.from(), PAST_ALL_KEYS)) {
+            while (scan.next()) {
+              byte[] key = scan.key();
+              if (bytes >= ROW_PAGE_BYTES) {
+                return new CopyCalls.RowPage(page, key);
+              }
+              if (!Arrays.equals(key, bookmark)) {
+                page.add(new CopyCalls.Row(key, scan.value()));
+                bytes += key.length + page.getLast().value().length + 32;
+              }
+            }
+          }
+          return new CopyCalls.RowPage(page, new byte[0]);
+        });
+  }
+
+  private CopyCalls.FilePart readFile(CopyCalls.ReadFile request) {
+    int length = Math.clamp(request.end() - request.offset(), 0, FILE_PART_BYTES);
+    long next = request.offset() + length;
+    return whileLeased(
+        request.copy(),
+        _ -> {
+          // Only a file that was already being deleted can be missing, and no row names it.
+          if (!replica.disk().list(replica.filesFolder()).contains(request.name())) {
+            return new CopyCalls.FilePart(List.of(), request.end());
+          }
+          try (DataFile file = open(request.name())) {
+            byte[] bytes = file.read(request.offset(), length);
+            return new CopyCalls.FilePart(
+                extents(bytes, request.offset(), next == request.end()), next);
+          }
+        });
+  }
+
+  /** The runs of pages that are not all zeros. A file's last page is kept, for the file's size. */
+  private static List<Extent> extents(byte[] bytes, long offset, boolean endsFile) {
+    List<Extent> extents = new ArrayList<>();
+    int start = 0;
+    for (int at = 0; at < bytes.length; at += PAGE) {
+      int end = Math.min(at + PAGE, bytes.length);
+      boolean last = end == bytes.length;
+      boolean hole = Arrays.equals(bytes, at, end, ZEROS, 0, end - at) && !(last && endsFile);
+      if (hole || last) {
+        int runEnd = hole ? at : end;
+        if (runEnd > start) {
+          extents.add(new Extent(offset + start, Arrays.copyOfRange(bytes, start, runEnd)));
+        }
+        start = end;
+      }
+    }
+    return extents;
+  }
+
+  /** What was read counts only if the lease, and so the pin on the files, held throughout. */
+  private <T> T whileLeased(long copy, Function<KeyValueReader, T> read) {
+    replica.pace(0);
+    KeyValueReader rows = leases.renew(copy);
+    T result = replica.loop().offload(() -> read.apply(rows)).await();
+    if (!rows.equals(leases.renew(copy))) {
+      throw new Unavailable("the copy's lease ran out");
+    }
+    return result;
+  }
+
+  private DataFile open(String name) {
+    return replica.disk().openFile(replica.filesFolder() + "/" + name);
+  }
+}

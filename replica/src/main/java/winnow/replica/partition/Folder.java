@@ -1,0 +1,109 @@
+package winnow.replica.partition;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
+
+/**
+ * One generation of a partition's data: {@code partitions/PARTITION/GENERATION/{rows,files}}.
+ *
+ * <p>A copy from a peer goes into a new generation, which counts only once its table has a {@link
+ * Bookmark}. Until then the old one stays. All methods that touch the disk block.
+ */
+record Folder(Disk disk, int partition, long generation) {
+  private static final String ROOT = "partitions";
+
+  /** A finished generation, with its table open. */
+  record Opened(Folder folder, KeyValues table, Bookmark bookmark) {}
+
+  static List<Integer> partitions(Disk disk) {
+    return disk.list(ROOT).stream().map(Integer::valueOf).toList();
+  }
+
+  /** Newest first. */
+  static List<Folder> all(Disk disk, int partition) {
+    return disk.list(ROOT + "/" + partition).stream()
+        .map(name -> new Folder(disk, partition, Long.parseLong(name)))
+        .sorted(Comparator.comparingLong(Folder::generation).reversed())
+        .toList();
+  }
+
+  static Folder fresh(Disk disk, int partition) {
+    List<Folder> all = all(disk, partition);
+    return new Folder(disk, partition, all.isEmpty() ? 1 : all.getFirst().generation() + 1);
+  }
+
+  /** The newest finished generation that can be opened. */
+  static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
+    for (Folder folder : all(disk, partition)) {
+      try {
+        Optional<Opened> opened = folder.open();
+        if (opened.isPresent()) {
+          return opened;
+        }
+        folder.delete();
+      } catch (Damaged damage) {
+        onDamage.accept(damage);
+      }
+    }
+    return Optional.empty();
+  }
+
+  static void deleteAll(Disk disk, int partition) {
+    all(disk, partition).reversed().forEach(Folder::delete);
+    disk.delete(ROOT + "/" + partition);
+  }
+
+  String files() {
+    return path() + "/files";
+  }
+
+  KeyValues openTable() {
+    return disk.openKeyValues(path() + "/rows");
+  }
+
+  /** Makes this generation count. Its files must be durable. */
+  Opened finish(KeyValues table, Bookmark bookmark) {
+    table.write(List.of(new KeyValues.Change(Bookmark.key(), bookmark.encode())));
+    return new Opened(this, table, bookmark);
+  }
+
+  void deleteOthers() {
+    all(disk, partition).stream()
+        .filter(other -> other.generation() != generation)
+        .forEach(Folder::delete);
+  }
+
+  /** The bookmark goes first, since a crash may leave any part of the rest. */
+  void delete() {
+    try (KeyValues table = openTable()) {
+      table.write(List.of(new KeyValues.Change(Bookmark.key(), null)));
+    } catch (Damaged e) {
+      // A table that cannot be opened does not count either.
+    }
+    disk.delete(path());
+  }
+
+  private Optional<Opened> open() {
+    KeyValues table = openTable();
+    Optional<Opened> opened = Optional.empty();
+    try {
+      opened =
+          Optional.ofNullable(table.get(Bookmark.key()))
+              .map(row -> new Opened(this, table, Bookmark.decode(row)));
+      return opened;
+    } finally {
+      if (opened.isEmpty()) {
+        table.close();
+      }
+    }
+  }
+
+  private String path() {
+    return ROOT + "/" + partition + "/" + generation;
+  }
+}

@@ -1,0 +1,148 @@
+package winnow.replica.partition;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.model.Role;
+import winnow.replica.stream.StreamCalls;
+import winnow.replica.stream.StreamCalls.Records;
+import winnow.replica.stream.Upstream;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/**
+ * Pulls the log for several of a lane's copies at once.
+ *
+ * <p>With no reader waiting it lingers between pulls, and is woken only by its own records. Each
+ * request for a recent position buys a few eager pulls, so a busy store has the newest position
+ * before it is asked, while the messages still follow the requests and not the size of the fleet.
+ */
+final class Follower<S> {
+  private static final long LINGER_MS = 10;
+  private static final int PULLS_BOUGHT = 2;
+  private static final int MOST_PULLS_IN_HAND = 8;
+
+  /** Copies further than this behind the others wait, so that they hold nobody back. */
+  private static final long GROUP_SPAN_MS = 30_000;
+
+  private final Loop loop;
+  private final Role role;
+  private final Upstream upstream;
+  private final Consumer<LocalReplica<S>> afterApply;
+  private final List<LocalReplica<S>> replicas = new ArrayList<>();
+  private Promise<Boolean> roused = new Promise<>();
+  private int eagerPulls;
+  private long recent;
+
+  Follower(Loop loop, Role role, Upstream upstream, Consumer<LocalReplica<S>> afterApply) {
+    this.loop = loop;
+    this.role = role;
+    this.upstream = upstream;
+    this.afterApply = afterApply;
+    loop.spawn(this::run);
+  }
+
+  void add(LocalReplica<S> replica) {
+    replicas.add(replica);
+    rouse();
+  }
+
+  void remove(LocalReplica<S> replica) {
+    replicas.remove(replica);
+  }
+
+  boolean isBehind() {
+    return upstream.isBehind();
+  }
+
+  /** Someone asked for a position, and perhaps has to wait for it. */
+  void noteDemand(long tid, boolean waits) {
+    if (tid > recent) {
+      eagerPulls = Math.min(eagerPulls + PULLS_BOUGHT, MOST_PULLS_IN_HAND);
+    }
+    if (waits) {
+      rouse();
+    }
+  }
+
+  private void rouse() {
+    roused.complete(true);
+    upstream.hurry();
+  }
+
+  private void run() {
+    while (true) {
+      roused = new Promise<>();
+      if (replicas.isEmpty()) {
+        roused.await();
+      } else if (!isEager()) {
+        roused.doneWithin(LINGER_MS);
+      }
+      replicas.removeIf(LocalReplica::isStopped);
+      if (!replicas.isEmpty()) {
+        pull(foremost());
+      }
+    }
+  }
+
+  private boolean isEager() {
+    if (eagerPulls > 0 || upstream.isBehind()) {
+      return true;
+    }
+    return replicas.stream().anyMatch(replica -> replica.isAwaited() || !replica.isServing());
+  }
+
+  private List<LocalReplica<S>> foremost() {
+    long newest = 0;
+    for (LocalReplica<S> replica : replicas) {
+      newest = Math.max(newest, replica.time().clockMs());
+    }
+    List<LocalReplica<S>> group = new ArrayList<>(replicas.size());
+    for (LocalReplica<S> replica : replicas) {
+      if (replica.isServing() || replica.time().clockMs() >= newest - GROUP_SPAN_MS) {
+        group.add(replica);
+      }
+    }
+    return group;
+  }
+
+  private void pull(List<LocalReplica<S>> group) {
+    int[] partitions = new int[group.size()];
+    long[] positions = new long[group.size()];
+    for (int i = 0; i < partitions.length; i++) {
+      partitions[i] = group.get(i).partition();
+      positions[i] = group.get(i).position();
+    }
+    boolean eager = isEager();
+    eagerPulls = Math.max(0, eagerPulls - 1);
+    switch (upstream.pull(role, eager, partitions, positions)) {
+      case Records records -> {
+        recent = positions[0];
+        apply(records, group);
+      }
+      case StreamCalls.Gone(long position) ->
+          stop(group, position, LocalReplica.Stop.BEHIND_THE_LOG);
+      case StreamCalls.Diverged(long position) -> stop(group, position, LocalReplica.Stop.DIVERGED);
+    }
+  }
+
+  private void apply(Records records, List<LocalReplica<S>> group) {
+    long sliceEnd = loop.millis() + 1;
+    for (LocalReplica<S> replica : group) {
+      replica.apply(records, upstream.isBehind());
+      afterApply.accept(replica);
+      if (loop.millis() > sliceEnd) {
+        loop.giveWay();
+        sliceEnd = loop.millis() + 1;
+      }
+    }
+  }
+
+  private void stop(List<LocalReplica<S>> group, long position, LocalReplica.Stop reason) {
+    for (LocalReplica<S> replica : group) {
+      if (replica.position() == position) {
+        replica.stop(reason);
+      }
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package winnow.replica.partition;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.model.message.Heartbeat;
+import winnow.replica.partition.LocalReplica.Stop;
+import winnow.replica.partition.Siblings.Sibling;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/**
+ * The life of one partition on this node: open it and follow the log; when that cannot go on, copy
+ * it from a peer; when the topology takes it away, delete it.
+ *
+ * <p>Data is removed only when better is known to exist. A damaged or outdated generation stays
+ * until its replacement is whole, and is opened again if no peer can provide one.
+ */
+final class Keeper<S> {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final long RETRY_MS = 500;
+  private static final int LOOKS_FOR_A_PEER = 6;
+  private static final long REPAIR_RETRY_MS = 5_000;
+
+  private final Lane<S> lane;
+  private final Loop loop;
+  private final Disk disk;
+  private final int partition;
+  private final Siblings siblings;
+  private @Nullable LocalReplica<S> replica;
+  private long placedAt;
+  private long position;
+  private boolean damaged;
+
+  private Keeper(Lane<S> lane, int partition) {
+    this.lane = lane;
+    this.loop = lane.loop();
+    this.disk = lane.host().disk();
+    this.partition = partition;
+    this.siblings = new Siblings(lane, partition);
+  }
+
+  static <S> Keeper<S> start(Lane<S> lane, int partition, Runnable onDeleted) {
+    Keeper<S> keeper = new Keeper<>(lane, partition);
+    keeper.loop.spawn(
+        () -> {
+          keeper.run();
+          onDeleted.run();
+        });
+    return keeper;
+  }
+
+  /** The topology has changed. */
+  void review() {
+    if (!belongsHere() && replica != null) {
+      replica.stop(Stop.TAKEN_AWAY);
+    }
+  }
+
+  Siblings siblings() {
+    return siblings;
+  }
+
+  long placedAt() {
+    return placedAt;
+  }
+
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  void noteDamage(Damaged damage) {
+    damaged = true;
+    lane.host().counters().get("replicas_damaged").increment();
+    LOG.error("Partition {} is damaged and will be copied from a peer", partition, damage);
+  }
+
+  private void run() {
+    do {
+      Folder.Opened opened = open();
+      while (opened != null) {
+        Stop reason = follow(opened);
+        reportNotServing(0);
+        opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
+      }
+    } while (belongsHere() || !delete() || belongsHere());
+    lane.membership().stopReporting(partition);
+  }
+
+  /** A node that has just started may first hear of a topology from before it got the partition. */
+  private boolean belongsHere() {
+    long version = lane.topology().version();
+    if (siblings.includesSelf()) {
+      placedAt = Math.max(placedAt, version);
+    }
+    return version <= placedAt;
+  }
+
+  /** What the disk has, or else an empty generation. Null if the partition does not belong here. */
+  private Folder.@Nullable Opened open() {
+    List<Damaged> damage = new ArrayList<>();
+    Optional<Folder.Opened> found =
+        loop.offload(() -> Folder.openNewest(disk, partition, damage::add)).await();
+    damage.forEach(this::noteDamage);
+    if (found.isPresent()) {
+      placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
+      position = found.get().bookmark().position();
+    }
+    if (!belongsHere()) {
+      found.ifPresent(opened -> loop.awaitOffloaded(opened.table()::close));
+      return null;
+    }
+    Bookmark start = Bookmark.start(placedAt);
+    return found.orElseGet(() -> loop.offload(() -> create(start)).await());
+  }
+
+  private Folder.Opened create(Bookmark start) {
+    Folder folder = Folder.fresh(disk, partition);
+    return folder.finish(folder.openTable(), start);
+  }
+
+  private Stop follow(Folder.Opened opened) {
+    LocalReplica<S> running;
+    try {
+      running = new LocalReplica<>(lane, this, opened);
+    } catch (Damaged damage) {
+      noteDamage(damage);
+      loop.awaitOffloaded(opened.table()::close);
+      return Stop.DAMAGED;
+    }
+    replica = running;
+    review();
+    running.loop().spawn(() -> tidyUp(running, opened));
+    Stop reason = running.run();
+    replica = null;
+    position = running.position();
+    return reason;
+  }
+
+  /** Once the copy serves, older generations can go, and known damage is due for repair. */
+  private void tidyUp(LocalReplica<S> running, Folder.Opened opened) {
+    while (!running.isServing()) {
+      loop.sleep(RETRY_MS);
+    }
+    damaged &= opened.bookmark().position() > 0;
+    running.loop().awaitOffloaded(opened.folder()::deleteOthers);
+    while (damaged) {
+      loop.sleep(REPAIR_RETRY_MS);
+      if (choosePeer(Stop.DAMAGED).isPresent()) {
+        running.stop(Stop.DAMAGED);
+      }
+    }
+  }
+
+  /** A new generation from a peer, or null if there is none to be had for now. */
+  private Folder.@Nullable Opened replace(Stop reason) {
+    for (int look = 0; look < LOOKS_FOR_A_PEER && belongsHere(); look++) {
+      try {
+        return lane.inCopyTurn(() -> copyFromPeer(reason));
+      } catch (Unavailable e) {
+        if (look == LOOKS_FOR_A_PEER - 1) {
+          LOG.warn("Partition {} ({}) cannot be copied yet: {}", partition, reason, e.getMessage());
+        }
+      } catch (Damaged damage) {
+        noteDamage(damage);
+      }
+      reportNotServing(0);
+      loop.sleep(RETRY_MS);
+    }
+    return null;
+  }
+
+  private Folder.Opened copyFromPeer(Stop reason) {
+    Sibling peer =
+        choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
+    Folder.Opened copy =
+        new CopyFetch(lane, partition, peer.address()).run(placedAt, this::reportNotServing);
+    damaged = peer.standing().damaged();
+    lane.host().counters().get("replicas_copied").increment();
+    LOG.info("Partition {} ({}) has been copied from {}", partition, reason, peer.address());
+    return copy;
+  }
+
+  /** A peer with damage of its own is better than nothing, but no cure for damage. */
+  private Optional<Sibling> choosePeer(Stop reason) {
+    List<Sibling> peers = new ArrayList<>(siblings.serving());
+    Collections.shuffle(peers, loop.random());
+    return peers.stream()
+        .filter(peer -> reason != Stop.DAMAGED || !peer.standing().damaged())
+        .min(Comparator.comparing(peer -> peer.standing().damaged()));
+  }
+
+  /** Deletes the partition once two of its new holders serve it. False if it came back first. */
+  private boolean delete() {
+    if (Folder.all(disk, partition).isEmpty()) {
+      return true;
+    }
+    lane.membership().stopReporting(partition);
+    while (!isSafeElsewhere()) {
+      loop.sleep(RETRY_MS);
+      if (belongsHere()) {
+        return false;
+      }
+    }
+    if (belongsHere()) {
+      return false;
+    }
+    loop.awaitOffloaded(() -> Folder.deleteAll(disk, partition));
+    position = 0;
+    LOG.info("Partition {} has moved to other nodes and is deleted here", partition);
+    return true;
+  }
+
+  private boolean isSafeElsewhere() {
+    long good =
+        siblings.serving().stream()
+            .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
+            .count();
+    return good >= Math.clamp(siblings.holders().size(), 1, 2);
+  }
+
+  private void reportNotServing(long pinned) {
+    lane.membership().report(new Heartbeat.Progress(partition, false, position, pinned, 0, 0));
+  }
+}

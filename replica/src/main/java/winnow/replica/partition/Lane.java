@@ -1,0 +1,155 @@
+package winnow.replica.partition;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.replica.Cluster;
+import winnow.replica.Membership;
+import winnow.replica.ReplicaKind;
+import winnow.replica.routing.Routes;
+import winnow.replica.stream.Pieces;
+import winnow.replica.stream.Upstream;
+import winnow.runtime.Disk;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/**
+ * One loop of a store or collector, with the partitions that live on it. Those that are current
+ * share one pull, and those that are catching up share another.
+ */
+public final class Lane<S> {
+  private static final long DISK_CHECK_MS = 1_000;
+  private static final long COPY_TURN_POLL_MS = 20;
+  private static final long NODE_UNSAVED_BYTES = 192 << 20;
+  private static final long LEAST_UNSAVED_BYTES = 2 << 20;
+  private static final long MOST_UNSAVED_BYTES = 32 << 20;
+
+  private final Host host;
+  private final Loop loop;
+  private final Network network;
+  private final Membership membership;
+  private final Routes routes;
+  private final ReplicaKind<S> kind;
+  private final Pieces<S> pieces;
+  private final Pacer pacer;
+  private final Follower<S> current;
+  private final Follower<S> catchingUp;
+  private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
+  private boolean copying;
+
+  /** Call it on the loop, as all other methods. */
+  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind) {
+    this.host = host;
+    this.loop = loop;
+    this.network = host.network(loop);
+    this.membership = membership;
+    this.routes = new Routes(host, loop, membership);
+    this.kind = kind;
+    this.pieces = new Pieces<>(kind);
+    this.pacer = new Pacer(loop);
+    this.current = follower(this::adjustPace);
+    this.catchingUp = follower(this::promoteIfServing);
+    loop.repeat(DISK_CHECK_MS, () -> pacer.observe(host.disk()));
+  }
+
+  /** The partitions that have a folder on this disk, whether or not they still belong there. */
+  public static List<Integer> partitionsOn(Disk disk) {
+    return Folder.partitions(disk);
+  }
+
+  /** Brings the partition into line with the topology: holds it, or gives it up. */
+  public void review(int partition) {
+    keepers
+        .computeIfAbsent(
+            partition, _ -> Keeper.start(this, partition, () -> keepers.remove(partition)))
+        .review();
+  }
+
+  void follow(LocalReplica<S> replica) {
+    catchingUp.add(replica);
+  }
+
+  void noteDemand(long tid, boolean waits) {
+    current.noteDemand(tid, waits);
+  }
+
+  /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
+  <T> T inCopyTurn(Supplier<T> copy) {
+    while (copying) {
+      loop.sleep(COPY_TURN_POLL_MS);
+    }
+    copying = true;
+    try {
+      return copy.get();
+    } finally {
+      copying = false;
+    }
+  }
+
+  long unsavedLimit() {
+    long each = NODE_UNSAVED_BYTES / host.lanes() / Math.max(1, keepers.size());
+    return Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES);
+  }
+
+  private Follower<S> follower(Consumer<LocalReplica<S>> afterApply) {
+    Upstream upstream = new Upstream(loop, network, membership, routes.ledger());
+    return new Follower<>(loop, kind.role(), upstream, afterApply);
+  }
+
+  private void adjustPace(LocalReplica<S> replica) {
+    pacer.observe(replica.time(), current.isBehind());
+  }
+
+  private void promoteIfServing(LocalReplica<S> replica) {
+    if (replica.isServing()) {
+      catchingUp.remove(replica);
+      current.add(replica);
+    }
+  }
+
+  Host host() {
+    return host;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  Membership membership() {
+    return membership;
+  }
+
+  Cluster cluster() {
+    return routes;
+  }
+
+  Topology topology() {
+    return Objects.requireNonNull(membership.topology());
+  }
+
+  ReplicaKind<S> kind() {
+    return kind;
+  }
+
+  Role role() {
+    return kind.role();
+  }
+
+  Pieces<S> pieces() {
+    return pieces;
+  }
+
+  Pacer pacer() {
+    return pacer;
+  }
+}

@@ -1,0 +1,285 @@
+package winnow.replica.partition;
+
+import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
+import winnow.replica.Cluster;
+import winnow.replica.Reclaimed;
+import winnow.replica.Replica;
+import winnow.replica.Rows;
+import winnow.replica.routing.RoutingCalls;
+import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Counters;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * A copy of a partition, from when its folder is opened until it is stopped.
+ *
+ * <p>It is <em>confirmed</em> once a feed has continued from its position, which shows that it
+ * belongs to this log. It answers requests only after it has also caught up.
+ */
+final class LocalReplica<S> implements Replica, Saver.Source {
+  private static final long CHORES_MS = 100;
+  private static final long ROOM_POLL_MS = 2;
+  private static final long CHECKPOINT_LEASE_MS = 60_000;
+  private static final long STALLED_MS = 50;
+
+  /** Why a copy was stopped. */
+  enum Stop {
+    DAMAGED,
+    BEHIND_THE_LOG,
+    DIVERGED,
+    TAKEN_AWAY
+  }
+
+  private final Lane<S> lane;
+  private final Keeper<S> keeper;
+  private final Folder folder;
+  private final KeyValues table;
+  private final Scope scope;
+  private final Overlay rows;
+  private final Saver saver;
+  private final Applier<S> applier;
+  private final Leases checkpoints;
+  private final PositionWaiters waiters;
+  private final CopySource copies;
+  private final Promise<Stop> stopped = new Promise<>();
+  private boolean confirmed;
+  private boolean behind = true;
+
+  /** Throws {@link Damaged} if the replica's own rows cannot be read. */
+  LocalReplica(Lane<S> lane, Keeper<S> keeper, Folder.Opened opened) {
+    this.lane = lane;
+    this.keeper = keeper;
+    this.folder = opened.folder();
+    this.table = opened.table();
+    this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
+    this.rows = new Overlay(scope, table);
+    this.saver =
+        new Saver(scope, table, rows, this, opened.bookmark().position(), lane.host().counters());
+    this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
+    this.applier =
+        new Applier<>(
+            rows, opened.bookmark(), marker -> checkpoints.addIfAbsent(marker, saver::snapshot));
+
+    this.waiters = new PositionWaiters(scope);
+    this.copies = new CopySource(this, saver);
+  }
+
+  /** In a fiber of the lane: follows the log until stopped, and then closes everything. */
+  Stop run() {
+    scope.run(
+        () -> {
+          applier.attach(lane.kind().open(this));
+          scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
+          copies.serve();
+          scope.repeat(CHORES_MS, this::doChores);
+          lane.follow(this);
+        });
+    Stop reason = stopped.await();
+    scope.awaitQuiet();
+    applier.close();
+    lane.loop().awaitOffloaded(table::close);
+    return reason;
+  }
+
+  void stop(Stop reason) {
+    scope.close();
+    stopped.complete(reason);
+  }
+
+  boolean isStopped() {
+    return stopped.isDone();
+  }
+
+  boolean isServing() {
+    return scope.isServing();
+  }
+
+  boolean isAwaited() {
+    return !waiters.isEmpty();
+  }
+
+  /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
+  void apply(StreamCalls.Records records, boolean stillBehind) {
+    awaitRoom();
+    scope.run(
+        () -> {
+          rows.charge(records.bytesFor(partition()));
+          lane.pieces().deliver(records.pieces(), partition(), position(), applier);
+          applier.skipTo(records.through());
+          waiters.reached(position());
+          if (position() == records.through()) {
+            confirmed = true;
+            behind = stillBehind;
+            if (!behind) {
+              scope.startServing();
+            }
+          }
+        });
+  }
+
+  private void awaitRoom() {
+    scope.run(saver::saveIfDue);
+    while (!isStopped() && saver.isCongested()) {
+      lane.loop().sleep(ROOM_POLL_MS);
+    }
+  }
+
+  private void doChores() {
+    saver.saveIfDue();
+    waiters.expire();
+    checkpoints.expire();
+    copies.expire();
+    lane.membership()
+        .report(
+            new Heartbeat.Progress(
+                partition(),
+                confirmed,
+                position(),
+                saver.durable(),
+                time().clockMs(),
+                applier.settledMs()));
+  }
+
+  private RoutingCalls.Standing standing() {
+    boolean keepingUp = !behind && waiters.longestWaitMs() < STALLED_MS;
+    return new RoutingCalls.Standing(position(), time().clockMs(), keepingUp, keeper.isDamaged());
+  }
+
+  private void damaged(Damaged damage) {
+    keeper.noteDamage(damage);
+    stop(Stop.DAMAGED);
+  }
+
+  @Override
+  public Runnable flush() {
+    return applier.flush(keeper.placedAt());
+  }
+
+  @Override
+  public long unsavedLimit() {
+    return lane.unsavedLimit();
+  }
+
+  @Override
+  public int partition() {
+    return folder.partition();
+  }
+
+  @Override
+  public int partitions() {
+    return lane.topology().partitions();
+  }
+
+  @Override
+  public Loop loop() {
+    return scope;
+  }
+
+  @Override
+  public Network network() {
+    return scope;
+  }
+
+  @Override
+  public Cluster cluster() {
+    return lane.cluster();
+  }
+
+  @Override
+  public Counters counters() {
+    return lane.host().counters();
+  }
+
+  @Override
+  public Rows rows() {
+    return rows;
+  }
+
+  @Override
+  public Disk disk() {
+    return folder.disk();
+  }
+
+  @Override
+  public String filesFolder() {
+    return folder.files();
+  }
+
+  @Override
+  public boolean filesPinned() {
+    return copies.isActive();
+  }
+
+  @Override
+  public Reclaimed reclaimed() {
+    return applier.reclaimed();
+  }
+
+  @Override
+  public long position() {
+    return applier.position();
+  }
+
+  @Override
+  public Notice.Tick time() {
+    return applier.time();
+  }
+
+  @Override
+  public boolean paused() {
+    return applier.paused();
+  }
+
+  @Override
+  public void awaitPosition(long tid) {
+    if (tid > position() && behind && isServing()) {
+      throw new Unavailable("this copy of partition " + partition() + " is behind the log");
+    }
+    lane.noteDemand(tid, tid > position());
+    if (tid > position()) {
+      waiters.await(tid);
+    }
+  }
+
+  @Override
+  public void awaitSaved() {
+    saver.next().await();
+  }
+
+  @Override
+  public boolean leads() {
+    return isServing() && keeper.siblings().leads(time().clockMs());
+  }
+
+  @Override
+  public void pace(long overdueMs) {
+    awaitRoom();
+    lane.pacer().pace(overdueMs);
+  }
+
+  @Override
+  public Checkpoint checkpoint(long markerTid) {
+    awaitPosition(markerTid);
+    return new Frozen(checkpoints.renew(markerTid));
+  }
+
+  @Override
+  public void releaseCheckpoint(long markerTid) {
+    checkpoints.release(markerTid);
+  }
+
+  private record Frozen(KeyValueReader rows) implements Checkpoint {
+    @Override
+    public Reclaimed reclaimed() {
+      return new ReclaimedIds(rows, new OpenSweeps(rows));
+    }
+  }
+}

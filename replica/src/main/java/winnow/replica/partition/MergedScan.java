@@ -1,0 +1,68 @@
+package winnow.replica.partition;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.KeyValueReader;
+
+/** A scan with one layer of changes on top. */
+final class MergedScan implements KeyValueReader.Scan {
+  private final KeyValueReader.Scan below;
+  private final Iterator<Map.Entry<byte[], byte[]>> changes;
+  private Map.@Nullable Entry<byte[], byte[]> change;
+  private byte @Nullable [] belowKey;
+  private boolean belowUsed = true;
+  private byte[] key = {};
+
+  /** Null when the row comes from below. */
+  private byte @Nullable [] changedValue;
+
+  MergedScan(KeyValueReader.Scan below, Iterator<Map.Entry<byte[], byte[]>> changes) {
+    this.below = below;
+    this.changes = changes;
+    this.change = changes.next();
+  }
+
+  @Override
+  public boolean next() {
+    while (true) {
+      if (belowUsed) {
+        belowKey = below.next() ? below.key() : null;
+        belowUsed = false;
+      }
+      if (belowKey != null
+          && (change == null || Arrays.compareUnsigned(belowKey, change.getKey()) < 0)) {
+        key = belowKey;
+        changedValue = null;
+        belowUsed = true;
+        return true;
+      }
+      if (change == null) {
+        return false;
+      }
+      key = change.getKey();
+      changedValue = change.getValue();
+      belowUsed = Arrays.equals(belowKey, key);
+      change = changes.hasNext() ? changes.next() : null;
+      if (!Overlay.isRemoved(changedValue)) {
+        return true;
+      }
+    }
+  }
+
+  @Override
+  public byte[] key() {
+    return key;
+  }
+
+  @Override
+  public byte[] value() {
+    return changedValue == null ? below.value() : changedValue;
+  }
+
+  @Override
+  public void close() {
+    below.close();
+  }
+}

@@ -1,0 +1,85 @@
+package winnow.replica.partition;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.replica.Reclaimed;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * The permanent record of a partition's reclaimed ids: a row of bits for each block that has any.
+ */
+final class ReclaimedIds implements Reclaimed {
+  private static final char KIND = 'R';
+  private static final int IN_BLOCK = (1 << Ids.BLOCK_BITS) - 1;
+
+  /** A megabyte at most, covering eight million ids. */
+  private static final int CACHED_BLOCKS = 2_048;
+
+  private final KeyValueReader rows;
+  private final OpenSweeps sweeps;
+  private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
+
+  ReclaimedIds(KeyValueReader rows, OpenSweeps sweeps) {
+    this.rows = rows;
+    this.sweeps = sweeps;
+  }
+
+  @Override
+  public boolean contains(long id) {
+    return bits(Ids.block(id)).get(offset(id));
+  }
+
+  @Override
+  public IdSet among(IdSet ids) {
+    IdSet found = new IdSet();
+    ids.forEachRun(
+        (first, length) -> {
+          BitSet bits = bits(Ids.block(first));
+          int start = offset(first);
+          int end = start + length;
+          for (int from = bits.nextSetBit(start); from >= 0 && from < end; ) {
+            int to = Math.min(end, bits.nextClearBit(from));
+            found.addRun(first + from - start, to - from);
+            from = bits.nextSetBit(to);
+          }
+        });
+    return found;
+  }
+
+  @Override
+  public IdSet condemned(long sweep) {
+    return sweeps.ids(sweep);
+  }
+
+  /** Marks the ids, writing each block's row once. */
+  void add(IdSet ids, Rows out) {
+    Long2ObjectLinkedOpenHashMap<BitSet> changed = new Long2ObjectLinkedOpenHashMap<>();
+    ids.forEachRun(
+        (first, length) ->
+            changed
+                .computeIfAbsent(Ids.block(first), (long block) -> bits(block))
+                .set(offset(first), offset(first) + length));
+    changed.forEach((block, bits) -> out.put(Keys.of(KIND, block), bits.toByteArray()));
+  }
+
+  private BitSet bits(long block) {
+    BitSet bits = cache.getAndMoveToLast(block);
+    if (bits == null) {
+      byte[] row = rows.get(Keys.of(KIND, block));
+      bits = row == null ? new BitSet(0) : BitSet.valueOf(row);
+      cache.put(block, bits);
+      if (cache.size() > CACHED_BLOCKS) {
+        cache.removeFirst();
+      }
+    }
+    return bits;
+  }
+
+  private static int offset(long id) {
+    return (int) id & IN_BLOCK;
+  }
+}

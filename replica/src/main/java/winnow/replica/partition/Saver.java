@@ -1,0 +1,130 @@
+package winnow.replica.partition;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import winnow.runtime.Counters;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/**
+ * Makes a copy's changes durable, off its loop and in order.
+ *
+ * <p>Each save is cut at one instant: the state's files are fsynced first, and then its rows and
+ * their {@link Bookmark} go in one atomic write. So a restart finds the state of one position.
+ */
+final class Saver {
+  private static final long BUSY_INTERVAL_MS = 1_000;
+  private static final long AWAITED_INTERVAL_MS = 200;
+
+  /** An idle copy saves only its position, without which the log could not be cut. */
+  private static final long IDLE_INTERVAL_MS = 5_000;
+
+  /** What a save needs from the copy. */
+  interface Source {
+    /** Puts all that is cached, and the bookmark, into the rows. Returns the work on files. */
+    Runnable flush();
+
+    long position();
+
+    /** How much memory unsaved rows may take before their writers must wait. */
+    long unsavedLimit();
+  }
+
+  private record Save(
+      long position, Runnable files, Overlay.Layer rows, Promise<Boolean> written) {}
+
+  private final Loop loop;
+  private final KeyValues table;
+  private final Overlay overlay;
+  private final Source source;
+  private final LongAdder saves;
+  private final ArrayDeque<Save> queue = new ArrayDeque<>();
+  private @Nullable Promise<Boolean> awaited;
+  private long durable;
+  private long lastBegunAt;
+
+  Saver(
+      Loop loop, KeyValues table, Overlay overlay, Source source, long durable, Counters counters) {
+    this.loop = loop;
+    this.table = table;
+    this.overlay = overlay;
+    this.source = source;
+    this.durable = durable;
+    this.saves = counters.get("replica_saves");
+    // Copies that open together should not save together.
+    this.lastBegunAt = loop.millis() - loop.random().nextLong(BUSY_INTERVAL_MS);
+  }
+
+  long durable() {
+    return durable;
+  }
+
+  /** Begins a save if it is time for one. */
+  void saveIfDue() {
+    if (!queue.isEmpty()) {
+      return;
+    }
+    long waited = loop.millis() - lastBegunAt;
+    long fresh = overlay.freshBytes();
+    if (fresh > source.unsavedLimit() / 2
+        || (awaited != null && waited >= AWAITED_INTERVAL_MS)
+        || (fresh > 0 && waited >= BUSY_INTERVAL_MS)
+        || (source.position() > durable && waited >= IDLE_INTERVAL_MS)) {
+      begin();
+    }
+  }
+
+  /** Completes once all changes so far are durable. */
+  Promise<Boolean> next() {
+    Promise<Boolean> next = awaited == null ? new Promise<>() : awaited;
+    awaited = next;
+    saveIfDue();
+    return next;
+  }
+
+  /** Whether so much is unsaved that writers must wait. */
+  boolean isCongested() {
+    return overlay.unsavedBytes() > source.unsavedLimit();
+  }
+
+  /** Saves at once, and gives the table as it is at this very moment. */
+  Promise<KeyValues.Snapshot> snapshot() {
+    Promise<KeyValues.Snapshot> snapshot = new Promise<>();
+    // Listeners run before the next save is started.
+    begin().whenDone(() -> snapshot.complete(table.snapshot()));
+    return snapshot;
+  }
+
+  private Promise<Boolean> begin() {
+    Promise<Boolean> written = awaited == null ? new Promise<>() : awaited;
+    awaited = null;
+    lastBegunAt = loop.millis();
+    Runnable files = source.flush();
+    queue.add(new Save(source.position(), files, overlay.freeze(), written));
+    if (queue.size() == 1) {
+      loop.spawn(this::writeOldest);
+    }
+    return written;
+  }
+
+  private void writeOldest() {
+    Save save = queue.getFirst();
+    loop.awaitOffloaded(
+        () -> {
+          save.files().run();
+          table.write(save.rows().changes());
+        });
+    overlay.dropOldest();
+    durable = save.position();
+    saves.increment();
+    save.written().complete(true);
+    queue.removeFirst();
+    if (queue.isEmpty()) {
+      saveIfDue();
+    } else {
+      loop.spawn(this::writeOldest);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package winnow.replica.partition;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import winnow.model.message.Request;
+import winnow.runtime.Damaged;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The loop and network of one copy of a partition. Closing it ends, at one stroke, every task,
+ * fiber and handler that the copy started, so no role needs code to stop its own.
+ */
+final class Scope implements Loop, Network {
+  private final Loop lane;
+  private final Network network;
+  private final Consumer<Damaged> onDamage;
+  private final List<Handler> handlers = new ArrayList<>();
+  private final Set<Promise<?>> answering = new LinkedHashSet<>();
+  private final Promise<Boolean> quiet = new Promise<>();
+  private int offloaded;
+  private boolean serving;
+  private boolean closed;
+
+  Scope(Loop lane, Network network, Consumer<Damaged> onDamage) {
+    this.lane = lane;
+    this.network = network;
+    this.onDamage = onDamage;
+  }
+
+  /** Runs the task now, unless the scope is closed. Damage closes it. */
+  void run(Runnable task) {
+    if (closed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Damaged damage) {
+      close();
+      onDamage.accept(damage);
+    }
+  }
+
+  /** Puts the handlers into service, which until now were only noted. */
+  void startServing() {
+    if (!serving && !closed) {
+      serving = true;
+      handlers.forEach(Handler::bind);
+    }
+  }
+
+  boolean isServing() {
+    return serving && !closed;
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(handlers).forEach(Handler::close);
+    answering.forEach(answer -> answer.fail(new Unavailable("this copy has been closed")));
+    noteQuiet();
+  }
+
+  /** In a fiber of the lane: waits until the scope is closed and none of its work still runs. */
+  void awaitQuiet() {
+    quiet.await();
+  }
+
+  @Override
+  public long nanos() {
+    return lane.nanos();
+  }
+
+  @Override
+  public long wallMicros() {
+    return lane.wallMicros();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return lane.random();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    lane.execute(() -> run(task));
+  }
+
+  @Override
+  public Timer after(long millis, Runnable task) {
+    return lane.after(millis, () -> run(task));
+  }
+
+  @Override
+  public <T> Promise<T> offload(Supplier<T> work) {
+    offloaded++;
+    Promise<T> done = lane.offload(work);
+    Promise<T> result = confine(done);
+    done.whenDone(
+        () -> {
+          offloaded--;
+          noteQuiet();
+        });
+    return result;
+  }
+
+  @Override
+  public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
+    return confine(network.call(address, request, timeoutMillis));
+  }
+
+  @Override
+  public <Q extends Request<R>, R> Binding serve(
+      Class<Q> type, int partition, Function<Q, R> handler) {
+    Handler noted =
+        new Handler(() -> network.serve(type, partition, request -> answer(handler, request)));
+    handlers.add(noted);
+    if (isServing()) {
+      noted.bind();
+    }
+    return noted;
+  }
+
+  /** The transport's fiber outlives the scope, so the handler gets one of the scope's own. */
+  private <Q, R> R answer(Function<Q, R> handler, Q request) {
+    if (closed) {
+      throw new Unavailable("this copy has been closed");
+    }
+    Promise<R> answer = fork(() -> handler.apply(request));
+    answering.add(answer);
+    try {
+      return answer.await();
+    } finally {
+      answering.remove(answer);
+    }
+  }
+
+  /** The same outcome, whose listeners run only while the scope is open. */
+  private <T> Promise<T> confine(Promise<T> outside) {
+    Promise<T> inside = new Promise<>();
+    outside.whenDone(() -> run(() -> pass(outside, inside)));
+    return inside;
+  }
+
+  private static <T> void pass(Promise<T> done, Promise<T> to) {
+    T value;
+    try {
+      value = done.await();
+    } catch (RuntimeException failure) {
+      to.fail(failure);
+      return;
+    }
+    to.complete(value);
+  }
+
+  private void noteQuiet() {
+    if (closed && offloaded == 0) {
+      quiet.complete(true);
+    }
+  }
+
+  private final class Handler implements Binding {
+    private final Supplier<Binding> binder;
+    private @Nullable Binding bound;
+
+    Handler(Supplier<Binding> binder) {
+      this.binder = binder;
+    }
+
+    void bind() {
+      bound = binder.get();
+    }
+
+    @Override
+    public void close() {
+      if (handlers.remove(this) && bound != null) {
+        bound.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package winnow.replica.partition;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.model.Topology;
+import winnow.replica.routing.RoutingCalls;
+import winnow.replica.routing.RoutingCalls.Standing;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** The other copies of one partition. */
+final class Siblings {
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+  private static final long LEAD_CHECK_MS = 500;
+  private static final long LEADER_MAY_LAG_MS = 10_000;
+
+  /** A copy that is serving. */
+  record Sibling(String address, Standing standing) {}
+
+  private final Lane<?> lane;
+  private final int partition;
+  private long nextLeadCheckAt = Long.MIN_VALUE;
+  private int checksWithoutLeader;
+
+  Siblings(Lane<?> lane, int partition) {
+    this.lane = lane;
+    this.partition = partition;
+  }
+
+  /** The nodes that the topology gives the partition to, in its order. */
+  List<Topology.Node> holders() {
+    Topology topology = lane.topology();
+    return topology.placement(lane.role()).isEmpty()
+        ? List.of()
+        : topology.copies(lane.role(), partition);
+  }
+
+  boolean includesSelf() {
+    return holders().stream().anyMatch(this::isSelf);
+  }
+
+  /** In a fiber: the others that are serving. */
+  List<Sibling> serving() {
+    return probe(holders().stream().filter(node -> node.up() && !isSelf(node)).toList());
+  }
+
+  /**
+   * Whether no copy before this one can run the partition's sweeps. A node may be up while its copy
+   * is being repaired or is far behind, so those before are asked, in the background.
+   */
+  boolean leads(long clockMs) {
+    List<Topology.Node> before =
+        holders().stream().takeWhile(node -> !isSelf(node)).filter(Topology.Node::up).toList();
+    if (before.isEmpty()) {
+      return includesSelf();
+    }
+    if (lane.loop().millis() >= nextLeadCheckAt) {
+      nextLeadCheckAt = Long.MAX_VALUE;
+      lane.loop().spawn(() -> checkLead(before, clockMs));
+    }
+    return checksWithoutLeader >= 2 && includesSelf();
+  }
+
+  private void checkLead(List<Topology.Node> before, long clockMs) {
+    boolean led =
+        probe(before).stream()
+            .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);
+    checksWithoutLeader = led ? 0 : checksWithoutLeader + 1;
+    nextLeadCheckAt = lane.loop().millis() + LEAD_CHECK_MS;
+  }
+
+  private List<Sibling> probe(List<Topology.Node> nodes) {
+    Map<String, Promise<Standing>> probes = new LinkedHashMap<>();
+    for (Topology.Node node : nodes) {
+      String address = node.member().address();
+      probes.put(
+          address,
+          lane.network().call(address, new RoutingCalls.Probe(partition), PROBE_TIMEOUT_MS));
+    }
+    List<Sibling> serving = new ArrayList<>();
+    for (Map.Entry<String, Promise<Standing>> probe : probes.entrySet()) {
+      try {
+        serving.add(new Sibling(probe.getKey(), probe.getValue().await()));
+      } catch (Unavailable e) {
+        // Not serving, as far as this node can tell.
+      }
+    }
+    return serving;
+  }
+
+  private boolean isSelf(Topology.Node node) {
+    return node.member().name().equals(lane.membership().peers().self().name());
+  }
+}

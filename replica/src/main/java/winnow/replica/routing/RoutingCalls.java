@@ -1,0 +1,29 @@
+package winnow.replica.routing;
+
+import winnow.model.Topology;
+import winnow.model.message.Request;
+
+/** What nodes ask in order to find each other. */
+public final class RoutingCalls {
+  /** How long a long poll is held when there is nothing to tell. */
+  public static final long HOLD_MS = 1_000;
+
+  private RoutingCalls() {}
+
+  /** A ledger member answers as soon as it leads, and is unavailable if it does not in time. */
+  public record AwaitLeading() implements Request<Request.Done> {}
+
+  /** Ledger members and relays answer as soon as they know a topology newer than this one. */
+  public record AwaitTopology(long version) implements Request<Topology> {}
+
+  /** Asks a copy how it is doing. Only one that is serving answers. */
+  public record Probe(int partition) implements Request<Standing> {}
+
+  /**
+   * A copy's condition.
+   *
+   * @param keepingUp false if a request for a recent position would have to wait for long
+   * @param damaged whether it has met damage that no peer could repair
+   */
+  public record Standing(long position, long clockMs, boolean keepingUp, boolean damaged) {}
+}

@@ -1,0 +1,83 @@
+package winnow.replica.stream;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import winnow.model.log.Batch;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/**
+ * The log before a channel's tail, read from disk a stretch at a time.
+ *
+ * <p>Replicas that were down together come back together, so recent stretches are kept. The one in
+ * front pays for each read, which lets the others close up behind it.
+ */
+final class Backlog {
+  private static final int STRETCH_BYTES = 2 << 20;
+  private static final int STRETCHES_KEPT = 32;
+  private static final long KEEP_MS = 5_000;
+
+  private final Loop loop;
+  private final History history;
+  private final boolean bodies;
+  private final Function<Batch, SplitBatch> splitter;
+  private final Map<Long, Promise<Optional<List<SplitBatch>>>> stretches = new LinkedHashMap<>();
+
+  Backlog(Loop loop, History history, boolean bodies, Function<Batch, SplitBatch> splitter) {
+    this.loop = loop;
+    this.history = history;
+    this.bodies = bodies;
+    this.splitter = splitter;
+  }
+
+  /** In a fiber: some batches from the one after {@code position}; absent if the log is cut. */
+  Optional<List<SplitBatch>> after(long position) {
+    for (Promise<Optional<List<SplitBatch>>> stretch : stretches.values()) {
+      List<SplitBatch> kept = stretch.succeeded() ? stretch.await().orElse(List.of()) : List.of();
+      if (!kept.isEmpty()
+          && kept.getFirst().previous() <= position
+          && position < kept.getLast().last()) {
+        return Optional.of(kept.stream().filter(batch -> batch.last() > position).toList());
+      }
+    }
+    Promise<Optional<List<SplitBatch>>> stretch = stretches.get(position);
+    if (stretch == null || stretch.isDone()) {
+      stretch = load(position);
+    }
+    return stretch.await();
+  }
+
+  private Promise<Optional<List<SplitBatch>>> load(long position) {
+    Promise<Optional<List<SplitBatch>>> stretch = loop.offload(() -> read(position));
+    stretches.put(position, stretch);
+    loop.after(KEEP_MS, () -> stretches.remove(position));
+    if (stretches.size() > STRETCHES_KEPT) {
+      stretches.remove(stretches.keySet().iterator().next());
+    }
+    return stretch;
+  }
+
+  private Optional<List<SplitBatch>> read(long position) {
+    List<Batch> batches = history.after(position, bodies, STRETCH_BYTES);
+    if (batches == null) {
+      return Optional.empty();
+    }
+    List<SplitBatch> stretch = new ArrayList<>();
+    for (Batch batch : batches) {
+      long reached = stretch.isEmpty() ? position : stretch.getLast().last();
+      if (batch.previous() > reached) {
+        throw new IllegalStateException(
+            "the log on disk has a gap from " + reached + " to " + batch.previous());
+      }
+      if (!batch.entries().isEmpty()) {
+        stretch.add(splitter.apply(batch));
+        stretch.getLast().split();
+      }
+    }
+    return Optional.of(stretch);
+  }
+}

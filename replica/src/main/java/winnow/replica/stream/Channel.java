@@ -1,0 +1,179 @@
+package winnow.replica.stream;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Role;
+import winnow.model.log.Batch;
+import winnow.model.message.Request;
+import winnow.replica.stream.StreamCalls.Answer;
+import winnow.replica.stream.StreamCalls.Piece;
+import winnow.replica.stream.StreamCalls.Pull;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Serves the log to the nodes of one role, on a loop of its own.
+ *
+ * <p>A pull is held until there is something for its partitions, so a commit sends messages only to
+ * the nodes that hold what it touches.
+ */
+final class Channel {
+  private static final int ANSWER_BYTES = 1 << 20;
+  private static final int ANSWER_BATCHES = 5_000;
+
+  private static final class Held {
+    final Pull pull;
+    final long after;
+    final Promise<Boolean> woken = new Promise<>();
+    boolean eager;
+
+    Held(Pull pull) {
+      this.pull = pull;
+      this.after = pull.after();
+      this.eager = pull.eager();
+    }
+
+    boolean wants(SplitBatch batch) {
+      return batch.last() > after && (eager || batch.concerns(pull.partitions()));
+    }
+  }
+
+  private final Loop loop;
+  private final Function<Batch, List<Piece>> splitter;
+  private final Backlog backlog;
+  private final LongAdder pulls;
+  private final Set<Held> held = new LinkedHashSet<>();
+  private @Nullable Tail tail;
+  private boolean leading;
+
+  Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
+    this.loop = host.newLoop("feed-" + audience.word());
+    this.splitter = splitter;
+    this.backlog =
+        new Backlog(
+            loop, history, audience != Role.COLLECTOR, batch -> new SplitBatch(batch, splitter));
+    this.pulls = host.counters().get("feed_pulls");
+    loop.execute(
+        () -> {
+          Network network = host.network(loop);
+          network.serve(Pull.class, StreamCalls.channel(audience), this::pull);
+          network.serve(StreamCalls.Hurry.class, StreamCalls.channel(audience), this::hurry);
+        });
+  }
+
+  /** The other methods must be called on this loop. */
+  Loop loop() {
+    return loop;
+  }
+
+  void restart(long position) {
+    tail = new Tail(position);
+    held.forEach(each -> each.woken.complete(true));
+  }
+
+  void leading(boolean isLeading) {
+    leading = isLeading;
+  }
+
+  void append(Batch batch) {
+    SplitBatch split = new SplitBatch(batch, splitter);
+    tail().append(split);
+    for (Held each : held) {
+      if (!each.woken.isDone() && each.wants(split)) {
+        each.woken.complete(true);
+      }
+    }
+  }
+
+  long head() {
+    return tail().head();
+  }
+
+  private Answer pull(Pull pull) {
+    pulls.increment();
+    Held waiter = new Held(pull);
+    if (waiter.after >= tail().start() && !wantsAny(waiter)) {
+      held.add(waiter);
+      waiter.woken.doneWithin(StreamCalls.HOLD_MS);
+      held.remove(waiter);
+    }
+    if (waiter.after >= tail().start()) {
+      return answer(pull, tail().after(waiter.after));
+    }
+    return backlog
+        .after(waiter.after)
+        .map(batches -> answer(pull, batches))
+        .orElse(new StreamCalls.Gone(waiter.after));
+  }
+
+  private boolean wantsAny(Held waiter) {
+    for (SplitBatch batch : tail().after(waiter.after)) {
+      if (waiter.wants(batch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Request.Done hurry(StreamCalls.Hurry hurry) {
+    for (Held each : held) {
+      if (each.pull.id() == hurry.id()) {
+        each.eager = true;
+        if (head() > each.after) {
+          each.woken.complete(true);
+        }
+        return new Request.Done();
+      }
+    }
+    throw new Unavailable("that pull is not being held");
+  }
+
+  private Answer answer(Pull pull, Collection<SplitBatch> batches) {
+    List<Piece> pieces = new ArrayList<>();
+    long through = pull.after();
+    long bytes = 0;
+    int count = 0;
+    for (SplitBatch batch : batches) {
+      if (bytes >= ANSWER_BYTES || count++ == ANSWER_BATCHES) {
+        break;
+      }
+      bytes += take(batch.piece(Piece.NOTICES), pieces);
+      for (int i = 0; i < pull.partitions().length; i++) {
+        long position = pull.positions()[i];
+        if (position >= batch.last()) {
+          continue;
+        }
+        if (position > batch.previous() && !batch.passesThrough(position)) {
+          return new StreamCalls.Diverged(position);
+        }
+        bytes += take(batch.piece(pull.partitions()[i]), pieces);
+      }
+      through = batch.last();
+    }
+    return new StreamCalls.Records(through, head(), leading, pieces);
+  }
+
+  private static int take(@Nullable Piece piece, List<Piece> pieces) {
+    if (piece == null) {
+      return 0;
+    }
+    pieces.add(piece);
+    return piece.bytes().length;
+  }
+
+  private Tail tail() {
+    if (tail == null) {
+      throw new Unavailable("this feed has not started yet");
+    }
+    return tail;
+  }
+}

@@ -1,0 +1,95 @@
+package winnow.replica.stream;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.model.Role;
+import winnow.model.log.Batch;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.replica.Membership;
+import winnow.replica.ReplicaKind;
+import winnow.replica.routing.Routes;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/**
+ * Stands between the ledger and a share of the fleet: the stream goes down through it, and
+ * heartbeats go up, so the ledger's work follows the number of relays and not of nodes. It keeps
+ * nothing on disk. A replica that is behind its tail asks a ledger member.
+ */
+public final class Relay {
+  private static final long RETRY_PAUSE_MS = 100;
+  private static final long FORWARD_PAUSE_MS = 50;
+  private static final long FORWARD_TIMEOUT_MS = 700;
+  private static final long GIVE_UP_LAG_MS = 10_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Routes routes;
+  private final Upstream upstream;
+  private final StreamSink feed;
+  private final Map<String, Heartbeat> gathered = new LinkedHashMap<>();
+  private boolean cutOff;
+
+  private Relay(Host host, Membership membership, List<ReplicaKind<?>> kinds) {
+    this.loop = host.newLoop("relay");
+    this.network = host.network(loop);
+    this.routes = new Routes(host, loop, membership);
+    this.upstream = new Upstream(loop, network, membership, routes.ledger());
+    this.feed = Feed.serve(host, membership, kinds, (_, _, _) -> null);
+  }
+
+  public static void start(Host host, Membership membership, List<ReplicaKind<?>> kinds) {
+    Relay relay = new Relay(host, membership, kinds);
+    relay.loop.execute(relay::run);
+  }
+
+  private void run() {
+    network.serve(LedgerCalls.Heartbeats.class, this::gather);
+    loop.repeat(FORWARD_PAUSE_MS, this::forward);
+    loop.repeat(RETRY_PAUSE_MS, this::followFromHead);
+  }
+
+  /** Returns when the relay is so far behind that it is better to start again. */
+  private void followFromHead() {
+    routes.topology();
+    long position = routes.askLedger(new StreamCalls.GetHead()).position();
+    feed.restart(position);
+    while (upstream.pull(Role.RELAY, true, new int[] {Feed.WHOLE}, new long[] {position})
+        instanceof StreamCalls.Records records) {
+      for (StreamCalls.Piece piece : records.pieces()) {
+        feed.append(Batch.decode(piece.bytes()));
+      }
+      position = records.through();
+      if (records.lagMs() > GIVE_UP_LAG_MS) {
+        return;
+      }
+    }
+  }
+
+  private Request.Done gather(LedgerCalls.Heartbeats request) {
+    request.heartbeats().forEach(beat -> gathered.put(beat.member().name(), beat));
+    if (cutOff) {
+      throw new Unavailable("this relay cannot reach the ledger's leader; use another");
+    }
+    return new Request.Done();
+  }
+
+  private void forward() {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    LedgerCalls.Heartbeats all = new LedgerCalls.Heartbeats(List.copyOf(gathered.values()));
+    gathered.clear();
+    try {
+      routes.askLedger(all, FORWARD_TIMEOUT_MS);
+      cutOff = false;
+    } catch (Unavailable e) {
+      cutOff = true;
+    }
+  }
+}

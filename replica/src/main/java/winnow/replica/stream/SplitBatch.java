@@ -1,0 +1,106 @@
+package winnow.replica.stream;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.model.log.Write;
+import winnow.replica.stream.StreamCalls.Piece;
+
+/**
+ * A batch as one channel serves it. It is split when first asked for, and only once, so a feed that
+ * nobody pulls from does no work.
+ */
+final class SplitBatch {
+  private final long previous;
+  private final long[] tids;
+  private final boolean wakesAll;
+  private final long bytes;
+  private @Nullable Supplier<List<Piece>> splitter;
+  private List<Piece> pieces = List.of();
+  private int[] partitions = {};
+
+  /** The splitter gives pieces by ascending partition. */
+  SplitBatch(Batch batch, Function<Batch, List<Piece>> splitter) {
+    this.previous = batch.previous();
+    this.tids = new long[batch.entries().size()];
+    this.splitter = () -> splitter.apply(batch);
+    boolean urgent = false;
+    long weight = 200;
+    for (int i = 0; i < tids.length; i++) {
+      Entry entry = batch.entries().get(i);
+      tids[i] = entry.tid();
+      urgent |= entry.record() instanceof Notice && !(entry.record() instanceof Notice.Tick);
+      weight += weigh(entry.record());
+    }
+    this.wakesAll = urgent;
+    this.bytes = weight;
+  }
+
+  long previous() {
+    return previous;
+  }
+
+  long last() {
+    return tids[tids.length - 1];
+  }
+
+  /** Roughly what the whole batch takes in memory. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** Whether a position inside the batch's range is one that this log really passed through. */
+  boolean passesThrough(long position) {
+    return position == previous || Arrays.binarySearch(tids, position) >= 0;
+  }
+
+  /** Whether a pull for these partitions should not wait. Ticks alone can. */
+  boolean concerns(int[] wanted) {
+    for (int partition : wanted) {
+      if (piece(partition) != null) {
+        return true;
+      }
+    }
+    return wakesAll;
+  }
+
+  @Nullable Piece piece(int partition) {
+    split();
+    int at = Arrays.binarySearch(partitions, partition);
+    return at < 0 ? null : pieces.get(at);
+  }
+
+  void split() {
+    if (splitter != null) {
+      pieces = splitter.get();
+      partitions = pieces.stream().mapToInt(Piece::partition).toArray();
+      splitter = null;
+    }
+  }
+
+  private static long weigh(LogRecord record) {
+    long weight = 100;
+    switch (record) {
+      case Commit commit -> {
+        for (Write write : commit.writes()) {
+          weight += 120 + write.body().length;
+          weight += 8L * (write.refs().length + write.undo().middle().length);
+        }
+      }
+      case SweepRecord.Condemn condemn -> weight += condemn.ids().size();
+      case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
+      case CollectorRecord.Release release -> weight += 200L * release.references().size();
+      default -> {}
+    }
+    return weight;
+  }
+}

@@ -1,0 +1,99 @@
+package winnow.replica.stream;
+
+import java.util.List;
+import winnow.model.Role;
+import winnow.model.codec.Tag;
+import winnow.model.message.Request;
+
+/** How replicas and relays take the committed log from a feed. */
+public final class StreamCalls {
+  /** How long a feed holds a pull that has nothing to take. Ticks come twice as often. */
+  static final long HOLD_MS = 200;
+
+  private StreamCalls() {}
+
+  /** A feed's channels are addressed as if they were partitions. */
+  static int channel(Role audience) {
+    return switch (audience) {
+      case STORE -> 0;
+      case COLLECTOR -> 1;
+      default -> 2;
+    };
+  }
+
+  /**
+   * Asks for some partitions' records after their positions.
+   *
+   * @param audience the role that asks, which picks the feed's channel
+   * @param id names this pull for a {@link Hurry}
+   * @param eager whether to answer as soon as the log moves, even with nothing for these partitions
+   * @param positions for each of {@code partitions}
+   */
+  public record Pull(Role audience, long id, boolean eager, int[] partitions, long[] positions)
+      implements Request<Answer> {
+    @Override
+    public int partition() {
+      return channel(audience);
+    }
+
+    long after() {
+      long lowest = Long.MAX_VALUE;
+      for (long position : positions) {
+        lowest = Math.min(lowest, position);
+      }
+      return lowest;
+    }
+  }
+
+  /** Makes a pull that is being held eager. Unavailable if no such pull is held. */
+  public record Hurry(Role audience, long id) implements Request<Request.Done> {
+    @Override
+    public int partition() {
+      return channel(audience);
+    }
+  }
+
+  /** Asks a ledger member where its log ends. */
+  public record GetHead() implements Request<Head> {}
+
+  public record Head(long position) {}
+
+  /** The answer to a {@link Pull}. */
+  public sealed interface Answer {}
+
+  /**
+   * All that the partitions get up to {@code through}. Some of it may lie before their positions.
+   *
+   * @param head where the feed's log ends
+   * @param leading whether the feed is the ledger's leader
+   */
+  @Tag(0)
+  public record Records(long through, long head, boolean leading, List<Piece> pieces)
+      implements Answer {
+    public long bytesFor(int partition) {
+      long bytes = 0;
+      for (Piece piece : pieces) {
+        bytes += piece.partition() == partition ? piece.bytes().length : 0;
+      }
+      return bytes;
+    }
+
+    /** How far the puller still is behind. TIDs are near wall time, which is enough for pacing. */
+    public long lagMs() {
+      return (head - through) / 1_000;
+    }
+  }
+
+  /** The feed no longer has what follows the lowest position. */
+  @Tag(1)
+  public record Gone(long position) implements Answer {}
+
+  /** The log has passed this position and holds no such TID: it came from another history. */
+  @Tag(2)
+  public record Diverged(long position) implements Answer {}
+
+  /** One batch's records for one partition, or its notices. {@link Pieces} has the format. */
+  public record Piece(int partition, byte[] bytes) {
+    static final int NOTICES = -1;
+  }
+}
