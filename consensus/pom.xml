@@ -9,7 +9,31 @@
   <artifactId>winnow-consensus</artifactId>
   <description>The replicated log on Apache Ratis, with the restart rule.</description>
 
+  <properties>
+    <!-- The adapter extends Ratis's internals: read journal/consensus-library.md before a change. -->
+    <ratis.version>3.3.0</ratis.version>
+  </properties>
+
   <dependencies>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.winnow</groupId>
       <artifactId>winnow-database</artifactId>

@@ -1,0 +1,119 @@
+package winnow.consensus;
+
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.AwaitForSignal;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the log to one follower. Each override mends something in the class that it extends. */
+final class Appender extends GrpcLogAppender {
+  /** Ratis's signal is lost if nobody is waiting, and the entry then waits for a heartbeat. */
+  private static final class KeptSignal extends AwaitForSignal {
+    private final Semaphore signals = new Semaphore(0);
+
+    KeptSignal() {
+      super("appender");
+    }
+
+    @Override
+    public boolean await(long time, TimeUnit unit) throws InterruptedException {
+      boolean signalled = signals.tryAcquire(time, unit);
+      signals.drainPermits();
+      return signalled;
+    }
+
+    @Override
+    public void signal() {
+      signals.release();
+    }
+  }
+
+  private final KeptSignal signal = new KeptSignal();
+  private final Events events;
+  private long toldCommitted = RaftLog.INVALID_LOG_INDEX;
+
+  Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Events events) {
+    super(server, leader, follower);
+    this.events = events;
+    // Otherwise an appender that Ratis has restarted orders a copy that nobody needs.
+    follower.setAttemptedToInstallSnapshot();
+  }
+
+  @Override
+  public GrpcServicesImpl getServerRpc() {
+    return ((GatedTransport) getServer().getRaftServer().getServerRpc()).grpc();
+  }
+
+  @Override
+  public AwaitForSignal getEventAwaitForSignal() {
+    return signal;
+  }
+
+  /** Ratis never sends what a follower once acknowledged, so it would not refill a lost log. */
+  @Override
+  protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+    if (replyNextIndex > getFollower().getMatchIndex()) {
+      return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+    }
+    // The one way to lower the match. Nothing is known to match until the next acknowledgement.
+    synchronized (this) {
+      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      getFollower().setNextIndex(replyNextIndex);
+    }
+    return replyNextIndex;
+  }
+
+  @Override
+  public synchronized @Nullable TermIndex shouldNotifyToInstallSnapshot() {
+    return super.shouldNotifyToInstallSnapshot();
+  }
+
+  @Override
+  public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+      throws RaftLogIOException {
+    long next = getFollower().getNextIndex();
+    AppendEntriesRequestProto request;
+    try {
+      request = super.newAppendEntriesRequest(callId, heartbeat);
+    } catch (RaftLogIOException e) {
+      if (isRunning() && next >= getRaftLog().getStartIndex()) {
+        events.damaged();
+      }
+      throw e;
+    }
+    if (request == null) {
+      request = commitNotice(callId);
+    } else if (!request.hasPreviousLog()) {
+      // Without a previous entry, Ratis lets the follower commit one more than it was sent.
+      long sent = request.getEntriesCount() - 1L;
+      request =
+          request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), sent)).build();
+    }
+    if (request != null) {
+      toldCommitted = Math.max(toldCommitted, request.getLeaderCommit());
+    }
+    return request;
+  }
+
+  /** Followers feed replicas too, and would hear of a commit only with the next append. */
+  private @Nullable AppendEntriesRequestProto commitNotice(long callId) {
+    long match = getFollower().getMatchIndex();
+    if (Math.min(match, getRaftLog().getLastCommittedIndex()) <= toldCommitted) {
+      return null;
+    }
+    TermIndex previous = getPrevious(match + 1);
+    return previous == null
+        ? null
+        : getLeaderState().newAppendEntriesRequestProto(getFollower(), List.of(), previous, callId);
+  }
+}

@@ -1,0 +1,115 @@
+package winnow.consensus;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.database.ledger.Consensus.Place;
+
+/**
+ * Submits entries to Ratis from one thread, so that they enter the log in order and Ratis's locks
+ * never hold up the ledger's loop. Once Ratis refuses a piece, the term ends: nothing later may
+ * follow the hole.
+ */
+final class Appends implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Appends.class);
+
+  private final ExecutorService thread =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("raft-append").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final ClientId client = ClientId.randomId();
+  private final Supplier<RaftServer.Division> division;
+  private final LongConsumer endTerm;
+
+  // These belong to the thread.
+  private long calls;
+  private long endedTerm;
+  private long submittingTerm;
+  private boolean accepted;
+
+  Appends(Supplier<RaftServer.Division> division, LongConsumer endTerm) {
+    this.division = division;
+    this.endTerm = endTerm;
+  }
+
+  void append(long term, byte[] entry) {
+    thread.execute(() -> Pieces.split(entry).forEach(piece -> submit(term, piece, null)));
+  }
+
+  /** Appends an entry of the protocol's own. The result never comes if it does not commit. */
+  void appendOwn(long term, Consumer<Place> committed) {
+    thread.execute(() -> submit(term, Pieces.own(), committed));
+  }
+
+  /** Ratis asks this, under its lock, from within {@link #submit}. */
+  boolean accept() {
+    accepted = division.get().getInfo().getCurrentTerm() == submittingTerm;
+    return accepted;
+  }
+
+  private void submit(long term, ByteString piece, @Nullable Consumer<Place> committed) {
+    if (term <= endedTerm) {
+      return;
+    }
+    submittingTerm = term;
+    accepted = false;
+    try {
+      CompletableFuture<RaftClientReply> reply =
+          ((RaftClientAsynchronousProtocol) division.get())
+              .submitClientRequestAsync(request(piece));
+      if (accepted && (!reply.isDone() || reply.join().isSuccess())) {
+        if (committed != null) {
+          var _ = reply.thenAccept(done -> report(term, done, committed));
+        }
+        return;
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("an append in term {} failed, so this member gives up the lead", term, e);
+    }
+    endedTerm = term;
+    endTerm.accept(term);
+  }
+
+  private static void report(long term, RaftClientReply reply, Consumer<Place> committed) {
+    if (reply.isSuccess()) {
+      committed.accept(new Place(term, reply.getLogIndex()));
+    }
+  }
+
+  private RaftClientRequest request(ByteString piece) {
+    return RaftClientRequest.newBuilder()
+        .setClientId(client)
+        .setServerId(division.get().getId())
+        .setGroupId(division.get().getMemberId().getGroupId())
+        .setCallId(++calls)
+        .setMessage(Message.valueOf(piece))
+        .setType(RaftClientRequest.writeRequestType())
+        .build();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

@@ -1,0 +1,171 @@
+package winnow.consensus;
+
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+
+/**
+ * Ratis's gRPC transport, with everything that comes in, and every candidacy, put through a gate.
+ */
+final class GatedTransport implements RaftServerRpc {
+  /** Ratis makes one by its class's name. */
+  static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), Factory.class);
+    }
+  }
+
+  record Factory(RatisConsensus.Settings settings, Gate gate, Events events, Retention retention)
+      implements ServerFactory {
+    Parameters asParameters() {
+      Parameters parameters = new Parameters();
+      parameters.put(getRpcType().name(), this, Factory.class);
+      return parameters;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+      return new Type();
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      Parameters parameters = new Parameters();
+      RatisConsensus.Tls tls = settings.tls();
+      if (tls != null) {
+        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.trust(), true));
+      }
+      GrpcServicesImpl grpc =
+          (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(asSeenByPeers(server));
+      grpc.addRaftPeers(settings.peers());
+      return new GatedTransport(grpc, gate);
+    }
+
+    /** Ratis's client and admin services share the port. They are refused with all the rest. */
+    private RaftServer asSeenByPeers(RaftServer server) {
+      return Reflection.newProxy(
+          RaftServer.class,
+          (_, method, arguments) ->
+              switch (method.getName()) {
+                case "getId" -> server.getId();
+                case "getProperties" -> server.getProperties();
+                case "appendEntriesAsync" -> gate.append((AppendEntriesRequestProto) arguments[0]);
+                case "requestVote" -> gate.vote((RequestVoteRequestProto) arguments[0]);
+                case "installSnapshot" ->
+                    gate.behindTheCut((InstallSnapshotRequestProto) arguments[0]);
+                default -> throw new UnsupportedOperationException(method.getName());
+              });
+    }
+
+    @Override
+    public LogAppender newLogAppender(
+        RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+      retention.follow(follower);
+      return new Appender(server, leader, follower, events);
+    }
+  }
+
+  private final GrpcServicesImpl grpc;
+  private final Gate gate;
+
+  private GatedTransport(GrpcServicesImpl grpc, Gate gate) {
+    this.grpc = grpc;
+    this.gate = gate;
+  }
+
+  GrpcServicesImpl grpc() {
+    return grpc;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    gate.stand(request);
+    try {
+      return grpc.requestVote(request);
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+        throw e;
+      }
+      // After a peer's long absence its channel waits up to two minutes before it connects again.
+      grpc.handleException(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+      return grpc.requestVote(request);
+    }
+  }
+
+  /** Addresses come from the settings, never from the log, so that a member can move. */
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("the restart rule needs a pre-vote in every election");
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    return grpc.appendEntries(request);
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    return grpc.installSnapshot(request);
+  }
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {
+    grpc.handleException(peer, e, reconnect);
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return grpc.getInetSocketAddress();
+  }
+
+  @Override
+  public void start() throws IOException {
+    grpc.start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    grpc.close();
+  }
+}

@@ -1,0 +1,163 @@
+package winnow.consensus;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.consensus.restart.Condition;
+import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Damaged;
+
+/**
+ * Ratis's files. Ratis refuses to start on a torn or damaged log, trusts any log to agree with the
+ * saved state, and never fsyncs a folder; this class makes up for all three.
+ */
+final class LogFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+
+  private final RatisConsensus.Settings settings;
+  private final MemberFile member;
+  private final Path current;
+
+  // What the log's writer saw when it last synced the folder.
+  private @Nullable Path syncedSegment;
+  private @Nullable FileTime syncedAt;
+
+  LogFolder(RatisConsensus.Settings settings, MemberFile member) {
+    this.settings = settings;
+    this.member = member;
+    this.current =
+        settings.folder().resolve(settings.groupId().getUuid().toString()).resolve("current");
+  }
+
+  /**
+   * Leaves only an unbroken run of entries that carries on from the saved state. Ratis must be
+   * closed.
+   *
+   * @return whether entries after {@code saved} were lost to damage
+   */
+  boolean reconcile(Place saved) throws IOException {
+    member.load();
+    Files.createDirectories(current);
+    List<Segment> all = Segment.readAll(current);
+    boolean termLost = !hasReadableTerm() && !all.isEmpty();
+    List<Segment> kept = termLost ? List.of() : runFrom(saved, all);
+    boolean damaged = termLost || losesEntries(saved, all, kept);
+    if (damaged) {
+      recordDamage();
+    }
+    for (Segment segment : all) {
+      if (kept.contains(segment)) {
+        segment.seal();
+      } else {
+        segment.delete();
+      }
+    }
+    // The members come from the settings, and this file may name an entry that is gone.
+    Files.deleteIfExists(current.resolve("raft-meta.conf"));
+    if (!hasReadableTerm()) {
+      MoreFiles.deleteDirectoryContents(current);
+    }
+    for (Path folder : List.of(current, current.resolve(".."), settings.folder())) {
+      sync(folder);
+    }
+    sync(settings.folder().resolve(".."));
+    return damaged;
+  }
+
+  private static List<Segment> runFrom(Place saved, List<Segment> all) {
+    List<Segment> run = new ArrayList<>();
+    for (Segment segment : all) {
+      if (segment.isEmpty()) {
+        continue;
+      }
+      if (!run.isEmpty() && segment.first() != run.getLast().last() + 1) {
+        if (run.getLast().last() > saved.index()) {
+          break;
+        }
+        run.clear();
+      }
+      run.add(segment);
+    }
+    boolean carriesOn =
+        run.stream().anyMatch(segment -> segment.holds(saved))
+            || (!run.isEmpty() && run.getFirst().first() == saved.index() + 1);
+    return carriesOn ? run : List.of();
+  }
+
+  /**
+   * A log that ends before the saved state, or contradicts it, was overtaken by a copy: no loss.
+   */
+  private static boolean losesEntries(Place saved, List<Segment> all, List<Segment> kept) {
+    if (!all.isEmpty() && all.getLast().isShort()) {
+      return true;
+    }
+    boolean overtaken =
+        kept.isEmpty()
+            && all.stream()
+                .anyMatch(each -> each.first() <= saved.index() && saved.index() < each.last());
+    return !overtaken
+        && all.stream()
+            .anyMatch(
+                each -> !each.isEmpty() && each.last() > saved.index() && !kept.contains(each));
+  }
+
+  private void recordDamage() throws IOException {
+    if (settings.members().size() == 1) {
+      throw new Damaged(
+          "the ledger's log in "
+              + current
+              + " is damaged and there is no other member to copy from; restore a backup");
+    }
+    LOG.error("the ledger's log in {} is damaged; the other members will refill it", current);
+    member.setCondition(Condition.DAMAGED);
+  }
+
+  private boolean hasReadableTerm() throws IOException {
+    Path file = current.resolve("raft-meta");
+    if (!Files.exists(file)) {
+      return false;
+    }
+    List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+    return lines.stream().anyMatch(line -> line.matches("term=\\d{1,18}"))
+        && lines.stream().anyMatch(line -> line.matches("votedFor=[\\w-]*"));
+  }
+
+  /** Makes the term and vote durable, which Ratis replaces by a rename. */
+  void syncNames() throws IOException {
+    sync(current);
+  }
+
+  /** The log's writer calls this before each fsync, so that no entry lies in an unnamed file. */
+  void syncNewSegment() throws IOException {
+    FileTime modified = Files.getLastModifiedTime(current);
+    // A folder's time is coarse, and a truncation can reuse a name: neither test is enough alone.
+    if (syncedSegment == null || !modified.equals(syncedAt) || !Files.exists(syncedSegment)) {
+      try (Stream<Path> files = Files.list(current)) {
+        syncedSegment = files.filter(LogFolder::isOpenSegment).findAny().orElse(null);
+      }
+      syncedAt = modified;
+      sync(current);
+    }
+  }
+
+  static boolean isOpenSegment(Path file) {
+    return file.getFileName().toString().startsWith("log_inprogress_");
+  }
+
+  static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

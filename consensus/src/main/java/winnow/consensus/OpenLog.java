@@ -1,0 +1,195 @@
+package winnow.consensus;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import winnow.consensus.restart.Admission;
+import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Unavailable;
+
+/**
+ * One run of a Ratis server on a reconciled folder. Thread-safe. Once it is closed, by its owner or
+ * by Ratis after an error, its methods throw {@link Unavailable}.
+ */
+final class OpenLog implements Closeable {
+  private final Events events;
+  private final Appends appends;
+  private final Delivery delivery;
+  private final Gate gate;
+  private final Retention retention = new Retention();
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private long purged = RaftLog.INVALID_LOG_INDEX;
+
+  /** Blocks. */
+  OpenLog(
+      RatisConsensus.Settings settings,
+      LogFolder folder,
+      Place saved,
+      Supplier<@Nullable Admission> admission,
+      Events events)
+      throws IOException {
+    // By default Ratis ends the process itself, as on a taken port, with no word of the cause.
+    ExitUtils.disableSystemExit();
+    this.events = events;
+    appends = new Appends(this::division, this::endTerm);
+    delivery = new Delivery(saved, events, folder, appends::accept);
+    gate = new Gate(this::division, admission, delivery, folder, events);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(settings.peerId(settings.self()))
+            .setGroup(RaftGroup.valueOf(settings.groupId(), settings.peers()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(delivery)
+            .setProperties(RatisTuning.properties(settings))
+            .setParameters(
+                new GatedTransport.Factory(settings, gate, events, retention).asParameters())
+            .build();
+    division = server.getDivision(settings.groupId());
+    try {
+      server.start();
+    } catch (ExitUtils.ExitException e) {
+      close();
+      throw new IOException(
+          "cannot listen on %s, the port after this ledger member's own; free it or choose another"
+              .formatted(RatisConsensus.Settings.raftAddress(settings.self())),
+          e);
+    }
+    gate.setRunning(true);
+    // A state that was copied, or outlived its log, may be from a term that the log never saw.
+    gate.fence(saved.term());
+  }
+
+  private RaftServer.Division division() {
+    return division;
+  }
+
+  boolean isAlive() {
+    return division.getInfo().isAlive() && division.getRaftLog().isOpened();
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads(long term) {
+    return division.getInfo().isLeader() && term() == term;
+  }
+
+  boolean leadsReadily(long term) {
+    return division.getInfo().isLeaderReady() && leads(term);
+  }
+
+  Place last() {
+    return orSaved(use(RaftLog::getLastEntryTermIndex));
+  }
+
+  Place durable() {
+    return orSaved(use(log -> log.getTermIndex(log.getFlushIndex())));
+  }
+
+  private Place orSaved(@Nullable TermIndex entry) {
+    return entry == null ? delivery.saved() : Terms.place(entry);
+  }
+
+  Appends appends() {
+    return appends;
+  }
+
+  /** Blocks. */
+  void fence(long term) {
+    try {
+      gate.fence(term);
+    } catch (IOException e) {
+      throw new Unavailable("the term cannot be raised: " + e.getMessage());
+    }
+  }
+
+  private void endTerm(long term) {
+    try {
+      fence(term + 1);
+    } catch (Unavailable closing) {
+      // A server that closes leads no more.
+    }
+  }
+
+  /** Blocks. Null for an index that ends no entry. */
+  byte @Nullable [] read(long index) {
+    LogEntryProto last = piece(index);
+    if (!Pieces.endsEntry(last)) {
+      return null;
+    }
+    return Pieces.join(
+        LongStream.rangeClosed(Pieces.firstIndex(last), index).mapToObj(this::piece).toList());
+  }
+
+  private LogEntryProto piece(long index) {
+    LogEntryProto piece =
+        use(log -> index <= log.getLastCommittedIndex() ? load(log, index) : null);
+    if (piece == null) {
+      throw new Unavailable("this ledger member does not hold entry " + index);
+    }
+    return piece;
+  }
+
+  private @Nullable LogEntryProto load(RaftLog log, long index) {
+    try {
+      return log.get(index);
+    } catch (RaftLogIOException e) {
+      // The file may have been purged while it was read.
+      if (log.getTermIndex(index) != null) {
+        events.damaged();
+      }
+      return null;
+    }
+  }
+
+  /** Blocks; one call at a time. Removes the whole segments that hold nothing after the cut. */
+  void release(Place saved, long cut, long nowMs) {
+    delivery.saved(saved);
+    long limit = Math.min(cut, saved.index());
+    if (division.getInfo().isLeader()) {
+      limit = retention.limit(limit, nowMs);
+    }
+    if (limit > purged) {
+      LogEntryProto edge = piece(limit);
+      long upTo = Pieces.continuesInNext(edge) ? Pieces.firstIndex(edge) - 1 : limit;
+      var _ = use(log -> log.purge(upTo));
+      purged = limit;
+    }
+  }
+
+  private <T> @Nullable T use(Function<RaftLog, @Nullable T> action) {
+    try {
+      return action.apply(division.getRaftLog());
+    } catch (IllegalStateException | IllegalArgumentException e) {
+      if (isAlive()) {
+        throw e;
+      }
+      throw new Unavailable("this ledger member's log is closed");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!closed.getAndSet(true)) {
+      gate.setRunning(false);
+      delivery.stopWaiting();
+      appends.close();
+      server.close();
+    }
+  }
+}

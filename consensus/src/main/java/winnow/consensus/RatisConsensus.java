@@ -1,0 +1,238 @@
+package winnow.consensus;
+
+import com.google.common.net.HostAndPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.TrustManager;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.consensus.restart.Participant;
+import winnow.consensus.restart.RestartRule;
+import winnow.database.ledger.Consensus;
+import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/**
+ * The replicated log, on Apache Ratis.
+ *
+ * <p>Ratis runs only on a log that carries on from the ledger's saved state. Whenever that stops
+ * being so, because the state was copied from the leader or the log proved damaged, the server is
+ * closed, the folder reconciled and a new server opened, just as at the start.
+ */
+public final class RatisConsensus implements Consensus, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
+  private static final long UPKEEP_MS = 100;
+
+  /** Members authenticate each other with these. */
+  public record Tls(KeyManager keys, TrustManager trust) {}
+
+  /**
+   * Addresses are those of the nodes; Ratis listens on the port after.
+   *
+   * @param members in the same order on every node: a member is known by its position
+   */
+  public record Settings(
+      Path folder, String clusterId, String self, List<String> members, @Nullable Tls tls) {
+    public Settings {
+      members = List.copyOf(members);
+      if (!members.contains(self)) {
+        throw new IllegalArgumentException(
+            self + " is not one of the ledger's members, " + members + "; correct either");
+      }
+      if (members.size() % 2 == 0 || new HashSet<>(members).size() != members.size()) {
+        throw new IllegalArgumentException(
+            "the ledger needs an odd number of different members, such as 3 or 5, not " + members);
+      }
+    }
+
+    RaftGroupId groupId() {
+      return RaftGroupId.valueOf(
+          UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    RaftPeerId peerId(String member) {
+      return RaftPeerId.valueOf("member-" + (members.indexOf(member) + 1));
+    }
+
+    String address(RaftPeerId id) {
+      return members.stream().filter(member -> peerId(member).equals(id)).findAny().orElseThrow();
+    }
+
+    List<RaftPeer> peers() {
+      return members.stream()
+          .map(
+              member ->
+                  RaftPeer.newBuilder()
+                      .setId(peerId(member))
+                      .setAddress(raftAddress(member).toString())
+                      .build())
+          .toList();
+    }
+
+    static HostAndPort raftAddress(String member) {
+      HostAndPort node = HostAndPort.fromString(member);
+      return HostAndPort.fromParts(node.getHost(), node.getPort() + 1);
+    }
+  }
+
+  private final Loop loop;
+  private final Settings settings;
+  private final MemberFile member;
+  private final LogFolder folder;
+  private final RestartRule rule;
+
+  private volatile @Nullable OpenLog log;
+  private volatile boolean closed;
+  private @Nullable Dispatch dispatch;
+  private Place saved = Place.START;
+  private long cut = Place.START.index();
+
+  public RatisConsensus(Loop loop, Network network, Settings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    member = new MemberFile(settings.folder(), settings.clusterId());
+    folder = new LogFolder(settings, member);
+    Participant participant = new RatisParticipant(loop, this::log, member);
+    rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
+  }
+
+  @Override
+  public void start(Place from, Listener listener) {
+    saved = from;
+    rule.start();
+    loop.spawn(
+        () -> {
+          long delivered = from.index();
+          while (!closed) {
+            Dispatch run = new Dispatch(loop, listener, delivered);
+            dispatch = run;
+            runLog(run);
+            delivered = closed ? delivered : recover(run, listener);
+            Blocking.await(loop, this::closeLog);
+          }
+        });
+  }
+
+  private void runLog(Dispatch run) {
+    Place from = saved;
+    if (Blocking.await(loop, () -> folder.reconcile(from))) {
+      rule.forget();
+    }
+    Blocking.await(loop, () -> openLog(from, run))
+        .ifPresent(
+            open -> {
+              run.attach(open);
+              while (!run.endsWithin(UPKEEP_MS) && open.isAlive()) {
+                purge(open, saved, cut);
+              }
+            });
+    run.end();
+  }
+
+  private void purge(OpenLog open, Place durable, long upTo) {
+    long now = loop.millis();
+    try {
+      loop.awaitOffloaded(() -> open.release(durable, upTo, now));
+    } catch (Unavailable e) {
+      // Those entries are gone already, or the log has just closed.
+    }
+  }
+
+  /** Does what the end of the run calls for, and returns the index that the listener is then at. */
+  private long recover(Dispatch run, Listener listener) {
+    RaftPeerId source = run.copySource();
+    if (source == null) {
+      LOG.error("the ledger's log in {} could not be read; opening it anew", settings.folder());
+      rule.forget();
+      return run.delivered();
+    }
+    try {
+      // The old server stays up meanwhile, so the leader sees this member and holds its cut.
+      saved = listener.copyState(settings.address(source)).await();
+      cut = Place.START.index();
+      return saved.index();
+    } catch (Unavailable e) {
+      LOG.warn("could not copy the ledger's state, and will try again: {}", e.getMessage());
+      loop.sleep(UPKEEP_MS);
+      return run.delivered();
+    }
+  }
+
+  private synchronized Optional<OpenLog> openLog(Place from, Events events) throws IOException {
+    if (!closed) {
+      log = new OpenLog(settings, folder, from, rule::admission, events);
+    }
+    return Optional.ofNullable(log);
+  }
+
+  private synchronized boolean closeLog() throws IOException {
+    OpenLog open = log;
+    log = null;
+    if (open != null) {
+      open.close();
+    }
+    return true;
+  }
+
+  @Override
+  public void append(long term, byte[] entry) {
+    OpenLog open = log;
+    if (open != null && dispatch != null && term == dispatch.leadingTerm()) {
+      open.appends().append(term, entry);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] read(long index) {
+    return log().read(index);
+  }
+
+  @Override
+  public void release(Place durable, long upTo) {
+    // Any other place is of a state that is being, or has been, replaced by a copy.
+    if (dispatch != null
+        && durable.index() >= saved.index()
+        && durable.index() <= dispatch.delivered()) {
+      saved = durable;
+      cut = upTo;
+    }
+  }
+
+  @Override
+  public boolean proven() {
+    return rule.proven();
+  }
+
+  /** The TID that the newest forced recovery named, or 0 if this member knows of none. */
+  public long epochAbove() {
+    return member.epochAbove();
+  }
+
+  /** Stops the server and frees its port and folder. Blocks; any thread but the loop's may call. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    closeLog();
+  }
+
+  private OpenLog log() {
+    OpenLog open = log;
+    if (open == null) {
+      throw new Unavailable("this ledger member's log is not open");
+    }
+    return open;
+  }
+}

@@ -1,0 +1,71 @@
+package winnow.consensus;
+
+import java.util.function.Supplier;
+import winnow.consensus.restart.Condition;
+import winnow.consensus.restart.Participant;
+import winnow.consensus.restart.Standing;
+import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** The open log and the member's file, as the restart rule sees them. */
+record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member)
+    implements Participant {
+  private static final long COMMIT_TIMEOUT_MS = 3000;
+
+  @Override
+  public Standing standing(boolean proven) {
+    OpenLog open = log.get();
+    // Off the loop, because the log's lock is held while its writer's queue is full.
+    return Blocking.await(
+        loop,
+        () -> {
+          long term = open.term();
+          return new Standing(
+              term, open.last(), member.condition(), proven, open.leads(term), member.epochAbove());
+        });
+  }
+
+  @Override
+  public Place durable() {
+    return Blocking.await(loop, log.get()::durable);
+  }
+
+  @Override
+  public void fence(long term, long epochAbove) {
+    OpenLog open = log.get();
+    Blocking.await(
+        loop,
+        () -> {
+          member.raiseEpoch(epochAbove);
+          open.fence(term);
+          return true;
+        });
+  }
+
+  @Override
+  public Place commitFresh() {
+    OpenLog open = log.get();
+    long term = open.term();
+    if (!open.leadsReadily(term)) {
+      throw new Unavailable("this member does not lead");
+    }
+    Promise<Place> committed = new Promise<>();
+    open.appends().appendOwn(term, place -> loop.execute(() -> committed.complete(place)));
+    if (!committed.doneWithin(COMMIT_TIMEOUT_MS)) {
+      throw new Unavailable("the leader cannot commit");
+    }
+    return committed.await();
+  }
+
+  @Override
+  public void markWhole() {
+    Blocking.await(
+        loop,
+        () -> {
+          member.setCondition(Condition.WHOLE);
+          return true;
+        });
+  }
+}

@@ -1,0 +1,20 @@
+package winnow.consensus.restart;
+
+import winnow.database.ledger.Consensus.Place;
+import winnow.model.message.Request;
+
+/** What ledger members ask each other outside Raft. */
+public final class MemberCalls {
+  private MemberCalls() {}
+
+  public record Ask() implements Request<Standing> {}
+
+  /** Durably refuse every older term from now on, and remember the epoch; then answer. */
+  public record Fence(long term, long epochAbove) implements Request<Standing> {}
+
+  /** Asks a leader to commit a fresh entry. */
+  public record Vouch() implements Request<Place> {}
+
+  /** An operator's order to take part on these terms, without the evidence that the rule needs. */
+  public record Force(Admission admission) implements Request<Request.Done> {}
+}

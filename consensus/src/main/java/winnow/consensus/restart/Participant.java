@@ -1,0 +1,24 @@
+package winnow.consensus.restart;
+
+import winnow.database.ledger.Consensus.Place;
+
+/**
+ * The Raft member that the restart rule guards. Methods run in fibers on the rule's loop, may wait,
+ * and throw {@link Unavailable} while the log is not open.
+ */
+public interface Participant {
+  /** Its standing, with the rule's own verdict filled in. */
+  Standing standing(boolean proven);
+
+  /** The end of what it has fsynced. */
+  Place durable();
+
+  /** Durably raises its term and its epoch to at least these. */
+  void fence(long term, long epochAbove);
+
+  /** As leader, appends an entry that means nothing and waits until it has committed. */
+  Place commitFresh();
+
+  /** Durably sets its condition to {@link Condition#WHOLE}. */
+  void markWhole();
+}

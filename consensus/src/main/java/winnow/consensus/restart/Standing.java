@@ -1,0 +1,12 @@
+package winnow.consensus.restart;
+
+import winnow.database.ledger.Consensus.Place;
+
+/**
+ * One member's answer to "how far are you?".
+ *
+ * @param last the end of its log, or of its saved state if the log is empty
+ * @param epochAbove the TID named by the newest forced recovery that it knows of, or 0
+ */
+public record Standing(
+    long term, Place last, Condition condition, boolean proven, boolean leading, long epochAbove) {}

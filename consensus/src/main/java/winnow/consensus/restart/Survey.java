@@ -1,0 +1,90 @@
+package winnow.consensus.restart;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import winnow.database.ledger.Consensus.Place;
+import winnow.model.message.Request;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The answers of those members that answered one round of questions.
+ *
+ * @param members how many were asked
+ * @param answers by address
+ */
+record Survey(int members, Map<String, Standing> answers) {
+  private static final long TIMEOUT_MS = 1000;
+
+  /** In a fiber. */
+  static Survey take(Network network, List<String> members, Request<Standing> question) {
+    Map<String, Promise<Standing>> calls = new LinkedHashMap<>();
+    members.forEach(member -> calls.put(member, network.call(member, question, TIMEOUT_MS)));
+    Map<String, Standing> answers = new LinkedHashMap<>();
+    calls.forEach(
+        (member, call) -> {
+          try {
+            answers.put(member, call.await());
+          } catch (Unavailable e) {
+            // Silence is an answer too: that member does not count.
+          }
+        });
+    return new Survey(members.size(), answers);
+  }
+
+  int majority() {
+    return members / 2 + 1;
+  }
+
+  /**
+   * Whether the newest of these logs must hold every committed entry: a majority is left after
+   * setting aside one disk that may be silently old, or all that are visibly incomplete.
+   */
+  boolean isConclusive() {
+    long incomplete = count(answer -> answer.condition() != Condition.WHOLE);
+    return answers.size() - Math.max(1, incomplete) >= majority() || isFirstBoot();
+  }
+
+  private boolean isFirstBoot() {
+    return members
+        == count(
+            answer -> answer.last().equals(Place.START) && answer.condition() != Condition.DAMAGED);
+  }
+
+  /** Whether enough members are proven to elect a leader with nobody else's help. */
+  boolean hasProvenMajority() {
+    return count(Standing::proven) >= majority();
+  }
+
+  Optional<String> leader() {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().leading())
+        .max(Comparator.comparingLong(answer -> answer.getValue().term()))
+        .map(Map.Entry::getKey);
+  }
+
+  Place newest() {
+    return answers.values().stream().map(Standing::last).max(Places.ORDER).orElse(Place.START);
+  }
+
+  /**
+   * A term above any in which a forgotten vote may lie. A candidate that did not answer can be one
+   * term ahead of those that did, and no more: its pre-vote brought a majority to the term before.
+   */
+  long fenceTerm() {
+    return answers.values().stream().mapToLong(Standing::term).max().orElse(0) + 2;
+  }
+
+  long epochAbove() {
+    return answers.values().stream().mapToLong(Standing::epochAbove).max().orElse(0);
+  }
+
+  private long count(Predicate<Standing> test) {
+    return answers.values().stream().filter(test).count();
+  }
+}
