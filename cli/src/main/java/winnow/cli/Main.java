@@ -9,6 +9,15 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import winnow.cli.operator.AuditCommand;
+import winnow.cli.operator.DrainCommand;
+import winnow.cli.operator.GraceCommand;
+import winnow.cli.operator.HoldCommand;
+import winnow.cli.operator.PauseCommand;
+import winnow.cli.operator.RelinkCommand;
+import winnow.cli.operator.ResumeCommand;
+import winnow.cli.operator.StatusCommand;
+import winnow.cli.operator.SweepCommand;
 import winnow.server.node.Durations;
 
 /** The winnow command. It exits with 1 when a command fails, and 2 when it was mistyped. */
@@ -20,6 +29,15 @@ import winnow.server.node.Durations;
     subcommands = {
       UpCommand.class,
       DownCommand.class,
+      StatusCommand.class,
+      AuditCommand.class,
+      RelinkCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
+      HoldCommand.class,
+      GraceCommand.class,
+      SweepCommand.class,
+      DrainCommand.class,
       CredentialsCommand.class,
     })
 public final class Main {

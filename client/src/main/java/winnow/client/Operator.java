@@ -8,6 +8,8 @@ import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.DrainRequest;
+import winnow.v1.ListHoldsReply;
+import winnow.v1.ListHoldsRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
 import winnow.v1.ReleaseHoldRequest;
@@ -47,6 +49,10 @@ public final class Operator {
     call(
         OperatorGrpc.getAddHoldMethod(),
         AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
+  }
+
+  public ListHoldsReply listHolds() {
+    return call(OperatorGrpc.getListHoldsMethod(), ListHoldsRequest.getDefaultInstance());
   }
 
   public void releaseHold(String name) {

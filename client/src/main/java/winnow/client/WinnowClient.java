@@ -152,6 +152,10 @@ public final class WinnowClient implements AutoCloseable {
         .tid();
   }
 
+  public Attachments attachments() {
+    return new Attachments(this);
+  }
+
   public Operator operator() {
     return new Operator(gateways);
   }

@@ -19,6 +19,7 @@ import winnow.model.message.StoreCalls;
 import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
+import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
 import winnow.v1.RelinkRequest;
@@ -39,6 +40,7 @@ final class OperatorCalls {
         Call.of(OperatorGrpc.getAuditMethod(), _ -> lanes.run(OperatorCalls::audit))
             .withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
+        Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         order(OperatorGrpc.getPauseMethod(), OperatorCalls::pause),
         order(OperatorGrpc.getResumeMethod(), _ -> new Order.Resume()),
         order(
@@ -81,6 +83,12 @@ final class OperatorCalls {
   private static Order pause(PauseRequest request) {
     return new Order.Pause(
         request.getReason().isBlank() ? "no reason given" : text("reason", request.getReason()));
+  }
+
+  private static ListHoldsReply holds(Database database) {
+    return ListHoldsReply.newBuilder()
+        .addAllHolds(StatusReport.of(database.status()).getHoldsList())
+        .build();
   }
 
   private static AuditReply audit(Database database) {

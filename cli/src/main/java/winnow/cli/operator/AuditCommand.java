@@ -1,0 +1,41 @@
+package winnow.cli.operator;
+
+import java.util.List;
+import picocli.CommandLine.Command;
+import winnow.client.WinnowClient;
+import winnow.v1.AuditReply;
+
+@Command(
+    name = "audit",
+    description = "Checks the collector against a full mark from the root. Exits 1 on a finding.")
+public final class AuditCommand extends ClusterCommand {
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    AuditReply audit = screen.whileWaiting("Auditing", client.operator()::audit);
+    boolean clean =
+        audit.getMissedOrphans() == 0
+            && audit.getDanglingReferences() == 0
+            && audit.getIndexMismatches() == 0
+            && audit.getReplicaMismatches() == 0;
+    screen.result(
+        audit,
+        () -> {
+          screen.line(
+              "The audit at TID " + audit.getTid() + (clean ? " is clean." : " FOUND FAULTS."));
+          audit.getExamplesList().forEach(example -> screen.line("  - " + example));
+          screen.table(
+              List.of(
+                  row("objects", audit.getObjects()),
+                  row("reachable", audit.getReachable()),
+                  row("missedOrphans", audit.getMissedOrphans()),
+                  row("danglingReferences", audit.getDanglingReferences()),
+                  row("indexMismatches", audit.getIndexMismatches()),
+                  row("replicaMismatches", audit.getReplicaMismatches())));
+        });
+    return clean ? 0 : 1;
+  }
+
+  private static List<String> row(String name, long count) {
+    return List.of(name, Long.toString(count));
+  }
+}

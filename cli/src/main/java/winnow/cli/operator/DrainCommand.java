@@ -1,0 +1,49 @@
+package winnow.cli.operator;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import winnow.client.WinnowClient;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReply.Node;
+
+@Command(name = "drain", description = "Moves a node's partitions elsewhere, so that it can stop.")
+public final class DrainCommand extends ClusterCommand {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  @Parameters(paramLabel = "NODE", description = "Its name, as 'status' shows it.")
+  String node = "";
+
+  @Option(names = "--no-wait", description = "Returns at once. The drain goes on.")
+  boolean noWait;
+
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    client.operator().drain(node);
+    if (noWait) {
+      return screen.done(node + " is draining; 'winnow status' shows how far it is.");
+    }
+    screen.whileWaiting("Draining " + node, () -> awaitEmpty(client, screen));
+    return screen.done(node + " holds nothing, and can be stopped.");
+  }
+
+  private StatusReply awaitEmpty(WinnowClient client, Screen screen) {
+    for (int shown = 0; ; Uninterruptibles.sleepUninterruptibly(POLL)) {
+      StatusReply status = client.status();
+      int left =
+          status.getNodesList().stream()
+              .filter(each -> each.getName().equals(node))
+              .mapToInt(Node::getCopies)
+              .sum();
+      if (left == 0) {
+        return status;
+      }
+      if (left != shown) {
+        screen.note("Partitions left on " + node + ": " + left);
+        shown = left;
+      }
+    }
+  }
+}

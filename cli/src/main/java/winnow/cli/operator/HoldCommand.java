@@ -1,0 +1,76 @@
+package winnow.cli.operator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import winnow.client.WinnowClient;
+import winnow.v1.ListHoldsReply;
+import winnow.v1.StatusReply.Hold;
+
+@Command(
+    name = "hold",
+    description = "Keeps all that can be read now, for a time.",
+    subcommands = {HoldCommand.Add.class, HoldCommand.Listing.class, HoldCommand.Release.class})
+public final class HoldCommand {
+  private HoldCommand() {}
+
+  static void print(List<Hold> holds, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("HOLD", "KEEPS FROM TID", "EXPIRES IN"));
+    for (Hold hold : holds) {
+      rows.add(
+          List.of(
+              hold.getName(), Long.toString(hold.getFloor()), Figures.time(hold.getRemainingMs())));
+    }
+    screen.table(rows);
+  }
+
+  @Command(name = "add", description = "Adds a hold, or gives one a new lifetime.")
+  static final class Add extends ClusterCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Option(names = "--for", paramLabel = "TIME", description = "When it expires (1h).")
+    Duration lifetime = Duration.ofHours(1);
+
+    @Override
+    int run(WinnowClient client, Screen screen) {
+      client.operator().addHold(name, lifetime);
+      return screen.done(
+          "The hold '" + name + "' expires in " + Figures.time(lifetime.toMillis()) + ".");
+    }
+  }
+
+  @Command(name = "list", description = "Lists the holds.")
+  static final class Listing extends ClusterCommand {
+    @Override
+    int run(WinnowClient client, Screen screen) {
+      ListHoldsReply reply = client.operator().listHolds();
+      List<Hold> holds = reply.getHoldsList();
+      screen.result(
+          reply,
+          () -> {
+            screen.line(holds.size() == 1 ? "1 hold." : holds.size() + " holds.");
+            if (!holds.isEmpty()) {
+              print(holds, screen);
+            }
+          });
+      return 0;
+    }
+  }
+
+  @Command(name = "release", description = "Ends a hold before it expires.")
+  static final class Release extends ClusterCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Override
+    int run(WinnowClient client, Screen screen) {
+      client.operator().releaseHold(name);
+      return screen.done("The hold '" + name + "' is released.");
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package winnow.cli.operator;
+
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import winnow.client.WinnowClient;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReply.Node;
+import winnow.v1.StatusReply.Sweep;
+
+@Command(
+    name = "status",
+    description = "Says whether orphans go within 10 minutes and, if not, what blocks them.")
+public final class StatusCommand extends ClusterCommand {
+  /** Past this many nodes, the table shows only those that need attention. */
+  private static final int MAX_NODES = 40;
+
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    StatusReply status = client.status();
+    screen.result(status, () -> print(status, screen));
+    return 0;
+  }
+
+  private static void print(StatusReply status, Screen screen) {
+    screen.line(status.getSummary());
+    status.getBlockersList().forEach(blocker -> screen.line("  - " + blocker));
+    screen.table(
+        List.of(
+            List.of("health", status.getHealthy() ? "healthy" : "NOT healthy"),
+            List.of("grace window", Figures.time(status.getGraceMs())),
+            List.of("commits", Figures.count(status.getCommits())),
+            List.of("newest TID", Long.toString(status.getTid())),
+            List.of("analysed TID", Long.toString(status.getAnalysedTid())),
+            List.of("analysis lag", Figures.time(status.getAnalysisLagMs())),
+            List.of("reclaim lag", Figures.time(status.getReclaimLagMs())),
+            List.of("purge lag", Figures.time(status.getPurgeLagMs())),
+            List.of(
+                "reclaimed",
+                Figures.objects(status.getObjectsReclaimed())
+                    + ", "
+                    + Figures.bytes(status.getBytesReclaimed()))));
+    if (status.getHoldsCount() > 0) {
+      HoldCommand.print(status.getHoldsList(), screen);
+    }
+    if (status.getSweepsCount() > 0) {
+      printSweeps(status.getSweepsList(), screen);
+    }
+    printNodes(status, screen);
+  }
+
+  private static void printSweeps(List<Sweep> sweeps, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SWEEP", "OBJECTS", "RUNNING FOR", "STATE"));
+    for (Sweep sweep : sweeps) {
+      rows.add(
+          List.of(
+              Long.toString(sweep.getId()),
+              Figures.count(sweep.getObjects()),
+              Figures.time(sweep.getAgeMs()),
+              sweep.getAwaitsApproval()
+                  ? "awaits 'winnow sweep approve " + sweep.getId() + "'"
+                  : sweep.getSealed() ? "sealed" : "condemning"));
+    }
+    screen.table(rows);
+  }
+
+  private static void printNodes(StatusReply status, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "ADDRESS", "STATE", "COPIES", "FREE"));
+    int leftOut = 0;
+    for (Node node : status.getNodesList()) {
+      String state = state(node, status.getLeader());
+      if (status.getNodesCount() > MAX_NODES && state.equals("up")) {
+        leftOut++;
+        continue;
+      }
+      String copies = node.getCopies() == 0 ? "" : node.getServing() + "/" + node.getCopies();
+      rows.add(
+          List.of(
+              node.getName(),
+              node.getAddress(),
+              state,
+              copies,
+              Figures.bytes(node.getFreeBytes())));
+    }
+    screen.table(rows);
+    if (leftOut > 0) {
+      screen.line(leftOut + " more nodes are up and caught up; --json lists them.");
+    }
+  }
+
+  private static String state(Node node, String leader) {
+    if (!node.getUp()) {
+      return "DOWN";
+    }
+    if (node.getDraining()) {
+      return "draining";
+    }
+    if (node.getServing() < node.getCopies()) {
+      return "catching up";
+    }
+    return node.getName().equals(leader) ? "leader" : "up";
+  }
+}
