@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.model.message.StoreCalls;
+import winnow.runtime.Promise;
 
 class SpaceTest {
   private final Stores stores = new Stores(1, "a");
@@ -68,6 +70,33 @@ class SpaceTest {
     stores.settle();
     assertThat(stores.fileBytes()).isZero();
     assertThat(stores.replica().store.settledMs()).isEqualTo(stores.replica().time().clockMs());
+  }
+
+  @Test
+  void bodiesThatWereWrittenButNeverSavedAreCutOffAtTheNextStart() {
+    stores.fill(1, 4_096);
+    log.write(1, stores.body(65 << 20)).commit();
+    stores.world.runUntil(() -> stores.fileBytes() > 4_096);
+    stores.world.machine("a").kill();
+    log.steps.subList((int) log.newest(1).tid() - 1, log.steps.size()).clear();
+
+    stores.start("a");
+    assertThat(stores.fileBytes()).isEqualTo(4_096);
+  }
+
+  @Test
+  void aSlowReadFinishesBeforeItsBodyIsPunched() {
+    stores.fill(1, 1 << 20);
+    stores.world.run(stores.replica().loop(), stores.replica()::awaitSaved);
+    stores.world.machine("a").setSlowestOffload(100_000);
+    Promise<StoreCalls.ReadResult> slow =
+        stores.send(new StoreCalls.Read(0, 0, log.position(), new long[] {0}, 1 << 20));
+    stores.world.runFor(10);
+    stores.world.machine("a").setSlowestOffload(2);
+    log.reclaim(LongStream.of(0));
+    stores.world.runUntil(slow::isDone);
+
+    assertThat(slow.await()).isInstanceOf(StoreCalls.Found.class);
   }
 
   @Test

@@ -19,6 +19,7 @@ import winnow.model.message.StoreCalls;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.world.MemoryDisk;
 import winnow.world.World;
 
@@ -92,8 +93,14 @@ final class Stores {
     world.runFor(60_000);
   }
 
+  <R> Promise<R> send(Request<R> request) {
+    return client.fork(() -> network.call("a", request, 200_000).await());
+  }
+
   <R> R ask(Request<R> request) {
-    return world.call(client, () -> network.call("a", request, 10_000).await());
+    Promise<R> answer = send(request);
+    world.runUntil(answer::isDone);
+    return answer.await();
   }
 
   StoreCalls.ReadResult read(long at, long... ids) {
