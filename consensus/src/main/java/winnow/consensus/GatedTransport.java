@@ -79,7 +79,7 @@ final class GatedTransport implements RaftServerRpc {
           RaftServer.class,
           (_, method, arguments) ->
               switch (method.getName()) {
-                case "getId" -> server.getId();
+                case "getId" -> settings.peerId(settings.self());
                 case "getProperties" -> server.getProperties();
                 case "appendEntriesAsync" -> gate.append((AppendEntriesRequestProto) arguments[0]);
                 case "requestVote" -> gate.vote((RequestVoteRequestProto) arguments[0]);

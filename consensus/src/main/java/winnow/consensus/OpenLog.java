@@ -2,6 +2,7 @@ package winnow.consensus;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.BindException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,10 +64,12 @@ final class OpenLog implements Closeable {
       server.start();
     } catch (ExitUtils.ExitException e) {
       close();
-      throw new IOException(
-          "cannot listen on %s, the port after this ledger member's own; free it or choose another"
-              .formatted(RatisConsensus.Settings.raftAddress(settings.self())),
-          e);
+      BindException taken =
+          new BindException(
+              "cannot listen on %s, the port after this ledger member's own; free it or choose another"
+                  .formatted(RatisConsensus.Settings.raftAddress(settings.self())));
+      taken.initCause(e);
+      throw taken;
     }
     gate.setRunning(true);
     // A state that was copied, or outlived its log, may be from a term that the log never saw.

@@ -1,0 +1,241 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import winnow.runtime.Unavailable;
+
+/** Ledger members in one process, on real files and sockets, and what they have acknowledged. */
+final class Members implements Closeable {
+  record Backup(int member, Path copy, Node.State saved) {}
+
+  final Switchboard wires = new Switchboard();
+  final List<String> addresses = new ArrayList<>();
+  final List<String> acknowledged = new ArrayList<>();
+  IntFunction<RatisConsensus.Tls> tls = _ -> null;
+  private final Path root;
+  private final Map<Integer, Node> running = new ConcurrentHashMap<>();
+  private final Map<Integer, Node.State> saved = new HashMap<>();
+  private int serial;
+
+  Members(Path root, int size) {
+    this.root = root;
+    while (addresses.size() < size) {
+      addresses.add(freeAddress());
+    }
+  }
+
+  /** Below the range of outgoing ports, where nothing takes it while its member is down. */
+  static String freeAddress() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      try (var _ = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
+        return InetAddress.getLoopbackAddress().getHostAddress() + ":" + port;
+      } catch (IOException taken) {
+        // Try another.
+      }
+    }
+  }
+
+  Path folder(int member) {
+    return root.resolve("member-" + member);
+  }
+
+  Node node(int member) {
+    return running.get(member);
+  }
+
+  void startAll() {
+    IntStream.range(0, addresses.size()).filter(i -> node(i) == null).forEach(this::start);
+  }
+
+  Node start(int member) {
+    var settings =
+        new RatisConsensus.Settings(
+            folder(member), "cluster", addresses.get(member), addresses, tls.apply(member));
+    running.put(
+        member,
+        new Node(settings, wires, saved.getOrDefault(member, Node.State.NEW), this::stateOf));
+    return node(member);
+  }
+
+  private Node.State stateOf(String address) {
+    Node node = node(addresses.indexOf(address));
+    if (node == null) {
+      throw new Unavailable(address + " is down");
+    }
+    return node.state();
+  }
+
+  void stop(int member) throws IOException {
+    wires.unplug(addresses.get(member));
+    Node node = running.remove(member);
+    node.close();
+    saved.put(member, node.saved);
+  }
+
+  void wipe(int member) throws IOException {
+    MoreFiles.deleteRecursively(folder(member));
+    loseState(member);
+  }
+
+  void loseState(int member) {
+    saved.remove(member);
+  }
+
+  Backup backUp(int member) throws IOException {
+    Path copy = root.resolve("backup-" + serial++);
+    Files.createDirectories(copy);
+    for (Path path : MoreFiles.fileTraverser().breadthFirst(folder(member))) {
+      Files.copy(
+          path, copy.resolve(folder(member).relativize(path)), StandardCopyOption.REPLACE_EXISTING);
+    }
+    return new Backup(member, copy, saved.get(member));
+  }
+
+  void rollBack(Backup backup) throws IOException {
+    wipe(backup.member());
+    Files.move(backup.copy(), folder(backup.member()));
+    saved.put(backup.member(), backup.saved());
+  }
+
+  /** Oldest first. */
+  List<Path> segments(int member) {
+    List<Path> segments = new ArrayList<>();
+    MoreFiles.fileTraverser().breadthFirst(folder(member)).forEach(segments::add);
+    segments.removeIf(path -> !path.getFileName().toString().startsWith("log_"));
+    segments.sort(Comparator.comparingLong(Members::firstIndex));
+    return segments;
+  }
+
+  private static long firstIndex(Path segment) {
+    return Long.parseLong(segment.getFileName().toString().replaceAll("^\\D+(\\d+).*", "$1"));
+  }
+
+  Optional<Integer> anyLeader() {
+    return running.keySet().stream().filter(member -> node(member).leadingTerm != 0).findAny();
+  }
+
+  int leader() {
+    int[] found = {-1};
+    await("a leader", () -> (found[0] = anyLeader().orElse(-1)) >= 0);
+    return found[0];
+  }
+
+  int follower() {
+    int leader = leader();
+    return running.keySet().stream().filter(member -> member != leader).findAny().orElseThrow();
+  }
+
+  void commit(String text) {
+    commit(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Appends the entry, again under each new leader that lacks it, until it has committed. */
+  void commit(byte[] entry) {
+    String digest = Node.digest(entry);
+    long[] triedIn = {0};
+    await(
+        "the commit of " + digest,
+        () -> {
+          Node leader = node(leader());
+          long term = leader.leadingTerm;
+          if (leader.entries().contains(digest)) {
+            return true;
+          }
+          if (term > triedIn[0]) {
+            triedIn[0] = term;
+            leader.loop.execute(() -> leader.consensus.append(term, entry));
+          }
+          return false;
+        });
+    acknowledged.add(digest);
+  }
+
+  /** Enough to close three segments. */
+  void commitMuch() {
+    for (int i = 0; i < 14; i++) {
+      commit(ByteBuffer.allocate(1_000_000).putInt(serial++).array());
+    }
+  }
+
+  /** Every running member saves its state and cuts its log there. */
+  void cutEverywhere() {
+    awaitAgreement();
+    running.values().forEach(node -> node.saveAndCut(Long.MAX_VALUE));
+    await("the cut", () -> running.keySet().stream().allMatch(i -> segments(i).size() <= 1));
+  }
+
+  /** Waits until all that run are proven and hold exactly what was acknowledged. */
+  void awaitAgreement() {
+    await(
+        "agreement",
+        () ->
+            running.values().stream()
+                .allMatch(
+                    node -> node.proven() && node.entries().contains(acknowledged.getLast())));
+    running.values().forEach(node -> assertThat(node.entries()).isEqualTo(acknowledged));
+  }
+
+  /** Watches for longer than several elections take. */
+  void assertNoLeader() {
+    await("the leader to give up", () -> anyLeader().isEmpty());
+    long until = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+    await("the watch", () -> anyLeader().isPresent() || System.nanoTime() > until);
+    assertThat(anyLeader()).isEmpty();
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    waitUntil(
+        what,
+        () -> {
+          for (Node node : running.values()) {
+            if (node.loop.failure != null) {
+              throw new AssertionError("a member stopped", node.loop.failure);
+            }
+          }
+          return condition.getAsBoolean();
+        });
+  }
+
+  static void waitUntil(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).as("gave up waiting for " + what).isLessThan(deadline);
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  void stopAll() throws IOException {
+    for (int member : List.copyOf(running.keySet())) {
+      stop(member);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+  }
+}

@@ -1,0 +1,160 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.database.ledger.Consensus;
+import winnow.runtime.Unavailable;
+
+class ReplicationTest {
+  @TempDir Path root;
+
+  @Test
+  void pipelinedAppendsArriveEverywhereInOrder() throws IOException {
+    try (Members members = new Members(root, 3)) {
+      members.startAll();
+      members.commit("");
+      Node leader = members.node(members.leader());
+      for (int i = 0; i < 5000; i++) {
+        leader.append(bytes("entry " + i));
+        members.acknowledged.add("entry " + i);
+      }
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void whatSurvivesALeaderIsAPrefixOfItsAppends() throws IOException {
+    try (Members members = new Members(root, 3)) {
+      members.startAll();
+      int first = members.leader();
+      Node leader = members.node(first);
+      List<String> appended = new ArrayList<>();
+      for (int i = 0; i < 30; i++) {
+        byte[] threePieces = random(i, 2_500_000);
+        appended.add(Node.digest(threePieces));
+        leader.append(threePieces);
+      }
+      members.await("some commits", () -> leader.entries().size() >= 2);
+      members.stop(first);
+
+      members.acknowledged.addAll(members.node(members.leader()).entries());
+      assertThat(members.acknowledged).hasSizeGreaterThan(1);
+      assertThat(appended).startsWith(members.acknowledged.toArray(String[]::new));
+      members.commit("after");
+      members.start(first);
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void anAppendForAnEndedTermIsDropped() throws IOException {
+    try (Members members = new Members(root, 1)) {
+      members.startAll();
+      members.commit("first");
+      long old = members.node(0).leadingTerm;
+      members.stop(0);
+      Node again = members.start(0);
+      members.leader();
+
+      again.loop.execute(() -> again.consensus.append(old, bytes("stale")));
+      members.commit("second");
+
+      assertThat(again.entries()).containsExactly("first", "second");
+    }
+  }
+
+  @Test
+  void theLargestEntryCommitsAndReadsBack() throws IOException {
+    try (Members members = new Members(root, 3)) {
+      members.startAll();
+      byte[] largest = random(1, Consensus.MAX_ENTRY_BYTES);
+      members.commit(largest);
+      members.awaitAgreement();
+
+      Node follower = members.node(members.follower());
+      long index = follower.placeOf(largest).index();
+      assertThat(Node.digest(follower.consensus.read(index))).isEqualTo(Node.digest(largest));
+      assertThat(follower.consensus.read(index - 1)).isNull();
+      assertThatThrownBy(() -> follower.consensus.read(index + 9)).isInstanceOf(Unavailable.class);
+    }
+  }
+
+  @Test
+  void aCutFreesSegmentsButNoPieceOfALaterEntry() throws IOException {
+    try (Members members = new Members(root, 1)) {
+      Node node = members.start(0);
+      members.commit("early");
+      members.commitMuch();
+      byte[] wide = random(2, 12 << 20);
+      members.commit(wide);
+      Path oldest = members.segments(0).getFirst();
+
+      node.saveAndCut(node.placeOf(wide).index() - 1);
+      members.await("the cut", () -> !Files.exists(oldest));
+
+      assertThat(node.consensus.read(node.placeOf(wide).index())).isEqualTo(wide);
+      assertThatThrownBy(() -> node.consensus.read(node.placeOf(bytes("early")).index()))
+          .isInstanceOf(Unavailable.class);
+      members.cutEverywhere();
+    }
+  }
+
+  @Test
+  void aMemberMovesToAnotherAddress() throws IOException {
+    try (Members members = new Members(root, 3)) {
+      members.startAll();
+      members.commit("before");
+      members.awaitAgreement();
+      members.stop(2);
+      members.wipe(2);
+      members.addresses.set(2, Members.freeAddress());
+
+      members.start(2);
+      for (int member : List.of(0, 1)) {
+        members.stop(member);
+        Node restarted = members.start(member);
+        members.await("its proof", restarted::proven);
+        members.commit("after restarting " + member);
+      }
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aTakenPortIsNamed() throws IOException {
+    try (Members members = new Members(root, 1)) {
+      int port = RatisConsensus.Settings.raftAddress(members.addresses.getFirst()).getPort();
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        Node node = members.start(0);
+        Members.waitUntil("the failure", () -> node.loop.failure != null);
+        assertThat(node.loop.failure).hasMessageContaining(":" + port);
+        assertThat(Throwables.getCausalChain(node.loop.failure))
+            .anyMatch(BindException.class::isInstance);
+      }
+    }
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static byte[] random(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+}
