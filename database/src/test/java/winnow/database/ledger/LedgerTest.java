@@ -1,0 +1,179 @@
+package winnow.database.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.database.ledger.CommitCalls.Committed;
+import winnow.database.ledger.CommitCalls.NotCommitted;
+import winnow.database.ledger.CommitCalls.Propose;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Order;
+import winnow.model.message.Outcome;
+import winnow.model.message.Outcome.Reason;
+import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
+import winnow.runtime.Promise;
+
+class LedgerTest {
+  private final LoneLedger ledger = new LoneLedger();
+  private final long x = ledger.ask(new CommitCalls.Allocate(10)).first();
+  private long requests;
+
+  @Test
+  void ofTwoCommitsValidatedTogetherTheSecondIsValidatedAgain() {
+    Propose first = write(x);
+    Propose second = write(x);
+    assertThat(ledger.ask(first)).isInstanceOf(Committed.class);
+    assertThat(ledger.ask(second)).isInstanceOf(NotCommitted.class);
+  }
+
+  @Test
+  void anIdThatWasNotHandedOutIsNotAdmitted() {
+    assertThat(ledger.ask(write(x + 10))).isInstanceOf(NotCommitted.class);
+  }
+
+  @Test
+  void aNewLeaderTrustsNoOlderValidation() {
+    Propose proposal = write(x);
+    commit(x);
+    ledger.crashAndRestart();
+    assertThat(ledger.ask(proposal)).isInstanceOf(NotCommitted.class);
+  }
+
+  @Test
+  void aRetryGetsTheSameTidForTenMinutesAcrossRestarts() {
+    Propose proposal = write(x);
+    CommitCalls.Verdict committed = ledger.ask(proposal);
+    ledger.world.runFor(599_000);
+    ledger.crashAndRestart();
+    assertThat(ledger.ask(proposal)).isEqualTo(committed);
+
+    RequestKey key = proposal.commit().request();
+    assertThat(ledger.ask(new CommitCalls.Recall(new RequestKey(key.high(), key.low(), 1))))
+        .isInstanceOf(CommitCalls.IdReused.class);
+    ledger.world.runFor(20_000);
+    assertThat(ledger.ask(new CommitCalls.Recall(key))).isInstanceOf(NotCommitted.class);
+  }
+
+  @Test
+  void aLinkToASealedMemberWaitsAndIsStoppedByTheExecute() {
+    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    Promise<CommitCalls.Verdict> link = ledger.send(write(x + 1, x));
+    assertThat(ledger.ask(write(x + 2))).as("other commits pass").isInstanceOf(Committed.class);
+    ledger.world.runFor(500);
+    assertThat(link.isDone()).isFalse();
+
+    accepted(1, seal, new SweepStep.Execute(0, 7));
+    assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(NotCommitted.class);
+    assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isEqualTo(1);
+  }
+
+  @Test
+  void aLapsedSealLetsTheLinkInAndRefusesTheExecute() {
+    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    assertThat(ledger.ask(write(x + 1, x))).isInstanceOf(Committed.class);
+    assertRefused(1, seal, new SweepStep.Execute(0, 0), Reason.NOT_SEALED);
+  }
+
+  @Test
+  void sweepsTakeTurnsByAgeAndNeverGetTheRoot() {
+    long held = condemn(5, x);
+    assertRefused(6, 0, new SweepStep.Condemn(6, IdSet.of(x)), Reason.OLDER_HOLDS);
+    assertRefused(4, 0, new SweepStep.Condemn(4, IdSet.of(x)), Reason.YOUNGER_HOLDS);
+    assertRefused(4, 0, new SweepStep.Condemn(4, IdSet.of(Ids.ROOT)), Reason.ROOT);
+    assertRefused(5, held - 1, new SweepStep.Seal(), Reason.OUT_OF_TURN);
+
+    ledger.world.runFor(SweepStep.LEASE_MS + 200);
+    condemn(6, x);
+  }
+
+  @Test
+  void aPauseEndsSweepsAndOutlivesARestart() {
+    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    order(new Order.Pause(""));
+    order(new Order.Resume());
+    assertRefused(1, seal, new SweepStep.Execute(0, 0), Reason.OUT_OF_TURN);
+
+    order(new Order.Pause("upgrade"));
+    ledger.crashAndRestart();
+    assertRefused(2, 0, new SweepStep.Condemn(2, IdSet.of(x)), Reason.PAUSED);
+  }
+
+  @Test
+  void aSweepPastTheLimitWaitsForApproval() {
+    order(new Order.SetSweepLimit(1));
+    long held = condemn(1, x, x + 1);
+    assertRefused(1, held, new SweepStep.Seal(), Reason.AWAITS_APPROVAL);
+    assertThat(ledger.ask(new Status.Get()).blockers())
+        .anyMatch(blocker -> blocker.contains("waits for approval"));
+    order(new Order.Approve(1));
+    accepted(1, held, new SweepStep.Seal());
+  }
+
+  @Test
+  void neitherAClockJumpNorAFrozenLeaderShortensTheWindow() {
+    long tid = commit(x);
+    ledger.jumpClock(3_600_000);
+    ledger.freeze(60_000);
+    ledger.world.runFor(1_000);
+    ledger.jumpClock(-7_200_000);
+    assertThat(commit(x + 1)).isGreaterThan(tid);
+    assertThat(ledger.newest().oldestSnapshot()).isLessThan(tid);
+
+    ledger.world.runFor(1_200);
+    assertThat(ledger.newest().oldestSnapshot()).isEqualTo(tid);
+  }
+
+  @Test
+  void aHoldKeepsTheFloorUntilItExpiresAndALongerWindowNeverMovesItBack() {
+    order(new Order.Hold("backup", 10_000));
+    long tid = commit(x);
+    ledger.world.runFor(9_000);
+    assertThat(ledger.newest().oldestSnapshot()).isLessThan(tid);
+    assertThat(ledger.ask(new Status.Get()).blockers())
+        .anyMatch(blocker -> blocker.contains("backup"));
+
+    ledger.world.runFor(1_500);
+    assertThat(ledger.newest().oldestSnapshot()).isEqualTo(tid);
+    order(new Order.SetGrace(3_600_000));
+    ledger.world.runFor(500);
+    assertThat(ledger.newest().oldestSnapshot()).isEqualTo(tid);
+  }
+
+  private Propose write(long id, long... refs) {
+    Commit commit =
+        new Commit(
+            new RequestKey(++requests, requests, 0),
+            List.of(Write.creating(id, refs, new byte[0])));
+    return new Propose(
+        commit, ledger.newest().position(), new long[] {id}, new long[] {0}, refs, true);
+  }
+
+  private long commit(long id) {
+    return ((Committed) ledger.ask(write(id))).tid();
+  }
+
+  private void order(Order order) {
+    assertThat(ledger.ask(new Order.Give(order)).refusal()).isEmpty();
+  }
+
+  private long condemn(long sweep, long... ids) {
+    return accepted(sweep, 0, new SweepStep.Condemn(sweep, IdSet.of(ids)));
+  }
+
+  private long accepted(long sweep, long previous, SweepStep.Step step) {
+    Outcome outcome = ledger.ask(new SweepStep(sweep, previous, step));
+    assertThat(outcome).isInstanceOf(Outcome.Accepted.class);
+    return ((Outcome.Accepted) outcome).tid();
+  }
+
+  private void assertRefused(long sweep, long previous, SweepStep.Step step, Reason reason) {
+    assertThat(ledger.ask(new SweepStep(sweep, previous, step)))
+        .isEqualTo(new Outcome.Refused(reason));
+  }
+}

@@ -1,0 +1,134 @@
+package winnow.database.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.Batch;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.replica.Peers;
+import winnow.replica.stream.StreamSink;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.world.World;
+
+/** A ledger of one member, whose log is a list that outlives its crashes. */
+final class LoneLedger {
+  static final long GRACE_MS = 2_000;
+  private static final String ADDRESS = "ledger";
+
+  final World world = new World(1);
+  final Loop loop;
+  private final Network network;
+  private final List<byte[]> log = new ArrayList<>();
+  private long term;
+
+  LoneLedger() {
+    Host client = world.host("client");
+    loop = client.newLoop("client");
+    network = client.network(loop);
+    boot();
+  }
+
+  void crashAndRestart() {
+    world.machine(ADDRESS).crash();
+    boot();
+  }
+
+  void freeze(long millis) {
+    world.machine(ADDRESS).pause();
+    world.runFor(millis);
+    world.machine(ADDRESS).resume();
+  }
+
+  void jumpClock(long millis) {
+    world.machine(ADDRESS).jumpClock(millis);
+  }
+
+  <R> Promise<R> send(Request<R> request) {
+    return loop.fork(() -> network.call(ADDRESS, request, 30_000).await());
+  }
+
+  <R> R ask(Request<R> request) {
+    return world.call(loop, () -> network.call(ADDRESS, request, 30_000).await());
+  }
+
+  LedgerCalls.Newest newest() {
+    return ask(new LedgerCalls.GetNewest());
+  }
+
+  private void boot() {
+    Host host = world.host(ADDRESS);
+    Loop own = host.newLoop("ledger");
+    Peers peers = new Peers(new Member("ledger-1", Role.LEDGER, ADDRESS, ""), List.of(ADDRESS));
+    own.execute(
+        () ->
+            LedgerMember.start(
+                own,
+                host.network(own),
+                host.disk(),
+                new ListLog(own, ++term),
+                peers,
+                new Founding(4, GRACE_MS, 3, 3),
+                _ -> new NoStream()));
+    world.runFor(50);
+  }
+
+  private final class ListLog implements Consensus {
+    private final Loop own;
+    private final long ownTerm;
+    private Listener listener;
+
+    ListLog(Loop own, long ownTerm) {
+      this.own = own;
+      this.ownTerm = ownTerm;
+    }
+
+    @Override
+    public void start(Place saved, Listener listener) {
+      this.listener = listener;
+      for (int index = (int) saved.index() + 1; index < log.size(); index++) {
+        listener.committed(new Place(ownTerm - 1, index), log.get(index));
+      }
+      listener.leading(ownTerm);
+    }
+
+    @Override
+    public void append(long term, byte[] entry) {
+      Place place = new Place(term, log.size());
+      log.add(entry);
+      own.execute(() -> listener.committed(place, entry));
+    }
+
+    @Override
+    public byte[] read(long index) {
+      return log.get((int) index);
+    }
+
+    @Override
+    public void release(Place saved, long cut) {}
+
+    @Override
+    public boolean proven() {
+      return true;
+    }
+  }
+
+  private static final class NoStream implements StreamSink {
+    @Override
+    public void restart(long position) {}
+
+    @Override
+    public void append(Batch batch) {}
+
+    @Override
+    public void topology(Topology topology) {}
+
+    @Override
+    public void leading(boolean leading) {}
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.codec.Codec;
+
+class IdSetTest {
+  private static final long[] EDGES = {
+    0, 4_096, 1L << 31, 1L << 32, 14_000_000_000L, Long.MAX_VALUE - 40
+  };
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void agreesWithASortedSetAroundEveryBoundary(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    NavigableSet<Long> left = draw(random);
+    NavigableSet<Long> right = draw(random);
+    IdSet a = setOf(left);
+    IdSet b = setOf(right);
+
+    assertThat(a.toArray()).containsExactly(array(left.stream()));
+    assertThat(a.and(b).toArray()).containsExactly(array(left.stream().filter(right::contains)));
+    assertThat(a.without(b).toArray())
+        .containsExactly(array(left.stream().filter(id -> !right.contains(id))));
+    assertThat(a.intersects(a.without(b))).isTrue();
+    assertThat(b.intersects(a.without(b))).isFalse();
+    for (long from : right) {
+      assertThat(a.next(from)).isEqualTo(Objects.requireNonNullElse(left.ceiling(from), -1L));
+    }
+    List<Long> blocks = new ArrayList<>();
+    a.forEachBlock(id -> blocks.add(Ids.block(id)));
+    assertThat(blocks).isEqualTo(left.stream().map(Ids::block).distinct().toList());
+
+    IdSet rejoined = new IdSet();
+    a.byPartition(5)
+        .forEach(
+            (partition, share) -> {
+              share.forEach(id -> assertThat(Ids.partition(id, 5)).isEqualTo(partition));
+              rejoined.addAll(share);
+            });
+    assertThat(rejoined).isEqualTo(a);
+    assertThat(Codec.of(IdSet.class).decode(Codec.of(IdSet.class).encode(a))).isEqualTo(a);
+
+    assertThat(a.take(150).toArray()).containsExactly(array(left.stream().limit(150)));
+    assertThat(a.toArray()).containsExactly(array(left.stream().skip(150)));
+  }
+
+  @Test
+  void consecutiveBlocksSpreadEvenly() {
+    int[] blocks = new int[24];
+    for (long block = 0; block < 2_400; block++) {
+      blocks[Ids.partition(block << Ids.BLOCK_BITS, blocks.length)]++;
+    }
+    assertThat(Arrays.stream(blocks).boxed()).allMatch(count -> count >= 97 && count <= 103);
+  }
+
+  private static NavigableSet<Long> draw(SplittableRandom random) {
+    NavigableSet<Long> ids = new TreeSet<>();
+    for (int i = 0; i < 400; i++) {
+      ids.add(Math.max(0, EDGES[random.nextInt(EDGES.length)] + random.nextInt(-40, 41)));
+    }
+    return ids;
+  }
+
+  private static IdSet setOf(Set<Long> ids) {
+    return IdSet.of(array(ids.stream()));
+  }
+
+  private static long[] array(Stream<Long> ids) {
+    return ids.mapToLong(Long::longValue).toArray();
+  }
+}
