@@ -1,0 +1,19 @@
+# One codec, derived from records
+
+**Problem.** Log records, saved state and several dozen internal messages need a binary form. Most of their bytes are id
+lists and id sets, and the deciding code wants sealed interfaces with exhaustive switches.
+
+**Options**, compared by reasoning:
+
+- *Protobuf*, as for the public API. It evolves field by field, but every message would exist twice, as a generated class
+  and as the record that the code switches on, with a mapping between them.
+- *A general Java serialiser.* No mapping, but the disk format would depend on class names or registration order, and on
+  the library's version.
+- *A codec derived from record declarations*, with explicit tags for sealed types. About 200 lines, written once.
+
+**Choice.** The derived codec. Id lists are delta varints. Id sets are runs, which trials before the build measured at
+0.10 bytes an id against 0.34 for Roaring's own form. A run may not leave its block and no count is believed beyond the
+bytes left, so a few hostile bytes cannot allocate much; `BatchTest` fuzzes that.
+
+**The price.** A record has no optional fields. Changing a stored record changes the format, so each stored thing starts
+with a format number, and changing a message changes the protocol version in the handshake.
