@@ -1,0 +1,132 @@
+package winnow.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.runtime.Unavailable;
+import winnow.world.World;
+
+class FollowingTest {
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+
+  @Test
+  void everyCopyAppliesEachRecordOnce() {
+    scene.work(3_000);
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
+  void aRestartedCopyCatchesUpFromTheLogOnDisk() {
+    scene.work(2_500);
+    world.machine("store-1").crash();
+    scene.work(40_000);
+    scene.start("store-1");
+
+    scene.assertAllCopiesRight();
+    assertThat(scene.counter("store-1", "replicas_copied")).isZero();
+  }
+
+  @Test
+  void anOpenSweepSurvivesARestart() {
+    IdSet doomed = scene.write(40);
+    long sweep = scene.condemn(doomed.copy());
+    scene.ledger.append(new SweepRecord.Spare(sweep, doomed.take(10)));
+    world.runFor(7_000);
+    world.machine("store-0").crash();
+    scene.start("store-0");
+    scene.execute(sweep, doomed);
+
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
+  void aNewLeaderEndsOpenSweeps() {
+    long sweep = scene.condemn(scene.write(40));
+    world.runFor(2_000);
+    assertThat(scene.replica("store-0", 0).reclaimed().condemned(sweep).isEmpty()).isFalse();
+
+    scene.ledger.append(new Notice.NewLeader());
+    scene.execute(sweep, new IdSet());
+
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
+  void anIdleCopySavesSeldomButLetsTheLogBeCut() {
+    scene.write(1);
+    world.runFor(2_000);
+    long position = scene.ledger.position();
+    long savesBefore = scene.counter("store-0", "replica_saves");
+    world.runFor(20_000);
+
+    assertThat(scene.ledger.heartbeatOf("store-0").replicas())
+        .hasSize(scene.partitions)
+        .allMatch(copy -> copy.serving() && copy.durable() > position);
+    assertThat(scene.counter("store-0", "replica_saves") - savesBefore)
+        .isLessThanOrEqualTo(5L * scene.partitions);
+  }
+
+  @Test
+  void aCheckpointShowsExactlyTheMarkerWhileWorkGoesOn() {
+    IdSet before = scene.write(40).byPartition(scene.partitions).get(0);
+    long marker = scene.ledger.append(new Notice.Marker());
+    scene.reclaim(before);
+    scene.work(3_000);
+
+    Replica replica = scene.replica("store-0", 0);
+    Replica.Checkpoint checkpoint = world.call(replica.loop(), () -> replica.checkpoint(marker));
+
+    assertThat(Notebook.idsIn(checkpoint.rows(), 'o')).isEqualTo(before);
+    assertThat(checkpoint.reclaimed().among(before)).isEqualTo(new IdSet());
+    assertThat(replica.reclaimed().among(before)).isEqualTo(before);
+  }
+
+  @Test
+  void aCheckpointGoesWhenReleasedOrForgotten() {
+    long released = scene.ledger.append(new Notice.Marker());
+    long forgotten = scene.ledger.append(new Notice.Marker());
+    Replica replica = scene.replica("store-0", 0);
+    world.call(replica.loop(), () -> replica.checkpoint(forgotten));
+
+    world.run(replica.loop(), () -> replica.releaseCheckpoint(released));
+    assertThatThrownBy(() -> world.call(replica.loop(), () -> replica.checkpoint(released)))
+        .isInstanceOf(Unavailable.class);
+    world.runFor(61_000);
+    assertThatThrownBy(() -> world.call(replica.loop(), () -> replica.checkpoint(forgotten)))
+        .isInstanceOf(Unavailable.class);
+  }
+
+  @Test
+  void copiesLeaveAFeedThatIsCutOffAndOneThatIsFrozen() {
+    scene.ledger.stall("ledger-0");
+    world.machine("ledger-1").pause();
+    scene.ledger.elect("ledger-2");
+    scene.work(1_500);
+
+    for (String store : scene.stores) {
+      assertThat(scene.read(store, 0)).isEqualTo(scene.expected(0));
+    }
+  }
+
+  @Test
+  void theLeadPassesOverACopyThatCannotServe() {
+    Replica second = scene.replica("store-1", 0);
+    Replica third = scene.replica("store-2", 0);
+    second.loop().repeat(100, second::leads);
+    third.loop().repeat(100, third::leads);
+    world.runFor(3_000);
+    assertThat(scene.replica("store-0", 0).leads()).isTrue();
+    assertThat(second.leads()).isFalse();
+
+    world.machine("store-0").kill();
+    world.runFor(4_000);
+
+    assertThat(second.leads()).isTrue();
+    assertThat(third.leads()).isFalse();
+  }
+}

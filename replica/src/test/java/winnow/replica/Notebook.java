@@ -1,0 +1,165 @@
+package winnow.replica;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.log.Commit;
+import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.model.message.Request;
+import winnow.runtime.Damaged;
+import winnow.runtime.DataFile;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * A small role for tests. Each body takes a page of one file, and a row says which. It also counts
+ * the writes it applies, so that a record applied twice, or never, shows.
+ */
+final class Notebook implements PartitionState<Notebook.Share> {
+  private static final int PAGE = DataFile.PAGE_BYTES;
+  private static final byte[] COUNT = Keys.of('c');
+
+  record Share(List<Write> writes) {}
+
+  /** Answers with all that the copy holds, after pausing for so long. */
+  record Read(int partition, long need, long pauseMs) implements Request<Contents> {}
+
+  record Contents(long writes, IdSet live, IdSet reclaimed) {}
+
+  static final class Kind implements ReplicaKind<Share> {
+    final Map<Integer, Replica> opened = new TreeMap<>();
+
+    @Override
+    public Role role() {
+      return Role.STORE;
+    }
+
+    @Override
+    public Class<Share> shareType() {
+      return Share.class;
+    }
+
+    @Override
+    public void split(LogRecord record, int partitions, Shares<Share> shares) {
+      ((Commit) record)
+          .writes().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      write -> Ids.partition(write.id(), partitions),
+                      TreeMap::new,
+                      Collectors.toList()))
+              .forEach((partition, writes) -> shares.add(partition, new Share(writes)));
+    }
+
+    @Override
+    public PartitionState<Share> open(Replica replica) {
+      opened.put(replica.partition(), replica);
+      return new Notebook(replica);
+    }
+  }
+
+  private final Replica replica;
+  private final Rows rows;
+  private final DataFile file;
+  private final LongArrayList freed = new LongArrayList();
+  private long writes;
+
+  private Notebook(Replica replica) {
+    this.replica = replica;
+    this.rows = replica.rows();
+    byte[] count = rows.get(COUNT);
+    this.writes = count == null ? 0 : Keys.number(count, 0);
+    this.file = replica.disk().openFile(replica.filesFolder() + "/pages");
+    replica.network().serve(Read.class, replica.partition(), this::read);
+    replica.loop().repeat(100, this::punch);
+  }
+
+  static byte[] bodyOf(long id) {
+    return Keys.of('b', id);
+  }
+
+  static IdSet idsIn(KeyValueReader rows, char kind) {
+    IdSet ids = new IdSet();
+    try (KeyValueReader.Scan scan = rows.scan(Keys.of(kind), Keys.after(kind))) {
+      while (scan.next()) {
+        ids.add(Keys.number(scan.key(), 0));
+      }
+    }
+    return ids;
+  }
+
+  @Override
+  public void apply(long tid, Share share) {
+    for (Write write : share.writes()) {
+      file.write(writes * PAGE, ByteBuffer.wrap(Arrays.copyOf(write.body(), PAGE)));
+      rows.put(Keys.of('o', write.id()), Keys.of('p', writes++));
+    }
+  }
+
+  @Override
+  public void notice(long tid, Notice notice) {}
+
+  @Override
+  public void reclaim(long tid, long sweep, IdSet ids) {
+    ids.forEach(
+        id -> {
+          freed.add(Keys.number(rows.get(Keys.of('o', id)), 0));
+          rows.delete(Keys.of('o', id));
+          rows.put(Keys.of('g', id), new byte[0]);
+        });
+  }
+
+  @Override
+  public Runnable flush() {
+    rows.put(COUNT, Keys.of('n', writes));
+    return file::sync;
+  }
+
+  @Override
+  public long settledMs() {
+    return replica.time().clockMs();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void punch() {
+    int count = freed.size();
+    if (count > 0) {
+      replica.awaitSaved();
+      if (!replica.filesPinned()) {
+        freed.subList(0, count).forEach((long page) -> file.punch(page * PAGE, PAGE));
+        freed.removeElements(0, count);
+      }
+    }
+  }
+
+  private Contents read(Read request) {
+    replica.awaitPosition(request.need());
+    if (request.pauseMs() > 0) {
+      replica.loop().sleep(request.pauseMs());
+    }
+    IdSet live = idsIn(rows, 'o');
+    live.forEach(
+        id -> {
+          long page = Keys.number(rows.get(Keys.of('o', id)), 0);
+          if (!Arrays.equals(file.read(page * PAGE, bodyOf(id).length), bodyOf(id))) {
+            throw new Damaged("the body of " + id + " is wrong");
+          }
+        });
+    IdSet everKnown = idsIn(rows, 'g');
+    everKnown.addAll(live);
+    return new Contents(writes, live, replica.reclaimed().among(everKnown));
+  }
+}

@@ -1,0 +1,81 @@
+package winnow.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import winnow.replica.routing.RoutingCalls;
+import winnow.replica.stream.StreamCalls;
+
+class RelayTest {
+  @Test
+  void theLedgerHearsOnlyFromRelays() {
+    Scene scene = new Scene(4, 12, 16, 2);
+    scene.work(5_000);
+    Set<String> pullers = new TreeSet<>();
+    scene
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.to().startsWith("ledger")
+                  && !(message.request() instanceof RoutingCalls.AwaitTopology)) {
+                pullers.add(message.from());
+              }
+            });
+    long beats = scene.ledger.heartbeatOf("store-7").sequence();
+    scene.work(3_000);
+
+    scene.assertAllCopiesRight();
+    assertThat(pullers).contains("relay-0", "relay-1").noneMatch(node -> node.startsWith("store"));
+    assertThat(scene.ledger.heartbeatOf("store-7").sequence()).isGreaterThan(beats + 8);
+  }
+
+  @Test
+  void nodesLeaveARelayThatIsCutOff() {
+    Scene scene = new Scene(5, 6, 8, 2);
+    scene.world.wires().partition(List.of("relay-0"), ScriptedLedger.MEMBERS);
+    long beats = scene.ledger.heartbeatOf("store-0").sequence();
+    scene.work(1_500);
+
+    for (String store : scene.stores) {
+      assertThat(scene.ledger.heartbeatOf(store).sequence()).isGreaterThan(beats + 2);
+    }
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
+  void theMessagesForACommitDoNotGrowWithTheFleet() {
+    assertThat(pullsForEachCommit(200)).isLessThan(4);
+    assertThat(pullsForEachCommit(20)).isLessThan(4);
+  }
+
+  /**
+   * Pulls beyond those of an idle fleet, when each commit touches one partition of three copies.
+   */
+  private static double pullsForEachCommit(int stores) {
+    Scene scene = new Scene(6, stores, stores, 2);
+    scene.world.runFor(5_000);
+    long[] pulls = {0};
+    scene
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof StreamCalls.Pull
+                  && message.from().startsWith("store")) {
+                pulls[0]++;
+              }
+            });
+    scene.world.runFor(2_000);
+    long idle = pulls[0];
+    int commits = 400;
+    for (int i = 0; i < commits; i++) {
+      scene.write(1);
+      scene.world.runFor(5);
+    }
+    return (pulls[0] - 2.0 * idle) / commits;
+  }
+}
