@@ -22,7 +22,7 @@ class LostDiskTest {
       Node refilled = members.start(follower);
 
       members.awaitAgreement();
-      assertThat(refilled.copies).isZero();
+      assertThat(refilled.copied).isFalse();
     }
   }
 
@@ -39,7 +39,7 @@ class LostDiskTest {
       members.commit("meanwhile");
       members.awaitAgreement();
 
-      assertThat(refilled.copies).isPositive();
+      assertThat(refilled.copied).isTrue();
       members.stop(members.leader());
       members.commit("on its vote and its acknowledgement");
       members.awaitAgreement();

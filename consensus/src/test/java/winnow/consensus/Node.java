@@ -30,7 +30,7 @@ final class Node implements Consensus.Listener, Closeable {
   private Place place;
   volatile State saved;
   volatile long leadingTerm;
-  volatile int copies;
+  volatile boolean copied;
   volatile Runnable onCommit = () -> {};
 
   Node(
@@ -106,7 +106,7 @@ final class Node implements Consensus.Listener, Closeable {
           entries.clear();
           entries.addAll(saved.entries());
           place = saved.place();
-          copies++;
+          copied = true;
           return place;
         });
   }
