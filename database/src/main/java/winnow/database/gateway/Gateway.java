@@ -65,7 +65,11 @@ public final class Gateway implements Database {
               cluster.askCopy(
                   Role.COLLECTOR,
                   new IndexCalls.GetReferrers(
-                      cluster.topology().partitionOf(id), id, from, (int) limit));
+                      cluster.topology().partitionOf(id),
+                      newest.analysed(),
+                      id,
+                      from,
+                      (int) limit));
           // Clients know only the TIDs of commits.
           long lastCommit =
               (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();

@@ -10,14 +10,19 @@ public sealed interface CollectorRecord extends LogRecord {
   @Tag(30)
   record Suspect(IdSet ids) implements CollectorRecord {}
 
-  /** Drops reclaimed objects' references to survivors, and queues those survivors. */
+  /**
+   * Drops reclaimed objects' references to survivors, and queues those survivors.
+   *
+   * @param purged the lowest id of each batch of reclaimed objects that has no reference left to
+   *     release, and whose rows can go
+   */
   @Tag(31)
-  record Release(List<Released> references) implements CollectorRecord {}
+  record Release(List<Released> references, long[] purged) implements CollectorRecord {}
 
   /** The reclaimed referrers that one survivor loses. */
   record Released(long survivor, IdSet referrers) {}
 
-  /** All that was due in the partition at {@code position}, with that floor, is settled. */
+  /** All that was due in the partition at {@code position} is settled. */
   @Tag(32)
-  record Cursor(int partition, long position, long floor) implements CollectorRecord {}
+  record Cursor(int partition, long position) implements CollectorRecord {}
 }

@@ -6,9 +6,9 @@ public final class IndexCalls {
 
   /**
    * Up to {@code limit} referrers of {@code id}, ascending from {@code from}, at the replica's
-   * position.
+   * position, once that has reached {@code need}.
    */
-  public record GetReferrers(int partition, long id, long from, int limit)
+  public record GetReferrers(int partition, long need, long id, long from, int limit)
       implements Request<Referrers> {}
 
   public record Referrers(long analysedTid, long[] ids) {}

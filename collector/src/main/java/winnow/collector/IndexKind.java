@@ -1,0 +1,49 @@
+package winnow.collector;
+
+import winnow.collector.analyser.Analyser;
+import winnow.collector.analyser.Share;
+import winnow.collector.index.FrozenIndex;
+import winnow.collector.index.Limits;
+import winnow.model.Role;
+import winnow.model.log.LogRecord;
+import winnow.model.view.IndexView;
+import winnow.replica.PartitionState;
+import winnow.replica.Replica;
+import winnow.replica.ReplicaKind;
+
+/** The collector, as the replicas that hold its index see it. */
+public final class IndexKind implements ReplicaKind<Share> {
+  private final Limits limits;
+
+  public IndexKind() {
+    this(Limits.STANDARD);
+  }
+
+  public IndexKind(Limits limits) {
+    this.limits = limits;
+  }
+
+  public static IndexView view(Replica.Checkpoint checkpoint) {
+    return new FrozenIndex(checkpoint);
+  }
+
+  @Override
+  public Role role() {
+    return Role.COLLECTOR;
+  }
+
+  @Override
+  public Class<Share> shareType() {
+    return Share.class;
+  }
+
+  @Override
+  public void split(LogRecord record, int partitions, Shares<Share> shares) {
+    Analyser.split(record, partitions, shares);
+  }
+
+  @Override
+  public PartitionState<Share> open(Replica replica) {
+    return new IndexPartition(replica, limits);
+  }
+}

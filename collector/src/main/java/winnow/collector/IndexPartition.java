@@ -1,0 +1,80 @@
+package winnow.collector;
+
+import winnow.collector.analyser.Share;
+import winnow.collector.index.Index;
+import winnow.collector.index.Limits;
+import winnow.collector.index.Row;
+import winnow.collector.purge.Purger;
+import winnow.collector.reading.Copies;
+import winnow.collector.safety.Witness;
+import winnow.collector.search.SearchService;
+import winnow.collector.sweep.Sweeper;
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.message.IndexCalls;
+import winnow.replica.PartitionState;
+import winnow.replica.Replica;
+
+/** One copy of one index partition, with the services and background work that go with it. */
+final class IndexPartition implements PartitionState<Share> {
+  private final Replica replica;
+  private final Witness witness;
+  private final Index index;
+  private final Sweeper sweeper;
+  private final Purger purger;
+
+  IndexPartition(Replica replica, Limits limits) {
+    this.replica = replica;
+    witness = new Witness(replica);
+    index = new Index(replica, limits, witness::beforeUse);
+    witness.serve(index);
+    SearchService.serve(replica, index);
+    replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
+    Copies copies = new Copies(replica);
+    sweeper = new Sweeper(replica, index.queue(), copies, limits);
+    purger = new Purger(replica, index, copies, limits);
+  }
+
+  @Override
+  public void apply(long tid, Share share) {
+    index.apply(tid, share);
+  }
+
+  @Override
+  public void notice(long tid, Notice notice) {
+    if (notice instanceof Notice.Tick tick) {
+      index.tick(tid, tick);
+      witness.dropClosed();
+    }
+  }
+
+  @Override
+  public void reclaim(long tid, long sweep, IdSet ids) {
+    index.reclaim(tid, ids);
+  }
+
+  @Override
+  public Runnable flush() {
+    index.flush();
+    return () -> {};
+  }
+
+  @Override
+  public long settledMs() {
+    return Math.min(sweeper.settledMs(), purger.settledMs());
+  }
+
+  @Override
+  public void close() {}
+
+  private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {
+    replica.awaitPosition(request.need());
+    long id = request.id();
+    Row row = replica.reclaimed().contains(id) ? null : index.row(id);
+    long[] ids =
+        row == null
+            ? new long[0]
+            : index.referrers().list(id, row.referrers(), request.from(), request.limit());
+    return new IndexCalls.Referrers(replica.position(), ids);
+  }
+}

@@ -1,0 +1,36 @@
+package winnow.collector.analyser;
+
+import winnow.model.ReferenceDiff;
+
+/**
+ * All that one commit did to one object.
+ *
+ * @param size the body's length, if the commit created or wrote the object
+ * @param via the likeliest of the new referrers to lead to the root; {@code id} if there is none
+ * @param viaIsNewborn whether {@code via} was created holding the reference, as a child with a
+ *     parent pointer is
+ */
+public record Use(
+    long id,
+    Kind kind,
+    int size,
+    ReferenceDiff referents,
+    ReferenceDiff referrers,
+    long via,
+    boolean viaIsNewborn) {
+
+  /** How the commit used the object. The order is part of the stream's format. */
+  public enum Kind {
+    /** Created, and reached from an older object within the commit. */
+    CREATED,
+    /** Created, and reached from no older object. */
+    CREATED_ADRIFT,
+    WRITTEN,
+    /** Only references to it changed. */
+    REFERRED
+  }
+
+  public boolean creates() {
+    return kind == Kind.CREATED || kind == Kind.CREATED_ADRIFT;
+  }
+}

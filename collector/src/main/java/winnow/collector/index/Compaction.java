@@ -1,0 +1,48 @@
+package winnow.collector.index;
+
+import winnow.replica.Replica;
+import winnow.runtime.Keys;
+
+/**
+ * Gives back the space of purged rows. Left alone, an LSM tree does that only as new writes push on
+ * it. A compaction rewrites the partition, so it waits until enough has gone to be worth that.
+ */
+final class Compaction {
+  static final long CHECK_MS = 5_000;
+
+  /** Once purging has stopped, one removed row in this many is enough. */
+  private static final int QUIET_RATIO = 100;
+
+  /** While it goes on, ordinary compaction keeps up unless the index is shrinking this much. */
+  private static final int BUSY_RATIO = 2;
+
+  private static final long BUSY_PAUSE_MS = 120_000;
+
+  private final Replica replica;
+  private final Census census;
+  private long removedAtLastCheck;
+  private long lastRunMs;
+
+  Compaction(Replica replica, Census census) {
+    this.replica = replica;
+    this.census = census;
+    lastRunMs = replica.loop().millis();
+  }
+
+  /** In a fiber. */
+  void check() {
+    long removed = census.removed();
+    boolean quiet = removed == removedAtLastCheck;
+    removedAtLastCheck = removed;
+    boolean rested = replica.loop().millis() - lastRunMs >= BUSY_PAUSE_MS;
+    int ratio = quiet ? QUIET_RATIO : rested ? BUSY_RATIO : 0;
+    if (removed * ratio > census.rows()) {
+      replica.awaitSaved();
+      replica.pace(0);
+      replica.rows().compact(Keys.of('a'), Keys.after('z'));
+      census.compacted(removed);
+      lastRunMs = replica.loop().millis();
+      replica.counters().get("index_compactions").increment();
+    }
+  }
+}

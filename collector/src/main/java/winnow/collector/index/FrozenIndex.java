@@ -1,0 +1,43 @@
+package winnow.collector.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.view.IndexView;
+import winnow.replica.Reclaimed;
+import winnow.replica.Replica;
+import winnow.runtime.KeyValueReader;
+
+/** An index partition as a checkpoint holds it. */
+public final class FrozenIndex implements IndexView {
+  private final KeyValueReader stored;
+  private final Reclaimed reclaimed;
+  private final LinkChunks referents;
+  private final LinkChunks referrers;
+
+  public FrozenIndex(Replica.Checkpoint checkpoint) {
+    stored = checkpoint.rows();
+    reclaimed = checkpoint.reclaimed();
+    referents = new LinkChunks(stored, LinkChunks.REFERENTS);
+    referrers = new LinkChunks(stored, LinkChunks.REFERRERS);
+  }
+
+  @Override
+  public List<IndexView.Row> scan(long from, int limit) {
+    List<IndexView.Row> found = new ArrayList<>();
+    for (var row : RowTable.scan(stored, from, limit)) {
+      long id = row.id();
+      IdSet in = new IdSet();
+      referrers.forEachPage(id, row.referrers(), page -> Arrays.stream(page).forEach(in::add));
+      long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
+      found.add(new IndexView.Row(id, reclaimed.contains(id), row.size(), out, in));
+    }
+    return found;
+  }
+
+  @Override
+  public IdSet queued() {
+    return CandidateQueue.queued(stored);
+  }
+}

@@ -1,0 +1,202 @@
+package winnow.collector.index;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.analyser.Share;
+import winnow.collector.analyser.Use;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Notice;
+import winnow.replica.Replica;
+import winnow.replica.Rows;
+
+/**
+ * One partition of the reference index. At the replica's position it equals the graph, plus the
+ * references of dead objects that are not yet released. Apart from hints, only the log changes it.
+ */
+public final class Index {
+  private static final Logger LOG = LoggerFactory.getLogger(Index.class);
+
+  private final Replica replica;
+  private final Census census;
+  private final RowTable rows;
+  private final LinkEditor referents;
+  private final LinkEditor referrers;
+  private final CandidateQueue queue;
+  private final DeadRows dead;
+  private final Consumer<Row> beforeUse;
+
+  /**
+   * Opens the index on the replica's rows.
+   *
+   * @param beforeUse is shown the old row of each object that a commit uses
+   */
+  public Index(Replica replica, Limits limits, Consumer<Row> beforeUse) {
+    this.replica = replica;
+    this.beforeUse = beforeUse;
+    Rows stored = replica.rows();
+    census = new Census(stored);
+    rows = new RowTable(stored);
+    referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
+    referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
+    queue = new CandidateQueue(replica);
+    dead = new DeadRows(stored, limits.purgeIds());
+    replica.loop().repeat(Compaction.CHECK_MS, new Compaction(replica, census)::check);
+  }
+
+  /** Null if the object was never created, or is purged. */
+  public @Nullable Row row(long id) {
+    return rows.get(id);
+  }
+
+  public LinkChunks referents() {
+    return referents.chunks();
+  }
+
+  public LinkChunks referrers() {
+    return referrers.chunks();
+  }
+
+  public CandidateQueue queue() {
+    return queue;
+  }
+
+  public DeadRows dead() {
+    return dead;
+  }
+
+  public void apply(long tid, Share share) {
+    switch (share) {
+      case Share.Uses commit -> analyse(tid, commit.uses());
+      case Share.Suspects suspects -> suspect(tid, suspects.ids());
+      case Share.Releases releases -> {
+        release(tid, releases.references());
+        Arrays.stream(releases.purged()).forEach(batch -> dead.remove(batch).forEach(this::purge));
+      }
+      case Share.Settled settled -> queue.settle(settled.position());
+    }
+  }
+
+  public void tick(long tid, Notice.Tick tick) {
+    queue.tick(tid, tick);
+  }
+
+  public void reclaim(long tid, IdSet ids) {
+    dead.add(tid, replica.time().clockMs(), ids);
+  }
+
+  /** Makes {@code referrer} the object's hint on this copy, if it still is a referrer. */
+  public void repairHint(long id, long referrer) {
+    Row row = rows.get(id);
+    if (row != null && referrers().contains(id, row.referrers(), referrer)) {
+      rows.put(row.withHint(referrer));
+    }
+  }
+
+  public void flush() {
+    rows.flush();
+    census.flush();
+  }
+
+  private void analyse(long tid, List<Use> uses) {
+    IdSet queued = new IdSet();
+    for (Use use : uses) {
+      Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());
+      if (old == null) {
+        LOG.error("commit {} used object {}, which has no index row; run an audit", tid, use.id());
+        replica.counters().get("index_rows_missing").increment();
+        continue;
+      }
+      if (use.creates()) {
+        census.rowAdded();
+      } else {
+        beforeUse.accept(old);
+      }
+      Row row = afterUse(tid, old, use);
+      boolean dropped = use.referrers().dropped().length > 0;
+      if ((dropped || use.kind() == Use.Kind.CREATED_ADRIFT) && mayBeQueued(use.id())) {
+        queued.add(use.id());
+        row = row.withLost(tid);
+      }
+      rows.put(row);
+    }
+    queue.add(tid, tid, queued);
+  }
+
+  private Row afterUse(long tid, Row old, Use use) {
+    long id = use.id();
+    Row row = withoutReferrers(old, use.referrers().dropped());
+    Links in = referrers.add(id, row.referrers(), use.referrers().added());
+    Links out = referents.remove(id, row.referents(), use.referents().dropped());
+    out = referents.add(id, out, use.referents().added());
+    long hint = row.hint();
+    long secondHint = row.secondHint();
+    if (use.via() != id) {
+      if (hint == Row.NO_HINT && !use.viaIsNewborn()) {
+        hint = use.via();
+      } else if (secondHint == Row.NO_HINT || !use.viaIsNewborn()) {
+        secondHint = use.via();
+      }
+    }
+    int size = use.kind() == Use.Kind.REFERRED ? row.size() : use.size();
+    return new Row(id, size, tid, row.lost(), out, in, hint, secondHint);
+  }
+
+  private Row withoutReferrers(Row row, long[] dropped) {
+    return row.withoutReferrers(dropped, referrers.remove(row.id(), row.referrers(), dropped));
+  }
+
+  private void suspect(long tid, IdSet ids) {
+    long floor = replica.time().floor();
+    Map<Long, IdSet> byDue = new TreeMap<>();
+    ids.forEach(
+        id -> {
+          Row row = mayBeQueued(id) ? rows.get(id) : null;
+          if (row == null) {
+            return;
+          }
+          long due = row.used();
+          boolean alreadyWaiting = due > floor && due == row.lost();
+          if (!alreadyWaiting) {
+            rows.put(row.withLost(due));
+            byDue.computeIfAbsent(Math.max(due, floor), _ -> new IdSet()).add(id);
+          }
+        });
+    byDue.forEach((due, suspects) -> queue.add(tid, due, suspects));
+  }
+
+  private void release(long tid, List<CollectorRecord.Released> references) {
+    IdSet queued = new IdSet();
+    for (CollectorRecord.Released released : references) {
+      Row row = rows.get(released.survivor());
+      if (row != null) {
+        rows.put(withoutReferrers(row, released.referrers().toArray()));
+        if (mayBeQueued(row.id())) {
+          queued.add(row.id());
+        }
+      }
+    }
+    queue.add(tid, 0, queued);
+  }
+
+  private void purge(long id) {
+    Row row = rows.get(id);
+    if (row != null) {
+      referents.clear(id, row.referents());
+      referrers.clear(id, row.referrers());
+      rows.remove(id);
+      census.rowRemoved();
+    }
+  }
+
+  private boolean mayBeQueued(long id) {
+    return id != Ids.ROOT && !replica.reclaimed().contains(id);
+  }
+}

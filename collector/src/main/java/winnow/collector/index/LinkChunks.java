@@ -1,0 +1,107 @@
+package winnow.collector.index;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * Reads the references that do not fit in their rows, in one direction.
+ *
+ * <p>An owner's chunks are the leaves of a B-tree whose inner nodes are the table's own: a chunk's
+ * key is an upper bound of its ids, so one forward seek finds the chunk for an id. Chunks of a
+ * fixed id range would cost a key for each reference of a sparse hub.
+ */
+public final class LinkChunks {
+  static final char REFERENTS = 'e';
+  static final char REFERRERS = 'r';
+
+  /** The bound of an owner's last chunk. No id is this high. */
+  static final long UNBOUNDED = Long.MAX_VALUE;
+
+  private static final int PAGE_IDS = 4_096;
+
+  /** Ascending ids, all at or below {@code bound}. */
+  record Chunk(long bound, long[] ids) {}
+
+  private final KeyValueReader stored;
+  private final char kind;
+
+  LinkChunks(KeyValueReader stored, char kind) {
+    this.stored = stored;
+    this.kind = kind;
+  }
+
+  /** Up to {@code limit} of the owner's references, ascending from {@code from}. */
+  public long[] list(long owner, Links links, long from, int limit) {
+    long[] inline = links.inline();
+    int skipped = SortedIds.countThrough(inline, from - 1);
+    long[] ids = Arrays.copyOfRange(inline, skipped, inline.length);
+    if (!links.isWhole()) {
+      ids = SortedIds.union(ids, spilled(owner, from, limit));
+    }
+    return ids.length <= limit ? ids : Arrays.copyOf(ids, limit);
+  }
+
+  /**
+   * Visits all of the owner's references, some thousands at a time. The visitor may wait; a
+   * reference that is added or dropped meanwhile may be missed.
+   */
+  public void forEachPage(long owner, Links links, Consumer<long[]> visitor) {
+    visitor.accept(links.inline());
+    for (long from = 0; !links.isWhole(); ) {
+      long[] page = spilled(owner, from, PAGE_IDS);
+      visitor.accept(page);
+      if (page.length < PAGE_IDS) {
+        return;
+      }
+      from = page[page.length - 1] + 1;
+    }
+  }
+
+  boolean contains(long owner, Links links, long id) {
+    long[] first = list(owner, links, id, 1);
+    return first.length == 1 && first[0] == id;
+  }
+
+  /** The chunk that holds the id, or would; an empty last one if the id is above all chunks. */
+  Chunk covering(long owner, long id) {
+    try (KeyValueReader.Scan scan = scan(owner, id)) {
+      return scan.next()
+          ? new Chunk(Keys.number(scan.key(), 1), decode(scan.value()))
+          : new Chunk(UNBOUNDED, new long[0]);
+    }
+  }
+
+  byte[] key(long owner, long bound) {
+    return Keys.of(kind, owner, bound);
+  }
+
+  KeyValueReader.Scan scan(long owner, long from) {
+    return stored.scan(key(owner, from), Keys.of(kind, owner + 1));
+  }
+
+  static byte[] encode(long[] ids) {
+    return new Encoder(ids.length * 2 + 16).numbers(ids, 0).toArray();
+  }
+
+  private static long[] decode(byte[] value) {
+    return new Decoder(value).numbers(0);
+  }
+
+  /** Whole chunks from {@code from} on, until there are {@code enough} ids. */
+  private long[] spilled(long owner, long from, int enough) {
+    LongArrayList found = new LongArrayList();
+    try (KeyValueReader.Scan scan = scan(owner, from)) {
+      while (found.size() < enough && scan.next()) {
+        long[] ids = decode(scan.value());
+        int skipped = SortedIds.countThrough(ids, from - 1);
+        found.addElements(found.size(), ids, skipped, ids.length - skipped);
+      }
+    }
+    return found.toLongArray();
+  }
+}

@@ -1,0 +1,171 @@
+package winnow.collector.purge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import winnow.collector.index.DeadRows;
+import winnow.collector.index.Index;
+import winnow.collector.index.Limits;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Copies;
+import winnow.collector.reading.Reading;
+import winnow.collector.reading.Records;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+
+/**
+ * Releases the references of this partition's dead objects, while this copy leads it.
+ *
+ * <p>Only references to survivors go through the log: a dead referent's row is about to go anyway.
+ * The last record of a round tells every copy to drop the rows. Until then they stay, so a round
+ * that is cut short is simply made again, by this copy or the next.
+ */
+public final class Purger {
+  /** Asks which of the ids are reclaimed, at or after a position. */
+  record GetReclaimed(int partition, long position, IdSet ids) implements Request<ReclaimedIds> {}
+
+  record ReclaimedIds(IdSet ids) {}
+
+  private static final long GATHER_MS = 250;
+
+  /** References held at once, as a multiple of a batch. */
+  private static final int REFERENCES_A_ROW = 4;
+
+  private static final int SURVIVORS_A_RECORD = 4_096;
+
+  private final Replica replica;
+  private final Index index;
+  private final Copies copies;
+  private final int batchSize;
+
+  public Purger(Replica replica, Index index, Copies copies, Limits limits) {
+    this.replica = replica;
+    this.index = index;
+    this.copies = copies;
+    batchSize = limits.purgeIds();
+    replica.network().serve(GetReclaimed.class, replica.partition(), this::reclaimedAmong);
+    replica.loop().repeat(GATHER_MS, this::purge);
+  }
+
+  /** The log's clock when the oldest object with unreleased references was reclaimed. */
+  public long settledMs() {
+    Iterator<DeadRows.Batch> batches = index.dead().batches().iterator();
+    return batches.hasNext() ? batches.next().clockMs() : replica.time().clockMs();
+  }
+
+  private ReclaimedIds reclaimedAmong(GetReclaimed request) {
+    replica.awaitPosition(request.position());
+    return new ReclaimedIds(replica.reclaimed().among(request.ids()));
+  }
+
+  private void purge() {
+    for (boolean more = true; more && !index.dead().batches().isEmpty() && replica.leads(); ) {
+      List<DeadRows.Batch> batches = nextBatches();
+      more = batches.size() < index.dead().batches().size();
+      new Round(batches).run();
+    }
+  }
+
+  /** The oldest batch, and small ones from behind it, which a large sweep must not hold up. */
+  private List<DeadRows.Batch> nextBatches() {
+    List<DeadRows.Batch> chosen = new ArrayList<>();
+    int small = 0;
+    for (DeadRows.Batch batch : index.dead().batches()) {
+      if (chosen.isEmpty()) {
+        chosen.add(batch);
+      } else if (small + batch.size() < batchSize) {
+        chosen.add(batch);
+        small += batch.size();
+      }
+    }
+    return chosen;
+  }
+
+  private final class Round {
+    private final List<DeadRows.Batch> batches;
+    private final Viewpoint view;
+    private final LongArrayList referrers = new LongArrayList();
+    private final LongArrayList referents = new LongArrayList();
+
+    Round(List<DeadRows.Batch> batches) {
+      this.batches = batches;
+      long executedAt = batches.getLast().executedAt();
+      view = new Viewpoint(executedAt, 0, true, batches.getFirst().clockMs());
+    }
+
+    void run() {
+      Reading reading = new Reading(replica, index, view, "purge_rows_read");
+      for (DeadRows.Batch batch : batches) {
+        index.dead().ids(batch.name()).forEach(id -> collect(reading, id));
+      }
+      long[] names = batches.stream().mapToLong(DeadRows.Batch::name).toArray();
+      replica.awaitPosition(release(names));
+    }
+
+    private void collect(Reading reading, long id) {
+      Row row = reading.dead(id);
+      if (row != null) {
+        reading.referents(row, referent -> collect(id, referent));
+      }
+    }
+
+    private void collect(long referrer, long referent) {
+      if (!replica.reclaimed().contains(referent)) {
+        referrers.add(referrer);
+        referents.add(referent);
+        if (referents.size() >= REFERENCES_A_ROW * batchSize) {
+          release(new long[0]);
+        }
+      }
+    }
+
+    /** Puts the collected references in the log, and returns a TID that covers them. */
+    private long release(long[] purged) {
+      List<CollectorRecord.Released> released = toSurvivors();
+      replica.counters().get("survivors_released").add(released.size());
+      long tid = 0;
+      int from = 0;
+      do {
+        int to = Math.min(from + SURVIVORS_A_RECORD, released.size());
+        long[] finished = to == released.size() ? purged : new long[0];
+        if (to > from || finished.length > 0) {
+          var record =
+              new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished);
+          tid = Records.submit(replica, record);
+        }
+        from = to;
+      } while (from < released.size());
+      return tid;
+    }
+
+    private List<CollectorRecord.Released> toSurvivors() {
+      IdSet survivors = new IdSet();
+      referents.forEach(survivors::add);
+      copies
+          .askEach(
+              survivors,
+              view.inBackground(false),
+              (partition, ids) -> new GetReclaimed(partition, view.position(), ids))
+          .forEach(reclaimed -> survivors.removeAll(reclaimed.ids()));
+      Long2ObjectLinkedOpenHashMap<IdSet> bySurvivor = new Long2ObjectLinkedOpenHashMap<>();
+      survivors.forEach(survivor -> bySurvivor.put(survivor, new IdSet()));
+      for (int i = 0; i < referents.size(); i++) {
+        IdSet dead = bySurvivor.get(referents.getLong(i));
+        if (dead != null) {
+          dead.add(referrers.getLong(i));
+        }
+      }
+      referrers.clear();
+      referents.clear();
+      List<CollectorRecord.Released> released = new ArrayList<>();
+      bySurvivor.forEach(
+          (survivor, dead) -> released.add(new CollectorRecord.Released(survivor, dead)));
+      return released;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package winnow.collector.reading;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Index;
+import winnow.collector.index.LinkChunks;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
+import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
+
+/**
+ * One request's pass over a partition's rows, in a fiber. It gives way to the loop as it goes, so
+ * rows may come from several positions, all at or past the viewpoint's.
+ */
+public final class Reading {
+  private static final int SLICE_ROWS = 2_048;
+  private static final int LINKS_AS_A_ROW = 8;
+
+  private final Replica replica;
+  private final Index index;
+  private final Viewpoint view;
+  private final LongAdder rowsRead;
+  private int work;
+
+  /** Waits for the viewpoint's position. Rows are counted as a sweep's. */
+  public Reading(Replica replica, Index index, Viewpoint view) {
+    this(replica, index, view, "index_rows_read");
+  }
+
+  public Reading(Replica replica, Index index, Viewpoint view, String counter) {
+    this.replica = replica;
+    this.index = index;
+    this.view = view;
+    rowsRead = replica.counters().get(counter);
+    replica.awaitPosition(view.position());
+  }
+
+  /** The object's row, or null if it is reclaimed. Nothing waits between reading and returning. */
+  public @Nullable Row living(long id) {
+    spend(1);
+    if (replica.reclaimed().contains(id)) {
+      return null;
+    }
+    Row row = read(id);
+    if (row == null) {
+      throw new Unavailable("object " + id + " has no index row and is not reclaimed");
+    }
+    return row;
+  }
+
+  /** A reclaimed object's row, or null if it is purged. */
+  public @Nullable Row dead(long id) {
+    spend(1);
+    return read(id);
+  }
+
+  /** May wait, if the row is wide. */
+  public void referrers(Row row, LongConsumer visitor) {
+    visit(index.referrers(), row.id(), row.referrers(), visitor);
+  }
+
+  /** May wait, if the row is wide. */
+  public void referents(Row row, LongConsumer visitor) {
+    visit(index.referents(), row.id(), row.referents(), visitor);
+  }
+
+  private @Nullable Row read(long id) {
+    rowsRead.increment();
+    return index.row(id);
+  }
+
+  private void visit(LinkChunks chunks, long owner, Links links, LongConsumer visitor) {
+    if (links.isWhole()) {
+      visitAll(links.inline(), visitor);
+      return;
+    }
+    chunks.forEachPage(
+        owner,
+        links,
+        page -> {
+          visitAll(page, visitor);
+          spend(page.length / LINKS_AS_A_ROW);
+        });
+  }
+
+  private static void visitAll(long[] ids, LongConsumer visitor) {
+    for (long id : ids) {
+      visitor.accept(id);
+    }
+  }
+
+  private void spend(int rows) {
+    work += rows;
+    if (work < SLICE_ROWS) {
+      return;
+    }
+    work = 0;
+    if (view.background()) {
+      replica.pace(replica.time().clockMs() - view.dueMs());
+    } else {
+      replica.loop().giveWay();
+    }
+  }
+}

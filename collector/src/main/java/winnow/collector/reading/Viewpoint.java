@@ -1,0 +1,19 @@
+package winnow.collector.reading;
+
+/**
+ * How a sweep reads the index.
+ *
+ * @param position only a replica that has applied the log this far may answer
+ * @param horizon H: the floor at the sweep's start
+ * @param background whether the reading is long, and so must share the background budget
+ * @param dueMs the log's clock when the work fell due
+ */
+public record Viewpoint(long position, long horizon, boolean background, long dueMs) {
+  public Viewpoint at(long laterPosition) {
+    return new Viewpoint(laterPosition, horizon, background, dueMs);
+  }
+
+  public Viewpoint inBackground(boolean paced) {
+    return new Viewpoint(position, horizon, paced, dueMs);
+  }
+}

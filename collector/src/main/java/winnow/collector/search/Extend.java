@@ -1,0 +1,106 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Row;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.runtime.Unavailable;
+
+/**
+ * Adds to a dead set whatever dies with it.
+ *
+ * <p>Partitions take the referents that only dead objects refer to. One with other referrers is
+ * confirmed before anything below it is read, and only if its hint died, so that the living are
+ * hardly touched. What is left out is queued when its dead referrers are released.
+ */
+final class Extend {
+  /** Shared referents held at once, as a multiple of a sweep's candidates. */
+  private static final int SHARED_BATCHES = 512;
+
+  private final Scout scout;
+  private final Findings findings;
+  private final long mostRows;
+  private final Flood flood;
+
+  /** Pairs of a referent and its lead. */
+  private LongArrayList shared = new LongArrayList();
+
+  private long rowsConfirmed;
+
+  private Extend(Scout scout, Findings findings, long mostRows) {
+    this.scout = scout;
+    this.findings = findings;
+    this.mostRows = mostRows;
+    flood = new Flood(scout, SearchCalls.Along.ORPHANS);
+  }
+
+  /** Returns false if it stopped at {@code mostRows}. */
+  static boolean run(Scout scout, Findings findings, long mostRows) {
+    Extend extend = new Extend(scout, findings, mostRows);
+    while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
+      if (!extend.descend() || !extend.confirmShared()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean descend() {
+    IdSet edge = findings.edge;
+    new Flood(scout, SearchCalls.Along.CONDEMNED)
+        .run(
+            findings.wide,
+            reply -> {
+              edge.addAll(reply.next());
+              return new IdSet();
+            });
+    findings.edge = new IdSet();
+    findings.wide = new IdSet();
+    IdSet from = edge.without(findings.members);
+    from.remove(Ids.ROOT);
+    return from.size() <= mostRows && flood.run(from, this::onward);
+  }
+
+  private @Nullable IdSet onward(SearchCalls.Followed reply) {
+    if (!reply.aside().without(findings.members).isEmpty()) {
+      throw new Unavailable("another sweep has reclaimed and released part of this set");
+    }
+    findings.members.addAll(reply.visited());
+    if (shared.size() < 2L * SHARED_BATCHES * scout.limits().sweepCandidates()) {
+      shared.addElements(shared.size(), reply.shared());
+    }
+    IdSet next = reply.next().without(findings.members);
+    next.remove(Ids.ROOT);
+    return isOverBudget(next.size()) ? null : next;
+  }
+
+  private boolean confirmShared() {
+    IdSet likelyDead = new IdSet();
+    LongArrayList others = new LongArrayList();
+    for (int i = 0; i < shared.size(); i += 2) {
+      long lead = shared.getLong(i + 1);
+      if (lead == Row.NO_HINT || findings.members.contains(lead)) {
+        likelyDead.add(shared.getLong(i));
+      } else {
+        others.add(shared.getLong(i));
+        others.add(lead);
+      }
+    }
+    shared = others;
+    while (!likelyDead.isEmpty()) {
+      IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
+      rowsConfirmed += batch.size();
+      if (isOverBudget(0)) {
+        return false;
+      }
+      scout.checkStillWanted();
+      Confirm.run(scout, findings, batch);
+    }
+    return true;
+  }
+
+  private boolean isOverBudget(long more) {
+    return flood.rowsVisited() + rowsConfirmed + more > mostRows;
+  }
+}

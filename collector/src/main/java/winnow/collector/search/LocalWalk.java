@@ -1,0 +1,198 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Reading;
+import winnow.collector.search.SearchCalls.Along;
+import winnow.collector.search.SearchCalls.Halt;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.replica.Replica;
+
+/** A partition's part in a flood: it follows the edges that stay here, and reports the others. */
+final class LocalWalk {
+  private final Replica replica;
+  private final Reading reading;
+  private final SearchCalls.Follow request;
+  private final Trails.Open trail;
+  private final LongArrayList stack = new LongArrayList();
+  private final IdSet visited = new IdSet();
+  private final IdSet next = new IdSet();
+  private final IdSet leads = new IdSet();
+  private final IdSet aside = new IdSet();
+  private final IdSet suspects = new IdSet();
+
+  /** Rows with several referrers, not all of them known to be dead so far. */
+  private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
+
+  private Halt halt = Halt.NONE;
+  private int budget;
+
+  LocalWalk(Replica replica, Reading reading, SearchCalls.Follow request, Trails.Open trail) {
+    this.replica = replica;
+    this.reading = reading;
+    this.request = request;
+    this.trail = trail;
+    budget = request.budget();
+  }
+
+  SearchCalls.Followed run(Trails trails) {
+    request.leads().forEach(this::walkFrom);
+    request.ids().forEach(this::walkFrom);
+    if (halt == Halt.NONE
+        && request.along() == Along.REFERRERS
+        && trails.claimed(request.walker(), visited)) {
+      halt = Halt.CLAIMED;
+    }
+    LongArrayList pairs = new LongArrayList();
+    for (Row row : shared.values()) {
+      pairs.add(row.id());
+      pairs.add(row.lead());
+    }
+    IdSet known = trail.visited();
+    return new SearchCalls.Followed(
+        trail.name(),
+        halt,
+        visited,
+        next.without(known),
+        leads.without(known),
+        aside.without(known),
+        suspects,
+        pairs.toLongArray());
+  }
+
+  private void walkFrom(long start) {
+    visit(start);
+    while (!stack.isEmpty()) {
+      long id = stack.popLong();
+      if (budget == 0) {
+        next.add(id);
+      } else if (visit(id)) {
+        budget--;
+      }
+    }
+  }
+
+  private boolean visit(long id) {
+    if (halt != Halt.NONE || trail.visited().contains(id)) {
+      return false;
+    }
+    switch (request.along()) {
+      case HINTS, REFERRERS -> climb(id);
+      case ORPHANS -> descendIfOrphaned(id);
+      case CONDEMNED -> descendWithinSet(id);
+    }
+    return true;
+  }
+
+  private void climb(long id) {
+    Row row = reading.living(id);
+    Anchor anchor = Anchor.of(row, request.view().horizon());
+    if (row == null || anchor != Anchor.NONE) {
+      halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
+      if (anchor == Anchor.USED) {
+        suspects.add(id);
+      }
+      return;
+    }
+    mark(id);
+    if (request.along() == Along.REFERRERS) {
+      reading.referents(row, aside::add);
+      reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
+      followHint(row.secondHint());
+    }
+    followHint(row.lead());
+  }
+
+  /** Pushed last, a hint is tried first. */
+  private void followHint(long hint) {
+    if (hint != Row.NO_HINT) {
+      stepUp(hint);
+      if (hint != Ids.ROOT && (budget == 0 || !isLocal(hint))) {
+        leads.add(hint);
+      }
+    }
+  }
+
+  private void stepUp(long referrer) {
+    if (referrer != Ids.ROOT && isLocal(referrer)) {
+      stack.add(referrer);
+    } else {
+      leaveUp(referrer);
+    }
+  }
+
+  private void leaveUp(long referrer) {
+    if (referrer == Ids.ROOT) {
+      halt = Halt.ROOT;
+    } else {
+      next.add(referrer);
+    }
+  }
+
+  /** The flood comes to an object only from a dead one, so a lone referrer must be that one. */
+  private void descendIfOrphaned(long id) {
+    Row row = shared.get(id);
+    if (row == null && id != Ids.ROOT) {
+      row = reading.living(id);
+    }
+    if (row == null || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+      return;
+    }
+    Links referrers = row.referrers();
+    if (referrers.count() == 1 && referrers.isWhole()) {
+      aside.add(referrers.inline()[0]);
+    } else if (!referrers.isWhole() || !allVisited(referrers.inline())) {
+      shared.put(id, row);
+      return;
+    }
+    shared.remove(id);
+    mark(id);
+    reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+  }
+
+  private void descendWithinSet(long id) {
+    Row row = reading.living(id);
+    mark(id);
+    if (row != null) {
+      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
+      reading.referents(
+          row,
+          referent -> {
+            if (condemned.contains(referent)) {
+              stack.add(referent);
+            } else {
+              next.add(referent);
+            }
+          });
+    }
+  }
+
+  private void stepDown(long referent) {
+    if (isLocal(referent)) {
+      stack.add(referent);
+    } else {
+      next.add(referent);
+    }
+  }
+
+  private boolean allVisited(long[] ids) {
+    for (long id : ids) {
+      if (!trail.visited().contains(id)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void mark(long id) {
+    trail.visited().add(id);
+    visited.add(id);
+  }
+
+  private boolean isLocal(long id) {
+    return Ids.partition(id, replica.partitions()) == replica.partition();
+  }
+}

@@ -1,0 +1,66 @@
+package winnow.collector.search;
+
+import java.util.Set;
+import java.util.TreeSet;
+import winnow.model.IdSet;
+
+/**
+ * One sweep's search for dead objects. It may be as clever as it likes: nothing is reclaimed on its
+ * word alone. Every call waits, and throws {@link Unavailable} where something is unknown.
+ */
+public final class Search {
+  private final Scout scout;
+  private final Findings findings = new Findings();
+  private final Set<Integer> claimedIn = new TreeSet<>();
+
+  public Search(Scout scout) {
+    this.scout = scout;
+  }
+
+  /** The dead set: nothing outside it refers to a member, and none was used after the horizon. */
+  public IdSet members() {
+    return findings.members;
+  }
+
+  /** Recently used objects that candidates were kept for. Each must be named in a Suspect. */
+  public IdSet suspects() {
+    return findings.suspects;
+  }
+
+  /** Confirms candidates with bounded work, and returns those that need more. */
+  public IdSet confirm(IdSet candidates) {
+    return Confirm.run(scout, findings, candidates);
+  }
+
+  /** Confirms candidates with any amount of work, and returns those that must wait their turn. */
+  public IdSet climb(IdSet candidates) {
+    IdSet parked = new IdSet();
+    candidates.forEach(
+        candidate -> {
+          if (!Climb.run(scout, findings, candidate, claimedIn)) {
+            parked.add(candidate);
+          }
+        });
+    return parked;
+  }
+
+  /** Adds what dies with the members. Returns false if that takes more than {@code mostRows}. */
+  public boolean extend(long mostRows) {
+    return Extend.run(scout, findings, mostRows);
+  }
+
+  /** Those of {@code condemned} that {@code used} reaches, itself included. */
+  public static IdSet reach(Scout scout, IdSet used, IdSet condemned) {
+    Flood flood = new Flood(scout, SearchCalls.Along.CONDEMNED);
+    flood.run(used, reply -> reply.next().and(condemned));
+    return flood.visited();
+  }
+
+  /** Lets younger sweeps walk where this one did. Claims that this misses run out by themselves. */
+  public void dropClaims() {
+    for (int partition : claimedIn) {
+      var forget = new SearchCalls.Forget(partition, scout.sweep());
+      scout.replica().loop().fork(() -> scout.copies().ask(forget, scout.view()).await());
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package winnow.collector.search;
+
+import java.util.List;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+
+/** What a search asks the index partitions. */
+final class SearchCalls {
+  private SearchCalls() {}
+
+  /** Reads single rows, for {@link Confirm}. */
+  record Read(int partition, Viewpoint view, IdSet ids) implements Request<Sketches> {}
+
+  record Sketches(List<Sketch> rows) {}
+
+  /**
+   * As much of a row as is cheap to send. An anchor has no references.
+   *
+   * @param referrers the likeliest to lead to the root first
+   */
+  record Sketch(
+      long id,
+      Anchor anchor,
+      long[] referrers,
+      boolean allReferrers,
+      long[] referents,
+      boolean allReferents) {}
+
+  /** Walks have found that each {@code hints[i]} leads from {@code ids[i]} to the root. */
+  record RepairHints(int partition, long[] ids, long[] hints) implements Request<Request.Done> {}
+
+  /** Which edges a flood follows. */
+  enum Along {
+    /** Each row's lead, until an anchor. */
+    HINTS,
+    /** All referrers, until an anchor. */
+    REFERRERS,
+    /** Referents that only the dead refer to. */
+    ORPHANS,
+    /** Referents in the sweep's open set. */
+    CONDEMNED
+  }
+
+  /** A sweep's name, and its age: the lower {@code (startedAt, sweep)} is the older. */
+  record Walker(long sweep, long startedAt) {
+    boolean olderThan(Walker other) {
+      return startedAt != other.startedAt ? startedAt < other.startedAt : sweep < other.sweep;
+    }
+  }
+
+  /**
+   * Visits {@code leads} and {@code ids}, and up to {@code budget} more rows along local edges.
+   *
+   * @param trail from this partition's last reply to the flood, or 0
+   */
+  record Follow(
+      int partition,
+      Viewpoint view,
+      Walker walker,
+      Along along,
+      long trail,
+      IdSet leads,
+      IdSet ids,
+      int budget)
+      implements Request<Followed> {}
+
+  /** Why a flood toward the root ended early. */
+  enum Halt {
+    NONE,
+    ROOT,
+    /** Any other anchor. */
+    KEPT,
+    /** An older sweep is walking the same objects. */
+    CLAIMED
+  }
+
+  /**
+   * What a partition found.
+   *
+   * @param next where the edges lead from {@code visited}
+   * @param leads those of {@code next} that hints name
+   * @param aside toward the root: the referents of {@code visited}. Along orphans: the referrers
+   *     that the partition took to be dead without knowing it
+   * @param shared along orphans: pairs of an object with several referrers, and its lead
+   */
+  record Followed(
+      long trail,
+      Halt halt,
+      IdSet visited,
+      IdSet next,
+      IdSet leads,
+      IdSet aside,
+      IdSet suspects,
+      long[] shared) {}
+
+  /** Drops the trails, and with them the claims, of a sweep that is over. */
+  record Forget(int partition, long sweep) implements Request<Request.Done> {}
+}

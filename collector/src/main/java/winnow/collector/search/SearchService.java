@@ -1,0 +1,99 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Index;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Reading;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+import winnow.runtime.Network;
+
+/** Answers the searches of every sweep from one partition's rows. */
+public final class SearchService {
+  private static final long EXPIRY_CHECK_MS = 1_000;
+
+  /** How many referrers to offer from the chunks of a row that names none itself. */
+  private static final int SAMPLE = 8;
+
+  private final Replica replica;
+  private final Index index;
+  private final Trails trails;
+
+  private SearchService(Replica replica, Index index) {
+    this.replica = replica;
+    this.index = index;
+    trails = new Trails(replica.loop());
+  }
+
+  public static void serve(Replica replica, Index index) {
+    SearchService service = new SearchService(replica, index);
+    Network network = replica.network();
+    int partition = replica.partition();
+    network.serve(SearchCalls.Read.class, partition, service::read);
+    network.serve(SearchCalls.Follow.class, partition, service::follow);
+    network.serve(SearchCalls.RepairHints.class, partition, service::repair);
+    network.serve(SearchCalls.Forget.class, partition, service::forget);
+    replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
+  }
+
+  private SearchCalls.Sketches read(SearchCalls.Read request) {
+    Reading reading = new Reading(replica, index, request.view());
+    List<SearchCalls.Sketch> rows = new ArrayList<>();
+    request.ids().forEach(id -> rows.add(sketch(id, reading.living(id), request.view())));
+    return new SearchCalls.Sketches(rows);
+  }
+
+  private SearchCalls.Sketch sketch(long id, @Nullable Row row, Viewpoint view) {
+    Anchor anchor = Anchor.of(row, view.horizon());
+    if (row == null || anchor != Anchor.NONE) {
+      return new SearchCalls.Sketch(
+          id, anchor, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
+    }
+    Links referents = row.referents();
+    boolean allReferrers = row.referrers().isWhole();
+    return new SearchCalls.Sketch(
+        id, anchor, likeliestReferrers(row), allReferrers, referents.inline(), referents.isWhole());
+  }
+
+  private long[] likeliestReferrers(Row row) {
+    LongArrayList ordered = new LongArrayList();
+    LongConsumer offer =
+        referrer -> {
+          if (referrer != Row.NO_HINT && !ordered.contains(referrer)) {
+            ordered.add(referrer);
+          }
+        };
+    offer.accept(row.lead());
+    offer.accept(row.secondHint());
+    Arrays.stream(row.referrers().inline()).forEach(offer);
+    if (row.hint() == Row.NO_HINT && !row.referrers().isWhole()) {
+      Arrays.stream(index.referrers().list(row.id(), row.referrers(), 0, SAMPLE)).forEach(offer);
+    }
+    return ordered.toLongArray();
+  }
+
+  private SearchCalls.Followed follow(SearchCalls.Follow request) {
+    Reading reading = new Reading(replica, index, request.view());
+    return new LocalWalk(replica, reading, request, trails.open(request)).run(trails);
+  }
+
+  private Request.Done repair(SearchCalls.RepairHints request) {
+    for (int i = 0; i < request.ids().length; i++) {
+      index.repairHint(request.ids()[i], request.hints()[i]);
+    }
+    return new Request.Done();
+  }
+
+  private Request.Done forget(SearchCalls.Forget request) {
+    trails.forget(request.sweep());
+    return new Request.Done();
+  }
+}

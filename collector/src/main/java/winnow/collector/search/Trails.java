@@ -1,0 +1,65 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
+import winnow.model.IdSet;
+import winnow.runtime.Loop;
+
+/**
+ * What each flood has visited in this partition, so that it does not go over that again. Soft
+ * state: a flood that finds none only repeats some work.
+ *
+ * <p>A trail's name is good for one request and comes back only in the reply. So a trail never
+ * holds an id from a reply that was lost, or from a request that was delivered twice.
+ */
+final class Trails {
+  private static final long KEEP_MS = 20_000;
+
+  private static final class Trail {
+    final SearchCalls.Walker walker;
+    final IdSet visited = new IdSet();
+    final boolean claims;
+    long lastUsedMs;
+
+    Trail(SearchCalls.Follow request) {
+      walker = request.walker();
+      claims = request.along() == SearchCalls.Along.REFERRERS;
+    }
+  }
+
+  /** A trail while one request adds to it. */
+  record Open(long name, IdSet visited) {}
+
+  private final Loop loop;
+  private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
+
+  Trails(Loop loop) {
+    this.loop = loop;
+  }
+
+  Open open(SearchCalls.Follow request) {
+    Trail trail =
+        Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
+    trail.lastUsedMs = loop.millis();
+    long name = loop.random().nextLong(1, Long.MAX_VALUE);
+    trails.put(name, trail);
+    return new Open(name, trail.visited);
+  }
+
+  /** Whether an older sweep has walked toward the root through any of the ids. */
+  boolean claimed(SearchCalls.Walker walker, IdSet ids) {
+    return trails.values().stream()
+        .anyMatch(
+            trail ->
+                trail.claims && trail.walker.olderThan(walker) && trail.visited.intersects(ids));
+  }
+
+  void forget(long sweep) {
+    trails.values().removeIf(trail -> trail.walker.sweep() == sweep);
+  }
+
+  void expire() {
+    long now = loop.millis();
+    trails.values().removeIf(trail -> now - trail.lastUsedMs > KEEP_MS);
+  }
+}

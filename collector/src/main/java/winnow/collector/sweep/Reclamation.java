@@ -1,0 +1,209 @@
+package winnow.collector.sweep;
+
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.safety.Evidence;
+import winnow.collector.safety.Inquiry;
+import winnow.collector.safety.SafetyRule;
+import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
+import winnow.model.IdSet;
+import winnow.model.message.Outcome;
+import winnow.model.message.SweepStep;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Takes a set that a search found dead through condemn, seal and execute, sparing whatever turns
+ * out to be in use. Nothing is executed unless the {@link SafetyRule} holds under the seal.
+ */
+final class Reclamation {
+  private static final Logger LOG = LoggerFactory.getLogger(Reclamation.class);
+
+  /** How long commits may be kept waiting while the set is repaired. */
+  private static final long SEALED_REPAIR_MS = 40;
+
+  private static final long HELD_PAUSE_MS = 50;
+
+  /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
+  private static final int QUICK_WAITS = 4;
+
+  private static final long APPROVAL_PAUSE_MS = 1_000;
+
+  private final Scout scout;
+  private final Replica replica;
+  private final IdSet members;
+  private final Steps steps;
+  private final Inquiry inquiry;
+  private final Evidence evidence;
+
+  private Reclamation(Scout scout, IdSet members) {
+    this.scout = scout;
+    this.members = members;
+    replica = scout.replica();
+    steps = new Steps(replica, scout.sweep());
+    inquiry = new Inquiry(scout.copies(), replica.partitions(), scout.sweep());
+    evidence = inquiry.evidence();
+  }
+
+  /**
+   * Reclaims what it can of {@code members}, which it uses up. Returns false, having reclaimed
+   * nothing, if another sweep holds some of them.
+   *
+   * @param suspects gains the members that were spared because they were used
+   */
+  static boolean run(Scout scout, IdSet members, IdSet suspects) {
+    Reclamation reclamation = new Reclamation(scout, members);
+    try {
+      if (!reclamation.condemn()) {
+        return false;
+      }
+      reclamation.sealAndExecute();
+      suspects.addAll(reclamation.evidence.used());
+      return true;
+    } finally {
+      reclamation.steps.close();
+    }
+  }
+
+  private boolean condemn() {
+    for (IdSet rest = members.copy(); !rest.isEmpty(); ) {
+      IdSet chunk = rest.take(scout.limits().condemnIds());
+      if (!condemn(chunk)) {
+        return false;
+      }
+      inquiry.examine(chunk, now());
+    }
+    inquiry.awaitExamined();
+    return true;
+  }
+
+  /** The older of two sweeps waits and the younger gives way, so they cannot wait on each other. */
+  private boolean condemn(IdSet chunk) {
+    for (int waits = 0; scout.view().background() || waits <= QUICK_WAITS; waits++) {
+      Optional<Outcome.Reason> refusal =
+          steps.attempt(new SweepStep.Condemn(scout.startedAt(), chunk));
+      if (refusal.isEmpty()) {
+        return true;
+      }
+      switch (refusal.get()) {
+        case YOUNGER_HOLDS -> replica.loop().sleep(HELD_PAUSE_MS);
+        case OLDER_HOLDS -> {
+          return false;
+        }
+        default -> throw steps.refused(refusal.get());
+      }
+    }
+    return false;
+  }
+
+  private void sealAndExecute() {
+    boolean catchUp = scout.view().background();
+    while (true) {
+      while (catchUp && !members.isEmpty()) {
+        catchUp = repairUnsealed();
+      }
+      if (members.isEmpty()) {
+        return;
+      }
+      if (!steps.takeUnless(Outcome.Reason.AWAITS_APPROVAL, new SweepStep.Seal())) {
+        replica.loop().sleep(APPROVAL_PAUSE_MS);
+        catchUp = true;
+        continue;
+      }
+      Viewpoint sealed = now().inBackground(false);
+      inquiry.report(sealed);
+      IdSet unfit = unfit();
+      if (!unfit.isEmpty() && !repairSealed(unfit)) {
+        catchUp = true;
+      } else if (!members.isEmpty() && isSafe(!unfit.isEmpty()) && execute()) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the repair was long, so that more uses will have gathered behind it. */
+  private boolean repairUnsealed() {
+    long began = replica.loop().millis();
+    inquiry.report(now());
+    IdSet unfit = unfit();
+    if (unfit.isEmpty()) {
+      return false;
+    }
+    long before = members.size();
+    spare(withdraw(unfit, now().inBackground(unfit.size() > scout.limits().followRows())));
+    boolean large = before - members.size() > scout.limits().confirmRows();
+    return large && replica.loop().millis() - began > SEALED_REPAIR_MS;
+  }
+
+  /** Returns whether the seal was kept. */
+  private boolean repairSealed(IdSet unfit) {
+    Viewpoint sealed = now().inBackground(false);
+    Promise<IdSet> spared = replica.loop().fork(() -> withdraw(unfit, sealed));
+    boolean quick = spared.doneWithin(SEALED_REPAIR_MS);
+    if (!quick) {
+      steps.take(new SweepStep.Unseal());
+    }
+    spare(spared.await());
+    return quick;
+  }
+
+  /** The members that the evidence rules out. */
+  private IdSet unfit() {
+    IdSet unfit = evidence.used().and(members);
+    unfit.addAll(evidence.reclaimed().and(members));
+    return unfit;
+  }
+
+  /** Finds all that must be spared with the unfit, and has its rows read for the evidence. */
+  private IdSet withdraw(IdSet unfit, Viewpoint view) {
+    IdSet spared = Search.reach(scout.with(view), unfit, members);
+    for (IdSet rest = spared.copy(); !rest.isEmpty(); ) {
+      inquiry.withdraw(rest.take(scout.limits().condemnIds()), view);
+    }
+    return spared;
+  }
+
+  private void spare(IdSet spared) {
+    replica.counters().get("objects_spared").add(spared.size());
+    members.removeAll(spared);
+    while (!members.isEmpty() && !spared.isEmpty()) {
+      steps.take(new SweepStep.Spare(spared.take(scout.limits().condemnIds())));
+    }
+  }
+
+  /**
+   * If the seal lapsed during a repair, a spared object may have gained a reference that the report
+   * is too old to show as a use. So after a repair a breach means only "seal and look again".
+   */
+  private boolean isSafe(boolean repaired) {
+    Optional<String> breach = SafetyRule.breach(members, evidence);
+    if (breach.isPresent() && !repaired) {
+      replica.counters().get("safety_alarms").increment();
+      LOG.error(
+          "sweep {} was ended and deleted nothing, because {}. Its search is at fault; run an audit",
+          scout.sweep(),
+          breach.get());
+      throw new Unavailable("sweep " + scout.sweep() + " broke the safety rule");
+    }
+    return breach.isEmpty();
+  }
+
+  private boolean execute() {
+    var execute = new SweepStep.Execute(scout.view().horizon(), inquiry.bytes());
+    if (!steps.takeUnless(Outcome.Reason.NOT_SEALED, execute)) {
+      return false;
+    }
+    replica.counters().get("sweeps_executed").increment();
+    replica.counters().get("objects_swept").add(members.size());
+    return true;
+  }
+
+  /** Reads that see this sweep's newest record. */
+  private Viewpoint now() {
+    return scout.view().at(steps.last());
+  }
+}

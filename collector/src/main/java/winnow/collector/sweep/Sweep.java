@@ -1,0 +1,87 @@
+package winnow.collector.sweep;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.reading.Records;
+import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
+import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
+import winnow.runtime.Unavailable;
+
+/** One attempt at a job: confirm, extend, reclaim, and name the suspects. */
+final class Sweep {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
+  private static final int SUSPECTS_A_RECORD = 4_096;
+
+  private final Scout scout;
+  private final Job job;
+  private final Search search;
+
+  Sweep(Scout scout, Job job) {
+    this.scout = scout;
+    this.job = job;
+    search = new Search(scout);
+  }
+
+  /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
+  List<Job> run() {
+    try {
+      return job.thorough() ? thoroughly() : quickly();
+    } catch (Unavailable e) {
+      LOG.debug("sweep {} will be tried again: {}", scout.sweep(), e.getMessage());
+      count("sweeps_retried", 1);
+      return List.of(job.later(job.candidates()));
+    } finally {
+      search.dropClaims();
+    }
+  }
+
+  private List<Job> quickly() {
+    boolean alone = job.candidates().size() == 1;
+    IdSet undecided = search.confirm(job.candidates());
+    if (!search.extend(scout.limits().quickRows())) {
+      return alone ? List.of(job.thoroughly(job.candidates())) : job.split();
+    }
+    if (!settle(undecided)) {
+      return alone ? List.of(job.later(job.candidates())) : job.split();
+    }
+    return undecided.isEmpty() ? List.of() : List.of(job.thoroughly(undecided));
+  }
+
+  private List<Job> thoroughly() {
+    count("sweeps_thorough", 1);
+    IdSet parked = search.climb(job.candidates());
+    count("candidates_parked", parked.size());
+    search.extend(Long.MAX_VALUE);
+    if (!settle(parked)) {
+      return List.of(job.later(job.candidates()));
+    }
+    return parked.isEmpty() ? List.of() : List.of(job.later(parked));
+  }
+
+  /** Returns false if another sweep is in the way. */
+  private boolean settle(IdSet unsettled) {
+    IdSet suspects = search.suspects();
+    long kept = job.candidates().without(search.members()).without(unsettled).size();
+    if (!search.members().isEmpty() && !Reclamation.run(scout, search.members(), suspects)) {
+      count("sweeps_blocked", 1);
+      return false;
+    }
+    suspect(suspects);
+    count("candidates_kept", kept);
+    return true;
+  }
+
+  private void suspect(IdSet suspects) {
+    while (!suspects.isEmpty()) {
+      var record = new CollectorRecord.Suspect(suspects.take(SUSPECTS_A_RECORD));
+      Records.submit(scout.replica(), record);
+    }
+  }
+
+  private void count(String counter, long amount) {
+    scout.replica().counters().get(counter).add(amount);
+  }
+}

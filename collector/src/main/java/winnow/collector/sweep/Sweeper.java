@@ -1,0 +1,129 @@
+package winnow.collector.sweep;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.Limits;
+import winnow.collector.reading.Copies;
+import winnow.collector.reading.Records;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Scout;
+import winnow.collector.search.Stamps;
+import winnow.model.log.CollectorRecord;
+import winnow.replica.Replica;
+
+/**
+ * Runs a partition's sweeps while this copy leads it, and saves the cursor behind them.
+ *
+ * <p>Quick and thorough sweeps have separate lanes, so that a long one holds up no small one.
+ */
+public final class Sweeper {
+  /** Candidates gather this long, so that sweeps cost the ledger a few records a second. */
+  private static final long GATHER_MS = 200;
+
+  private static final long CURSOR_MS = 1_000;
+  private static final int SWEEPS_A_LANE = 4;
+
+  /** With this many jobs unsettled, further candidates stay on disk. */
+  private static final int MOST_TASKS = 2_048;
+
+  private static final class Lane {
+    final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
+    int running;
+  }
+
+  private final Replica replica;
+  private final CandidateQueue queue;
+  private final Copies copies;
+  private final Limits limits;
+  private final Stamps stamps = new Stamps();
+  private final Backlog backlog;
+  private final Lane quick = new Lane();
+  private final Lane thorough = new Lane();
+  private int tasks;
+
+  public Sweeper(Replica replica, CandidateQueue queue, Copies copies, Limits limits) {
+    this.replica = replica;
+    this.queue = queue;
+    this.copies = copies;
+    this.limits = limits;
+    backlog = new Backlog(queue, limits.sweepCandidates());
+    replica.loop().repeat(GATHER_MS, this::gather);
+    replica.loop().repeat(CURSOR_MS, this::saveCursor);
+  }
+
+  /** The log's clock when the oldest unsettled candidate fell due. */
+  public long settledMs() {
+    return backlog.settledMs();
+  }
+
+  private boolean maySweep() {
+    return replica.leads() && !replica.paused();
+  }
+
+  private void gather() {
+    while (maySweep() && quick.waiting.isEmpty() && tasks < MOST_TASKS) {
+      List<Backlog.Task> taken = backlog.take();
+      taken.forEach(this::schedule);
+      if (taken.isEmpty()) {
+        break;
+      }
+    }
+    startSweeps(quick);
+    startSweeps(thorough);
+  }
+
+  private void schedule(Backlog.Task task) {
+    tasks++;
+    Lane lane = task.job().thorough() ? thorough : quick;
+    Runnable enter =
+        () -> {
+          lane.waiting.add(task);
+          startSweeps(lane);
+        };
+    long delay = task.job().delayMs();
+    if (delay == 0) {
+      enter.run();
+    } else {
+      replica.loop().after(replica.loop().random().nextLong(delay, 2 * delay), enter);
+    }
+  }
+
+  private void startSweeps(Lane lane) {
+    while (maySweep() && lane.running < SWEEPS_A_LANE && !lane.waiting.isEmpty()) {
+      Backlog.Task task = lane.waiting.remove();
+      lane.running++;
+      replica.loop().spawn(() -> run(lane, task));
+    }
+  }
+
+  private void run(Lane lane, Backlog.Task task) {
+    List<Job> leftOver = new Sweep(scout(task), task.job()).run();
+    lane.running--;
+    tasks--;
+    backlog.finish(task, leftOver).forEach(this::schedule);
+    startSweeps(lane);
+    if (backlog.isBehind(replica.time().clockMs() - GATHER_MS)) {
+      gather();
+    }
+  }
+
+  /** A sweep starts at the replica's position P, and its horizon is the floor there. */
+  private Scout scout(Backlog.Task task) {
+    Job job = task.job();
+    Viewpoint view =
+        new Viewpoint(
+            replica.position(), replica.time().floor(), job.thorough(), task.ticket().dueMs);
+    long sweep = replica.loop().random().nextLong(1, Long.MAX_VALUE);
+    return new Scout(
+        replica, copies, stamps, limits, view, sweep, task.ticket().after, job.queuedAt());
+  }
+
+  private void saveCursor() {
+    long position = backlog.settledThrough();
+    if (queue.hasDueThrough(position)) {
+      var cursor = new CollectorRecord.Cursor(replica.partition(), position);
+      replica.awaitPosition(Records.submit(replica, cursor));
+    }
+  }
+}
