@@ -15,6 +15,7 @@ final class Purge {
   private static final int BULK_IDS = 1_024;
 
   private static final int PAGES_A_SLICE = 128;
+  private static final long GATHER_MS = 250;
 
   private final Replica replica;
   private final Contents contents;
@@ -46,14 +47,21 @@ final class Purge {
     return Math.min(everyday.settledMs(nowMs), bulk.settledMs(nowMs));
   }
 
+  /** Small items are done together, because the budget counts slices, however little they hold. */
   private void turn(Backlog<IdSet> backlog) {
-    Backlog.Item<IdSet> item = backlog.get(0);
-    long[] ids = item.work().toArray();
-    for (int next = 0; next < ids.length; ) {
-      next = slice(ids, next, item.dueMs());
-      replica.pace(replica.time().clockMs() - item.dueMs());
+    long dueMs = backlog.get(0).dueMs();
+    replica.loop().sleep(Math.max(0, GATHER_MS - (replica.time().clockMs() - dueMs)));
+    IdSet gathered = new IdSet();
+    int items = 0;
+    while (items < backlog.size() && gathered.size() < BULK_IDS) {
+      gathered.addAll(backlog.get(items++).work());
     }
-    backlog.removeOldest(1);
+    long[] ids = gathered.toArray();
+    for (int next = 0; next < ids.length; ) {
+      next = slice(ids, next, dueMs);
+      replica.pace(replica.time().clockMs() - dueMs);
+    }
+    backlog.removeOldest(items);
   }
 
   /** A header and its body go in one step, so an item that a crash cut short can be done again. */
