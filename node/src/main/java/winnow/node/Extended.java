@@ -1,0 +1,33 @@
+package winnow.node;
+
+import java.util.function.Consumer;
+import winnow.model.Role;
+import winnow.model.log.LogRecord;
+import winnow.replica.PartitionState;
+import winnow.replica.Replica;
+import winnow.replica.ReplicaKind;
+
+/** A kind of replica with more services on each copy, from modules that the kind may not know. */
+record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements ReplicaKind<S> {
+  @Override
+  public Role role() {
+    return kind.role();
+  }
+
+  @Override
+  public Class<S> shareType() {
+    return kind.shareType();
+  }
+
+  @Override
+  public void split(LogRecord record, int partitions, Shares<S> shares) {
+    kind.split(record, partitions, shares);
+  }
+
+  @Override
+  public PartitionState<S> open(Replica replica) {
+    PartitionState<S> state = kind.open(replica);
+    attach.accept(replica);
+    return state;
+  }
+}

@@ -1,0 +1,92 @@
+package winnow.node;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import winnow.audit.Auditor;
+import winnow.audit.IndexWitness;
+import winnow.audit.StoreWitness;
+import winnow.collector.IndexKind;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Gateway;
+import winnow.database.ledger.Consensus;
+import winnow.database.ledger.Founding;
+import winnow.database.ledger.LedgerMember;
+import winnow.database.store.StoreKind;
+import winnow.model.message.Heartbeat;
+import winnow.replica.Membership;
+import winnow.replica.Peers;
+import winnow.replica.ReplicaKind;
+import winnow.replica.Replicas;
+import winnow.replica.stream.Feed;
+import winnow.replica.stream.Relay;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/** Starts each role on a host. Servers and the simulator both come through here. */
+public final class Roles {
+  private Roles() {}
+
+  public static void startLedger(
+      Host host,
+      Peers peers,
+      Founding founding,
+      BiFunction<Loop, Network, Consensus> newConsensus) {
+    Membership membership = new Membership(host, peers);
+    membership.ready(false);
+    Loop loop = host.newLoop("ledger");
+    Network network = host.network(loop);
+    Consensus consensus = newConsensus.apply(loop, network);
+    loop.execute(
+        () -> {
+          LedgerMember.start(
+              loop,
+              network,
+              host.disk(),
+              consensus,
+              peers,
+              founding,
+              history -> Feed.serve(host, membership, kinds(), history));
+          loop.repeat(Heartbeat.INTERVAL_MS, () -> membership.ready(consensus.proven()));
+        });
+  }
+
+  public static void startRelay(Host host, Peers peers) {
+    Relay.start(host, new Membership(host, peers), kinds());
+  }
+
+  public static void startStore(Host host, Peers peers) {
+    Replicas.start(
+        host,
+        new Membership(host, peers),
+        new Extended<>(new StoreKind(), replica -> StoreWitness.attach(replica, StoreKind::view)));
+  }
+
+  public static void startCollector(Host host, Peers peers) {
+    Membership membership = new Membership(host, peers);
+    Replicas.start(
+        host,
+        membership,
+        new Extended<>(new IndexKind(), replica -> IndexWitness.attach(replica, IndexKind::view)));
+    Loop loop = host.newLoop("audit");
+    loop.execute(
+        () -> Auditor.start(loop, host.network(loop), membership.cluster(loop), peers.self()));
+  }
+
+  /** Returns one database for each of the host's lanes. */
+  public static List<Database> startGateway(Host host, Peers peers) {
+    Membership membership = new Membership(host, peers);
+    return IntStream.range(0, host.lanes())
+        .<Database>mapToObj(
+            lane -> {
+              Loop loop = host.newLoop("gateway-" + lane);
+              return new Gateway(loop, host.network(loop), membership.cluster(loop));
+            })
+        .toList();
+  }
+
+  private static List<ReplicaKind<?>> kinds() {
+    return List.of(new StoreKind(), new IndexKind());
+  }
+}
