@@ -29,6 +29,7 @@ import winnow.server.node.Durations;
     subcommands = {
       UpCommand.class,
       DownCommand.class,
+      NodeCommand.class,
       StatusCommand.class,
       AuditCommand.class,
       RelinkCommand.class,

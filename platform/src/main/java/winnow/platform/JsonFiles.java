@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -35,23 +34,17 @@ public final class JsonFiles {
 
   /** Replaces the file durably. A reader, or a restart, sees the old content or the new. */
   public static void write(Path file, Object value) {
-    Path folder = file.toAbsolutePath().resolveSibling(".");
+    Path folder = Folders.parent(file);
     try {
       // A temporary file is born with mode 600.
       Path next = Files.createTempFile(folder, "." + file.getFileName(), ".tmp");
       Files.writeString(
           next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
-      sync(next);
+      Folders.sync(next);
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-      sync(folder);
+      Folders.sync(folder);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

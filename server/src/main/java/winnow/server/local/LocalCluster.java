@@ -21,6 +21,7 @@ import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Secret;
 import winnow.server.node.Durations;
+import winnow.server.node.NodeFolder;
 import winnow.server.node.NodeSettings;
 
 /**
@@ -212,16 +213,19 @@ public final class LocalCluster {
     return Layout.found(options, port);
   }
 
-  /** Writes nothing until every setting and port has been checked. Returns all that run. */
+  /** Starts nothing until every setting, port and folder has been checked. Returns all that run. */
   private Map<String, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
     Map<String, ProcessHandle> running = processes.running(layout);
     List<Layout.Slot> missing =
         wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
-    missing.forEach(slot -> Ports.requireFree(NodeSettings.parse(layout.settings(dir, slot))));
+    List<NodeSettings> nodes =
+        missing.stream().map(slot -> NodeSettings.parse(layout.settings(dir, slot))).toList();
+    nodes.forEach(Ports::requireFree);
 
     Path secretFile = dir.resolve(Secret.FILE);
     boolean hasSecret = Files.exists(secretFile) || Files.exists(dir.resolve(Layout.FILE));
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
+    nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
     missing.forEach(slot -> running.put(slot.name(), processes.start(layout, slot)));
     ClusterFile.publish(dir, layout, secret, running);

@@ -1,8 +1,10 @@
 package winnow.server.node;
 
+import com.google.common.collect.ImmutableMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +44,30 @@ public record NodeSettings(
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:-]{1,100}");
 
+  /** Each setting's name and meaning. The first five have no default. */
+  public static Map<String, String> help() {
+    return ImmutableMap.<String, String>builder()
+        .put("role", "ledger, relay, store, collector or gateway.")
+        .put("dir", "The node's own folder.")
+        .put("address", "HOST:PORT for other nodes. A ledger member also takes the next port.")
+        .put("ledgers", "The ledger members' addresses, with commas, in the same order everywhere.")
+        .put("secret", "The file that 'winnow credentials' made.")
+        .put("name", "How the status names it (its role and address).")
+        .put("rack", "Copies go to different racks (its host).")
+        .put("http", "A gateway's HOST:PORT for clients (its host, port 7400).")
+        .put("public-names", "More host names for a gateway's certificate, with commas.")
+        .put("cores", "Cores to plan for (all).")
+        .put(
+            "memory-mib",
+            "Memory to plan for (a third of the machine's for a store or collector, else two thirds).")
+        .put("log", "The log file (logs/node.log in its folder).")
+        .put("partitions", "For the ledger of a new database: how many partitions (64).")
+        .put("grace", "Likewise: the grace window (10m).")
+        .put("stores", "Likewise: the stores to wait for before placing partitions (3).")
+        .put("collectors", "Likewise: the collectors to wait for (3).")
+        .buildOrThrow();
+  }
+
   public static NodeSettings parse(Map<String, String> text) {
     Given given = new Given(new TreeMap<>(text));
     Role role = given.required("role", NodeSettings::role);
@@ -70,6 +96,10 @@ public record NodeSettings(
             given.optional("collectors", between(1, 10_000), 3));
     given.refuseRest();
     settings.checkLedgers();
+    if (address.resolve().isAnyLocalAddress()) {
+      throw new SetupFailure(
+          "other nodes cannot reach " + address + ". Give this machine's own address.");
+    }
     return settings;
   }
 
@@ -86,6 +116,12 @@ public record NodeSettings(
     if (ledgers.isEmpty() || Set.copyOf(ledgers).size() < ledgers.size()) {
       throw new SetupFailure("ledgers must give the address of each ledger member once.");
     }
+    if (ledgers.size() % 2 == 0) {
+      throw new SetupFailure(
+          "the ledger needs an odd number of members, such as 3 or 5, and not "
+              + ledgers.size()
+              + ".");
+    }
     if (role == Role.LEDGER && !ledgers.contains(address)) {
       throw new SetupFailure(
           "a ledger member's address must be among the ledgers, but %s is not in %s."
@@ -98,7 +134,7 @@ public record NodeSettings(
     if (!words.contains(word)) {
       throw new IllegalArgumentException("'" + word + "' is not one of " + words);
     }
-    return Role.values()[words.indexOf(word)];
+    return Role.valueOf(word.toUpperCase(Locale.ROOT));
   }
 
   private static String name(String text) {

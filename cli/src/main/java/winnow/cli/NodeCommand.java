@@ -1,0 +1,79 @@
+package winnow.cli;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import winnow.platform.Libc;
+import winnow.platform.SetupFailure;
+import winnow.server.node.NodeJvm;
+import winnow.server.node.NodeSettings;
+
+/** Becomes a node: this JVM is replaced by one with the heap and collector that the role needs. */
+@Command(
+    name = "node",
+    sortOptions = false,
+    modelTransformer = NodeCommand.SettingsAsOptions.class,
+    description = "Runs one node of a cluster, in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Lines such as 'role = store'. Flags override them.")
+  @Nullable Path config;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, String> text = config == null ? new TreeMap<>() : read(config);
+    for (String key : NodeSettings.help().keySet()) {
+      String value = spec.findOption("--" + key).getValue();
+      if (value != null) {
+        text.put(key, value);
+      }
+    }
+    Libc.exec(NodeJvm.command(text));
+    return 1;
+  }
+
+  private static Map<String, String> read(Path file) {
+    Properties lines = new Properties();
+    try {
+      // Editors on Windows start a file with a byte order mark.
+      lines.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+    } catch (IOException e) {
+      throw new SetupFailure("cannot read the settings in " + file + ": " + e, e);
+    }
+    Map<String, String> text = new TreeMap<>();
+    lines.stringPropertyNames().forEach(key -> text.put(key, lines.getProperty(key)));
+    return text;
+  }
+
+  static final class SettingsAsOptions implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      NodeSettings.help()
+          .forEach(
+              (key, help) ->
+                  command.addOption(
+                      OptionSpec.builder("--" + key)
+                          .type(String.class)
+                          .paramLabel("VALUE")
+                          .description(help)
+                          .build()));
+      return command;
+    }
+  }
+}

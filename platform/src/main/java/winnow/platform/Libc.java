@@ -1,0 +1,91 @@
+package winnow.platform;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The few Linux system calls that Java has no method for. */
+public final class Libc {
+  private static final int O_WRONLY = 1;
+  private static final int KEEP_SIZE_AND_PUNCH_HOLE = 0x01 | 0x02;
+  private static final int EINTR = 4;
+
+  private static final Call OPEN = new Call("open", ADDRESS, JAVA_INT);
+  private static final Call FALLOCATE =
+      new Call("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final Call CLOSE = new Call("close", JAVA_INT);
+
+  private Libc() {}
+
+  /** A channel hides its descriptor, so this opens another. An fsync of either covers the file. */
+  public static void punchHole(Path file, long offset, long length) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_WRONLY);
+      try {
+        FALLOCATE.make(arena, descriptor, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
+      } finally {
+        CLOSE.make(arena, descriptor);
+      }
+    }
+  }
+
+  /** Replaces this process with the command. The pid stays. Returns only by throwing. */
+  public static void exec(List<String> command) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment words = arena.allocate(ADDRESS, command.size() + 1L);
+      for (int i = 0; i < command.size(); i++) {
+        words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
+      }
+      new Call("execv", ADDRESS, ADDRESS).make(arena, words.getAtIndex(ADDRESS, 0), words);
+    }
+  }
+
+  /** A function that returns an int, which is negative if it failed and set errno. */
+  private static final class Call {
+    private final String name;
+    private final MethodHandle function;
+
+    Call(String name, MemoryLayout... parameters) {
+      this.name = name;
+      Linker linker = Linker.nativeLinker();
+      function =
+          linker
+              .downcallHandle(
+                  linker.defaultLookup().findOrThrow(name),
+                  FunctionDescriptor.of(JAVA_INT, parameters),
+                  Linker.Option.captureCallState("errno"))
+              .asSpreader(Object[].class, parameters.length);
+    }
+
+    int make(Arena arena, Object... arguments) throws IOException {
+      MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
+      while (true) {
+        int result = invoke(errno, arguments);
+        if (result >= 0) {
+          return result;
+        }
+        if (errno.get(JAVA_INT, 0) != EINTR) {
+          throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
+        }
+      }
+    }
+
+    private int invoke(MemorySegment errno, Object[] arguments) {
+      try {
+        return (int) function.invokeExact(errno, arguments);
+      } catch (Throwable e) {
+        throw new LinkageError("cannot call " + name, e);
+      }
+    }
+  }
+}

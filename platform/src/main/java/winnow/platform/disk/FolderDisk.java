@@ -1,0 +1,168 @@
+package winnow.platform.disk;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import winnow.platform.Folders;
+import winnow.platform.SetupFailure;
+import winnow.runtime.DataFile;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
+
+/** A node's tables and files, under {@code data} in its folder. */
+public final class FolderDisk implements Disk, AutoCloseable {
+  private static final int FLUSH_SECONDS = 10;
+
+  private interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  private final Path root;
+  private final Path trash;
+  private final FileStore device;
+  private final Supplier<Rocks> rocks;
+  private final Set<RocksTable> tables = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService flusher;
+  private volatile boolean rocksLoaded;
+  private long second;
+
+  public FolderDisk(Path folder, long tablesBytes, ThreadFactory threads) {
+    root = folder.toAbsolutePath().normalize().resolve("data");
+    trash = root.resolveSibling("trash");
+    try {
+      Folders.create(root);
+      if (Files.exists(trash)) {
+        MoreFiles.deleteRecursively(trash);
+      }
+      Folders.create(trash);
+      device = Files.getFileStore(root);
+    } catch (IOException e) {
+      throw new SetupFailure("cannot use the folder " + folder + ": " + e, e);
+    }
+    // Gateways and relays have no tables, and never load RocksDB.
+    rocks = Suppliers.memoize(() -> new Rocks(tablesBytes));
+    flusher = Executors.newSingleThreadScheduledExecutor(threads);
+    var _ = flusher.scheduleWithFixedDelay(this::flushSome, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public KeyValues openKeyValues(String path) {
+    Path folder = resolve(path);
+    return attempt(
+        "open",
+        folder,
+        () -> {
+          Folders.create(folder);
+          rocksLoaded = true;
+          RocksTable table = new RocksTable(folder, rocks.get().options(), tables::remove);
+          tables.add(table);
+          return table;
+        });
+  }
+
+  @Override
+  public DataFile openFile(String path) {
+    Path file = resolve(path);
+    return attempt(
+        "open",
+        file,
+        () -> {
+          Folders.create(Folders.parent(file));
+          SparseFile opened = new SparseFile(file);
+          // Whoever created an empty file may have been killed before it made the name durable.
+          if (opened.size() == 0) {
+            opened.sync();
+            Folders.sync(Folders.parent(file));
+          }
+          return opened;
+        });
+  }
+
+  @Override
+  public List<String> list(String path) {
+    String[] names = resolve(path).toFile().list();
+    if (names == null && Files.isDirectory(resolve(path))) {
+      throw new UncheckedIOException(new IOException("cannot list " + resolve(path)));
+    }
+    return names == null ? List.of() : Stream.of(names).sorted().toList();
+  }
+
+  /** It is renamed away first, so no crash leaves half a table that might pass for a whole one. */
+  @Override
+  public void delete(String path) {
+    Path doomed = resolve(path);
+    if (!Files.exists(doomed)) {
+      return;
+    }
+    attempt(
+        "delete",
+        doomed,
+        () -> {
+          Path moved = trash.resolve(UUID.randomUUID().toString());
+          Files.move(doomed, moved, StandardCopyOption.ATOMIC_MOVE);
+          Folders.sync(Folders.parent(doomed));
+          MoreFiles.deleteRecursively(moved);
+          return moved;
+        });
+  }
+
+  @Override
+  public long freeBytes() {
+    return attempt("measure", root, device::getUsableSpace);
+  }
+
+  @Override
+  public long totalBytes() {
+    return attempt("measure", root, device::getTotalSpace);
+  }
+
+  @Override
+  public void close() {
+    flusher.close();
+    tables.forEach(RocksTable::close);
+    if (rocksLoaded) {
+      rocks.get().close();
+    }
+  }
+
+  /** Each table has its own second, so that their flushes do not all meet at the disk. */
+  private void flushSome() {
+    second++;
+    for (RocksTable table : tables) {
+      if (Math.floorMod(table.hashCode() + second, FLUSH_SECONDS) == 0) {
+        table.flushRecent();
+      }
+    }
+  }
+
+  private Path resolve(String path) {
+    Path resolved = root.resolve(path).normalize();
+    if (!resolved.startsWith(root)) {
+      throw new IllegalArgumentException(path + " is outside the node's folder");
+    }
+    return resolved;
+  }
+
+  private static <T> T attempt(String verb, Path path, Operation<T> operation) {
+    try {
+      return operation.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot " + verb + " " + path + ": " + e, e);
+    }
+  }
+}

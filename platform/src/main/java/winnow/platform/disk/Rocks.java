@@ -1,0 +1,118 @@
+package winnow.platform.disk;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBufferManager;
+
+/** RocksDB's settings for the tens of tables in one node, and the memory that they all share. */
+final class Rocks implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  static {
+    loadLibrary();
+  }
+
+  private final Cache cache;
+  private final WriteBufferManager writeBuffers;
+  private final Filter bloom = new BloomFilter(10);
+  private final Options options = new Options();
+
+  Rocks(long memoryBytes) {
+    cache = new LRUCache(memoryBytes, 4, false, 0.3);
+    // Write buffers are charged to the cache, so the one figure bounds both.
+    writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
+    options
+        .setCreateIfMissing(true)
+        // A log that power loss tore ends at its last whole write. The table is then a true past
+        // state, and a replica that is behind catches up.
+        .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        .setMaxFileOpeningThreads(2);
+    boundMemory();
+    boundSpace();
+  }
+
+  Options options() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    bloom.close();
+    writeBuffers.close();
+    cache.close();
+  }
+
+  /** Indexes and filters live in the cache too, in pieces, so memory does not grow with data. */
+  private void boundMemory() {
+    options
+        .setWriteBufferManager(writeBuffers)
+        .setWriteBufferSize(32 * MIB)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(MIB / 4)
+        .setMemtablePrefixBloomSizeRatio(0.01)
+        .setMemtableWholeKeyFiltering(true)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(bloom)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  private void boundSpace() {
+    options
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTargetFileSizeBase(16 * MIB)
+        .setMaxBytesForLevelBase(64 * MIB)
+        .setAllowFAllocate(false)
+        .setManifestPreallocationSize(0)
+        .setMaxManifestFileSize(MIB / 4)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(1)
+        .setMaxLogFileSize(MIB / 8)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+    // A file is compacted as soon as it is written if deletions are a third of it, or most of a
+    // stretch that would slow a scan.
+    options.setTablePropertiesCollectorFactory(
+        List.of(
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                20_000, 15_000, 0.33)));
+  }
+
+  /** RocksDB would unpack its library and remove it at exit, which a killed node never reaches. */
+  private static void loadLibrary() {
+    try {
+      Path folder = Files.createTempDirectory("winnow-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+        RocksDB.loadLibrary();
+      } finally {
+        MoreFiles.deleteRecursively(folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack RocksDB into the temporary folder", e);
+    }
+  }
+}

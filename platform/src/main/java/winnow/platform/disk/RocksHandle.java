@@ -1,0 +1,99 @@
+package winnow.platform.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import winnow.runtime.Damaged;
+import winnow.runtime.Unavailable;
+
+/** An open RocksDB that any thread may use, or close, at any time. */
+final class RocksHandle {
+  /** A call into RocksDB. */
+  interface Use<T extends @Nullable Object> {
+    T on(RocksDB db) throws RocksDBException;
+  }
+
+  private final Path folder;
+  private final RocksDB db;
+  private final Gate gate;
+  private final Set<Part> parts = ConcurrentHashMap.newKeySet();
+  private volatile boolean closing;
+
+  RocksHandle(Path folder, Options options) {
+    this.folder = folder;
+    gate = new Gate("the table in " + folder);
+    try {
+      db = RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  <T extends @Nullable Object> T use(Use<T> use) {
+    return gate.pass(() -> call(use));
+  }
+
+  void close() {
+    closing = true;
+    // A long compaction would keep the gate from closing.
+    gate.ifOpen(() -> db.cancelAllBackgroundWork(false));
+    gate.close(
+        () -> {
+          parts.forEach(Part::release);
+          db.close();
+        });
+  }
+
+  private <T extends @Nullable Object> T call(Use<T> use) {
+    try {
+      return use.on(db);
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  private RuntimeException translate(RocksDBException failure) {
+    String message = "the table in " + folder + ": " + failure.getMessage();
+    if (closing) {
+      return new Unavailable("closed " + message);
+    }
+    Status status = failure.getStatus();
+    boolean damaged =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || message.contains("No such file");
+    return damaged
+        ? new Damaged("damage in " + message, failure)
+        : new UncheckedIOException("cannot use " + message, new IOException(failure));
+  }
+
+  /** A snapshot or an iterator, which must be freed before its database. Made inside a use. */
+  final class Part {
+    private final Gate own = new Gate("this snapshot or scan");
+    private final Runnable free;
+
+    Part(Runnable free) {
+      this.free = free;
+      parts.add(this);
+    }
+
+    <T extends @Nullable Object> T use(Use<T> use) {
+      return gate.pass(() -> own.pass(() -> call(use)));
+    }
+
+    void close() {
+      gate.ifOpen(this::release);
+    }
+
+    private void release() {
+      own.close(free);
+      parts.remove(this);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package winnow.platform.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import winnow.platform.Libc;
+import winnow.runtime.DataFile;
+import winnow.runtime.Unavailable;
+
+/** A file with holes. Nothing may interrupt a thread that uses it, since that would close it. */
+final class SparseFile implements DataFile {
+  /** The JDK copies each transfer through a native buffer that its thread then keeps. */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  private interface Operation {
+    long run() throws IOException;
+  }
+
+  private final Path path;
+  private final FileChannel channel;
+
+  SparseFile(Path path) throws IOException {
+    this.path = path;
+    channel =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public long size() {
+    return attempt("measure", channel::size);
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer bytes) {
+    long origin = offset - bytes.position();
+    while (bytes.hasRemaining()) {
+      int at = bytes.position();
+      ByteBuffer piece = bytes.slice(at, Math.min(bytes.remaining(), TRANSFER_BYTES));
+      bytes.position(at + (int) attempt("write", () -> channel.write(piece, origin + at)));
+    }
+  }
+
+  @Override
+  public byte[] read(long offset, int length) {
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
+      long at = offset + done;
+      ByteBuffer piece = ByteBuffer.wrap(bytes, done, Math.min(length - done, TRANSFER_BYTES));
+      int count = (int) attempt("read", () -> channel.read(piece, at));
+      if (count < 0) {
+        break;
+      }
+      done += count;
+    }
+    return bytes;
+  }
+
+  @Override
+  public void punch(long offset, long length) {
+    attempt(
+        "punch a hole in",
+        () -> {
+          // Asking for the size also fails if the file is closed.
+          if (channel.size() > offset && length > 0) {
+            Libc.punchHole(path, offset, length);
+          }
+          return 0;
+        });
+  }
+
+  @Override
+  public void truncate(long size) {
+    // A channel only ever shortens its file.
+    if (attempt("truncate", () -> channel.truncate(size).size()) < size) {
+      write(size - 1, ByteBuffer.allocate(1));
+    }
+  }
+
+  @Override
+  public void sync() {
+    attempt(
+        "fsync",
+        () -> {
+          channel.force(true);
+          return 0;
+        });
+  }
+
+  @Override
+  public void close() {
+    attempt(
+        "close",
+        () -> {
+          channel.close();
+          return 0;
+        });
+  }
+
+  private long attempt(String verb, Operation operation) {
+    try {
+      return operation.run();
+    } catch (ClosedChannelException e) {
+      throw new Unavailable(path + " is closed");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot " + verb + " " + path + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package winnow.platform.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.model.codec.Malformed;
+import winnow.runtime.Network;
+
+/**
+ * The wire format. A message travels as one or more frames, between which those of other messages
+ * may come: length (4), kind (1), call (8), type (8), partition (4), the whole body's length (4),
+ * then the next piece of the body. An instance joins one connection's frames into messages.
+ */
+final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
+  static final int PIECE_BYTES = 64 << 10;
+
+  private static final int HEADER_BYTES = 25;
+  private static final List<Message.Kind> KINDS = List.of(Message.Kind.values());
+
+  private final Map<Long, ByteBuffer> unfinished = new HashMap<>();
+
+  /** Cuts a stream into frames, and refuses at once a length that no frame has. */
+  static ChannelHandler splitter() {
+    return new LengthFieldBasedFrameDecoder(
+        Integer.BYTES + HEADER_BYTES + PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  /** Writes the frame whose piece starts at {@code from}, and returns where the next starts. */
+  static int write(ByteBuf out, Message message, int from) {
+    int length = Math.min(PIECE_BYTES, message.body().length - from);
+    out.writeInt(HEADER_BYTES + length)
+        .writeByte(KINDS.indexOf(message.kind()))
+        .writeLong(message.call())
+        .writeLong(message.type())
+        .writeInt(message.partition())
+        .writeInt(message.body().length)
+        .writeBytes(message.body(), from, length);
+    return from + length;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    Message.Kind kind = KINDS.get(frame.readByte());
+    long call = frame.readLong();
+    long type = frame.readLong();
+    int partition = frame.readInt();
+    int length = frame.readInt();
+    if (length < frame.readableBytes() || length > Network.MAX_MESSAGE_BYTES) {
+      throw new Malformed("a frame claims a body of " + length + " bytes");
+    }
+    boolean whole = length == frame.readableBytes();
+    ByteBuffer body =
+        whole
+            ? ByteBuffer.allocate(length)
+            : unfinished.computeIfAbsent(call, _ -> ByteBuffer.allocate(length));
+    frame.readBytes(body.limit(body.position() + frame.readableBytes()));
+    if (body.position() == body.capacity()) {
+      if (!whole) {
+        unfinished.remove(call);
+      }
+      context.fireChannelRead(new Message(kind, call, type, partition, array(body)));
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated here, whole.
+  private static byte[] array(ByteBuffer body) {
+    return body.array();
+  }
+}

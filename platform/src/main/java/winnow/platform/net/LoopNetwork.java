@@ -1,0 +1,176 @@
+package winnow.platform.net;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Malformed;
+import winnow.model.message.Request;
+import winnow.runtime.Counters;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** One loop's calls and handlers. It does the encoding and decoding; socket threads move bytes. */
+final class LoopNetwork implements Network {
+  /** Decoding more than this would hold up the loop, so another thread does it. */
+  private static final int INLINE_DECODE_BYTES = 1 << 20;
+
+  /** Requests are refused while the loop has yet to start on this much. */
+  private static final long BACKLOG_BYTES = 128 << 20;
+
+  private final Loop loop;
+  private final Routes routes;
+  private final Function<String, Link> links;
+  private final LongSupplier callNumbers;
+  private final LongAdder calls;
+  private final LongAdder bytesSent;
+  private final AtomicLong backlog = new AtomicLong();
+
+  LoopNetwork(
+      Loop loop,
+      Routes routes,
+      Function<String, Link> links,
+      LongSupplier callNumbers,
+      Counters counters) {
+    this.loop = loop;
+    this.routes = routes;
+    this.links = links;
+    this.callNumbers = callNumbers;
+    calls = counters.get("network_calls");
+    bytesSent = counters.get("network_bytes_sent");
+  }
+
+  @Override
+  public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
+    RequestType type = RequestType.of(request.getClass());
+    long call = callNumbers.getAsLong();
+    Link link = links.apply(address);
+    Promise<R> result = new Promise<>();
+    Loop.Timer timeout =
+        loop.after(
+            timeoutMillis,
+            () -> {
+              link.abandon(call);
+              result.fail(
+                  new Unavailable(
+                      address + " did not answer " + type.name() + " in " + timeoutMillis + " ms"));
+            });
+    calls.increment();
+    link.send(
+        new Message(
+            Message.Kind.REQUEST,
+            call,
+            type.id(),
+            request.partition(),
+            encode(type.request(), request)),
+        answer ->
+            loop.execute(
+                () -> {
+                  timeout.cancel();
+                  settle(result, type, answer);
+                }));
+    return result;
+  }
+
+  @SuppressWarnings("unchecked") // The reply's codec was derived from R.
+  private <R> void settle(Promise<R> result, RequestType type, Message answer) {
+    if (answer.kind() != Message.Kind.REPLY) {
+      result.fail(new Unavailable(answer.reason()));
+      return;
+    }
+    Runnable completion =
+        () -> {
+          R reply;
+          try {
+            reply = (R) decode(type.reply(), answer);
+          } catch (Unavailable e) {
+            result.fail(e);
+            return;
+          }
+          result.complete(reply);
+        };
+    if (isLarge(answer)) {
+      loop.spawn(completion);
+    } else {
+      completion.run();
+    }
+  }
+
+  @Override
+  public <Q extends Request<R>, R> Binding serve(
+      Class<Q> type, int partition, Function<Q, R> handler) {
+    Service service =
+        new Service(RequestType.of(type), request -> handler.apply(type.cast(request)));
+    Binding route = routes.add(service.type, partition, service);
+    return () -> {
+      service.closed = true;
+      route.close();
+    };
+  }
+
+  private byte[] encode(Codec<Object> codec, Object value) {
+    byte[] bytes = codec.encode(value);
+    if (bytes.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "a " + value.getClass() + " of " + bytes.length + " bytes is too large to send");
+    }
+    bytesSent.add(bytes.length);
+    return bytes;
+  }
+
+  /** Only a fiber may decode a large message. */
+  private Object decode(Codec<Object> codec, Message message) {
+    try {
+      return isLarge(message)
+          ? loop.offload(() -> codec.decode(message.body())).await()
+          : codec.decode(message.body());
+    } catch (Malformed e) {
+      throw new Unavailable(
+          "a message cannot be read, so the nodes may differ in version: " + e.getMessage());
+    }
+  }
+
+  private static boolean isLarge(Message message) {
+    return message.body().length > INLINE_DECODE_BYTES;
+  }
+
+  private final class Service implements Link {
+    private final RequestType type;
+    private final Function<Object, Object> handler;
+    private volatile boolean closed;
+
+    Service(RequestType type, Function<Object, Object> handler) {
+      this.type = type;
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(Message request, Consumer<Message> onAnswer) {
+      if (backlog.get() >= BACKLOG_BYTES) {
+        onAnswer.accept(Message.refusal(request.call(), "the node is overloaded"));
+        return;
+      }
+      backlog.addAndGet(request.weight());
+      loop.spawn(
+          () -> {
+            backlog.addAndGet(-request.weight());
+            onAnswer.accept(answer(request));
+          });
+    }
+
+    private Message answer(Message request) {
+      try {
+        Object decoded = decode(type.request(), request);
+        return closed
+            ? Message.refusal(request.call(), "the node no longer serves " + type.name())
+            : request.reply(encode(type.reply(), handler.apply(decoded)));
+      } catch (Unavailable e) {
+        return Message.refusal(request.call(), e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package winnow.platform.net;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import winnow.model.message.Request;
+import winnow.runtime.Network;
+
+/** This node's handlers. They are also its link to itself, which needs no socket. */
+final class Routes implements Link {
+  private record Route(long type, int partition) {}
+
+  private final Map<Route, Link> handlers = new ConcurrentHashMap<>();
+  private final String self;
+
+  Routes(String self) {
+    this.self = self;
+  }
+
+  Network.Binding add(RequestType type, int partition, Link handler) {
+    Route route = new Route(type.id(), partition);
+    if (handlers.putIfAbsent(route, handler) != null) {
+      throw new IllegalStateException(
+          self + " already serves " + type.name() + " for partition " + partition);
+    }
+    return () -> handlers.remove(route, handler);
+  }
+
+  @Override
+  public void send(Message request, Consumer<Message> onAnswer) {
+    Link handler = handlers.get(new Route(request.type(), request.partition()));
+    if (handler == null) {
+      String scope =
+          request.partition() == Request.NODE ? "" : " for partition " + request.partition();
+      onAnswer.accept(Message.refusal(request.call(), self + " does not serve that now" + scope));
+    } else {
+      handler.send(request, onAnswer);
+    }
+  }
+}

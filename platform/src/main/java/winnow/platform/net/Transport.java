@@ -1,0 +1,189 @@
+package winnow.platform.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.platform.SetupFailure;
+import winnow.platform.security.Identity;
+import winnow.platform.security.Secret;
+import winnow.runtime.Counters;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/**
+ * A node's sockets. It opens one connection to each peer that it calls, when it first calls it, and
+ * answers on those that peers open to it.
+ */
+public final class Transport implements AutoCloseable {
+  /**
+   * Who the node is.
+   *
+   * @param identity turns on TLS, with certificates on both sides
+   * @param tickMillis the pace of pings, by which dead and idle connections are found
+   */
+  public record Settings(
+      Address address, Secret secret, Optional<Identity> identity, long tickMillis) {}
+
+  private static final int CONNECT_TIMEOUT_MS = 2_500;
+
+  /** For so long after a connection ends, calls fail at once, so a dead peer causes no storm. */
+  private static final int RECONNECT_PAUSE_MS = 50;
+
+  private static final RecvByteBufAllocator READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(512, 4096, 256 << 10);
+
+  private final Settings settings;
+  private final String self;
+  private final Executor blocking;
+  private final Counters counters;
+  private final Routes routes;
+  private final Optional<Encryption> encryption;
+  private final EventLoopGroup threads;
+  private final InetSocketAddress listening;
+  private final Map<String, Caller> callers = new ConcurrentHashMap<>();
+  private final AtomicLong callNumbers = new AtomicLong();
+
+  /** Starts to listen, or throws {@link SetupFailure}. */
+  public Transport(
+      Settings settings,
+      int threadCount,
+      ThreadFactory factory,
+      Executor blocking,
+      Counters counters) {
+    this.settings = settings;
+    this.blocking = blocking;
+    this.counters = counters;
+    self = settings.address.toString();
+    routes = new Routes(self);
+    encryption = settings.identity.map(Encryption::new);
+    listening = new InetSocketAddress(settings.address.resolve(), settings.address.port());
+    threads = new MultiThreadIoEventLoopGroup(threadCount, factory, NioIoHandler.newFactory());
+    listen();
+  }
+
+  /** The network as that loop sees it. */
+  public Network network(Loop loop) {
+    return new LoopNetwork(loop, routes, this::link, callNumbers::incrementAndGet, counters);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void listen() {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                onNewChannel(
+                    channel -> {
+                      encryption.ifPresent(tls -> tls.accept(channel));
+                      assemble(channel, new Callee(routes, settings.tickMillis));
+                    }))
+            .bind(listening)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new SetupFailure(
+          "cannot listen on " + self + ": " + bound.cause().getMessage(), bound.cause());
+    }
+  }
+
+  private Link link(String address) {
+    if (address.equals(self)) {
+      return routes;
+    }
+    Caller known = callers.get(address);
+    return known != null ? known : callers.computeIfAbsent(address, this::dial);
+  }
+
+  private Caller dial(String address) {
+    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(address, ended));
+    // Looking up a host name may block.
+    blocking.execute(
+        () -> {
+          try {
+            connect(Address.parse(address), caller);
+          } catch (IllegalArgumentException | SetupFailure e) {
+            caller.ended(String.valueOf(e.getMessage()));
+          }
+        });
+    return caller;
+  }
+
+  private void connect(Address peer, Caller caller) {
+    new Bootstrap()
+        .group(threads)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(
+            onNewChannel(
+                channel -> {
+                  encryption.ifPresent(tls -> tls.connect(channel, peer));
+                  assemble(channel, caller);
+                }))
+        .connect(new InetSocketAddress(peer.resolve(), peer.port()), source())
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                caller.ended(String.valueOf(attempt.cause().getMessage()));
+              }
+            });
+  }
+
+  /**
+   * Calls come from the node's own address, so a firewall can tell nodes apart. From 127.0.0.1 they
+   * do so anyway, and binding would use up a port for each connection of each local node.
+   */
+  private @Nullable InetSocketAddress source() {
+    return listening.getAddress().getHostAddress().equals("127.0.0.1")
+        ? null
+        : new InetSocketAddress(listening.getAddress(), 0);
+  }
+
+  private void assemble(Channel channel, Connection end) {
+    channel.config().setRecvByteBufAllocator(READ_BUFFERS);
+    channel
+        .pipeline()
+        .addLast(Frames.splitter(), new Handshake(settings.secret, end instanceof Caller), end);
+  }
+
+  private void forgetSoon(String address, Caller ended) {
+    CompletableFuture.delayedExecutor(RECONNECT_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> callers.remove(address, ended));
+  }
+
+  private static ChannelHandler onNewChannel(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+}

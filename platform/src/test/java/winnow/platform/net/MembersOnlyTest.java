@@ -1,0 +1,118 @@
+package winnow.platform.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import winnow.model.codec.Codec;
+import winnow.platform.Hosts;
+import winnow.platform.security.Identity;
+import winnow.platform.security.Secret;
+import winnow.runtime.Unavailable;
+
+class MembersOnlyTest extends Calls {
+  @Test
+  void aNodeOfAnotherClusterIsRefused() {
+    Hosts.Node stranger = start(Secret.create(folder.resolve("other")), Optional.empty());
+
+    assertThatThrownBy(() -> echo(stranger, echoing(hosts.start()).address(), "?"))
+        .hasMessageContaining("different clusters");
+  }
+
+  @Test
+  void theClustersIdWithoutItsKeyGetsNothingInEitherDirection() {
+    Hosts.Node member = echoing(hosts.start());
+    Hosts.Node stranger =
+        echoing(
+            start(
+                new Secret(1, hosts.secret.clusterId(), "a wrong key", "", "", "", ""),
+                Optional.empty()));
+
+    assertThatThrownBy(() -> echo(stranger, member.address(), "?"))
+        .hasMessageContaining("same secret");
+    assertThatThrownBy(() -> echo(member, stranger.address(), "?"))
+        .hasMessageContaining("same secret");
+  }
+
+  @Test
+  void anotherProtocolVersionIsToldSo() throws IOException {
+    byte[] hello =
+        Codec.of(Handshake.Step.class)
+            .encode(
+                new Handshake.Hello(Handshake.VERSION + 1, hosts.secret.clusterId(), new byte[32]));
+
+    try (Socket socket = connect(hosts.start())) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(hello.length);
+      out.write(hello);
+
+      assertThat(socket.getInputStream().readAllBytes()).asString().contains("protocol version");
+    }
+  }
+
+  @Test
+  void anHttpClientAtTheWrongPortIsDroppedAndTheNodeLives() throws IOException {
+    Hosts.Node node = echoing(hosts.start());
+
+    try (Socket socket = connect(node)) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+
+    assertThat(echo(hosts.start(), node.address(), "alive")).isEqualTo("alive");
+  }
+
+  @Test
+  void withTlsNothingOnTheWireIsReadable() throws IOException {
+    Hosts.Node caller = start(hosts.secret, certificate(hosts.secret, "127.0.0.1"));
+    Hosts.Node callee = echoing(start(hosts.secret, certificate(hosts.secret, "127.0.0.1")));
+    String text = "a confidential draft ".repeat(20_000);
+
+    try (Middlebox box = new Middlebox(callee.address())) {
+      assertThat(echo(caller, box.address(), text)).isEqualTo(text);
+      assertThat(box.seen.toString(StandardCharsets.ISO_8859_1))
+          .hasSizeGreaterThan(text.length())
+          .doesNotContain("confidential", hosts.secret.clusterId());
+    }
+  }
+
+  @Test
+  void tlsRefusesACallerWhoseCertificateIsFromAnotherAuthority() {
+    Identity own = hosts.secret.identity(List.of("127.0.0.1"));
+    Identity foreign = Secret.create(folder.resolve("other")).identity(List.of("127.0.0.1"));
+    Hosts.Node callee = echoing(start(hosts.secret, Optional.of(own)));
+
+    assertThatThrownBy(() -> echo(start(hosts.secret, Optional.of(foreign)), callee.address(), "?"))
+        .isInstanceOf(Unavailable.class);
+    assertThatThrownBy(() -> echo(hosts.start(), callee.address(), "?"))
+        .isInstanceOf(Unavailable.class);
+  }
+
+  @Test
+  void tlsRefusesANodeWhoseCertificateNamesAnotherHost() {
+    Hosts.Node caller = start(hosts.secret, certificate(hosts.secret, "127.0.0.1"));
+    Hosts.Node callee = echoing(start(hosts.secret, certificate(hosts.secret, "127.0.0.9")));
+
+    assertThatThrownBy(() -> echo(caller, callee.address(), "?"))
+        .hasMessageContaining("subject alternative names");
+  }
+
+  private Hosts.Node start(Secret secret, Optional<Identity> identity) {
+    return hosts.start(new Transport.Settings(Hosts.freeAddress(), secret, identity, 1000));
+  }
+
+  private static Optional<Identity> certificate(Secret secret, String host) {
+    return Optional.of(secret.identity(List.of(host)));
+  }
+
+  private static Socket connect(Hosts.Node node) throws IOException {
+    Address address = Address.parse(node.address());
+    return new Socket(address.resolve(), address.port());
+  }
+}

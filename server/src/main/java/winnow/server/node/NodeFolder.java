@@ -1,0 +1,90 @@
+package winnow.server.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import winnow.platform.Folders;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+
+/** A node's hold on its folder: no other process uses it, and it is this very node's. */
+public final class NodeFolder implements AutoCloseable {
+  private static final int FORMAT = 1;
+  private static final String LABEL = "node.json";
+
+  /** Whose folder it is. The format covers everything in it. */
+  record Label(int format, String clusterId, String role, String name) {}
+
+  private final FileChannel lock;
+
+  private NodeFolder(FileChannel lock) {
+    this.lock = lock;
+  }
+
+  /** Locks the folder, and labels it if it is new. */
+  static NodeFolder claim(NodeSettings node, String clusterId) {
+    Path dir = node.dir();
+    try {
+      Folders.create(dir);
+      FileChannel lock =
+          FileChannel.open(
+              dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw new SetupFailure(
+            "the folder " + dir + " is in use by a running node. Stop that first.");
+      }
+      if (!check(node, clusterId)) {
+        JsonFiles.write(
+            dir.resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
+      }
+      return new NodeFolder(lock);
+    } catch (IOException e) {
+      throw new SetupFailure("cannot use the folder " + dir + ": " + e, e);
+    }
+  }
+
+  /** Refuses a folder that is not this node's, and changes nothing. Returns false for a new one. */
+  public static boolean check(NodeSettings node, String clusterId) {
+    Path dir = node.dir();
+    if (!Files.exists(dir.resolve(LABEL))) {
+      if (Files.exists(dir.resolve("data")) || Files.exists(dir.resolve("raft"))) {
+        throw refusal(dir, "holds data but no " + LABEL + " to say whose", "Restore that file");
+      }
+      return false;
+    }
+    Label label = JsonFiles.read(dir.resolve(LABEL), Label.class);
+    if (label.format != FORMAT) {
+      throw refusal(
+          dir,
+          "has format " + label.format + ", and this version reads only format " + FORMAT,
+          "Run the version that wrote it");
+    }
+    if (!clusterId.equals(label.clusterId)) {
+      throw refusal(
+          dir,
+          "belongs to another cluster, " + label.clusterId + ", and not to " + clusterId,
+          "Use it with that cluster's secret");
+    }
+    if (!node.role().word().equals(label.role) || !node.name().equals(label.name)) {
+      throw refusal(
+          dir,
+          "belongs to the %s %s, and not to the %s %s"
+              .formatted(label.role, label.name, node.role().word(), node.name()),
+          "Start it with that --role and --name");
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static SetupFailure refusal(Path dir, String problem, String remedy) {
+    return new SetupFailure(
+        "the folder %s %s. %s, or give this node an empty folder.".formatted(dir, problem, remedy));
+  }
+}

@@ -1,0 +1,28 @@
+package winnow.server.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.LongAdder;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+
+/** Keeps what the process uses among the node's counters, so that the status can show it. */
+final class Usage {
+  private Usage() {}
+
+  static void report(Host host) {
+    Loop loop = host.newLoop("usage");
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    Runtime heap = Runtime.getRuntime();
+    loop.repeat(
+        500,
+        () -> {
+          set(host.counters().get("process_cpu_ms"), system.getProcessCpuTime() / 1_000_000);
+          set(host.counters().get("heap_bytes"), heap.totalMemory() - heap.freeMemory());
+        });
+  }
+
+  private static void set(LongAdder counter, long value) {
+    counter.add(value - counter.sum());
+  }
+}
