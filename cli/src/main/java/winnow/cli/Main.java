@@ -27,6 +27,7 @@ import winnow.server.node.Durations;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nIn a checkout, 'test' runs every test and 'release' builds the release archive.",
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
@@ -40,6 +41,7 @@ import winnow.server.node.Durations;
       SweepCommand.class,
       DrainCommand.class,
       CredentialsCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   @Option(

@@ -1,0 +1,191 @@
+package winnow.cli;
+
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import winnow.server.local.LocalCluster;
+import winnow.testkit.TestCluster;
+import winnow.testkit.bench.Scenario;
+import winnow.testkit.bench.Settings;
+import winnow.testkit.graph.Bodies;
+import winnow.testkit.measure.Report;
+
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Runs a seeded benchmark through the public API, checks every answer, and prints its figures last. docs/benchmarks.md has the scenarios and their defaults.")
+final class BenchCommand implements Runnable {
+  @Parameters(
+      paramLabel = "SCENARIO",
+      completionCandidates = Names.class,
+      description = "One of: ${COMPLETION-CANDIDATES}.")
+  String name = "";
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes the graph and each editor's choices (fresh).")
+  long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--objects",
+      paramLabel = "N",
+      description = "Objects that editors work on (2000000).")
+  long objects = 2_000_000;
+
+  @Option(
+      names = "--size",
+      paramLabel = "N",
+      description = "Objects in the scenario's own graph, such as the subtree of a burst.")
+  Optional<Long> size = Optional.empty();
+
+  @Option(
+      names = "--gap",
+      paramLabel = "N",
+      description = "Live objects after each run of 10 to 50 of those.")
+  Optional<Integer> gap = Optional.empty();
+
+  @Option(names = "--parents", description = "Gives the subtree parent pointers.")
+  boolean parents;
+
+  @Option(
+      names = "--bodies",
+      paramLabel = "MIX",
+      description = "The editors' bodies: ${COMPLETION-CANDIDATES}.")
+  Optional<Bodies.Sizes> bodies = Optional.empty();
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Commits a second (4000). With 0, burst and rescue run without editors.")
+  int rate = 4_000;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Connections, and editors (900).")
+  int connections = 900;
+
+  @Option(names = "--duration", paramLabel = "TIME", description = "Of each measured phase.")
+  Optional<Duration> duration = Optional.empty();
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Unmeasured load before it (30s).")
+  Duration warmUp = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      description = "How long after a window to wait for space (5m).")
+  Duration patience = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--no-audit",
+      description = "Leaves the cluster's own audit out of the final check.")
+  boolean noAudit;
+
+  @Option(
+      names = "--window",
+      paramLabel = "TIME",
+      description = "The grace window of the cluster that it starts.")
+  Optional<Duration> window = Optional.empty();
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description =
+          "Where that cluster's folder is made, and deleted afterwards (the temporary folder).")
+  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of that cluster's ports (free ones).")
+  int port;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Uses this running cluster instead, and leaves its objects there.")
+  Optional<Path> dir = Optional.empty();
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Likewise, the cluster with these gateways.")
+  List<String> urls = new ArrayList<>();
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      defaultValue = "${env:WINNOW_TOKEN:-}",
+      description = "Its operator's token (WINNOW_TOKEN).")
+  String token = "";
+
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      description = "The PEM file of its authority, for https.")
+  @Nullable Path authority;
+
+  @Override
+  public void run() {
+    Scenario scenario = Scenario.named(name);
+    Settings settings = settings(scenario);
+    var report = new Report(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
+    try (TestCluster cluster = cluster(scenario)) {
+      scenario.run(cluster, settings, report);
+    }
+    report.print();
+  }
+
+  private Settings settings(Scenario scenario) {
+    return new Settings(
+        seed,
+        objects,
+        size.orElse(scenario.size()),
+        gap.orElse(scenario.gap()),
+        parents,
+        bodies.orElse(scenario.bodies()),
+        rate,
+        connections,
+        warmUp,
+        duration.orElse(scenario.duration()),
+        patience,
+        !noAudit);
+  }
+
+  private TestCluster cluster(Scenario scenario) {
+    if (dir.isEmpty() && urls.isEmpty()) {
+      var options = new LocalCluster.Options().port(port).grace(window.orElse(scenario.window()));
+      return TestCluster.throwaway(scratch, options);
+    }
+    if (window.isPresent() || (dir.isPresent() && !urls.isEmpty())) {
+      throw new IllegalArgumentException(
+          "give only one of --dir, --url and --window: an existing cluster keeps its own window");
+    }
+    return dir.map(TestCluster::in)
+        .orElseGet(() -> TestCluster.at(new TestCluster.Access(urls, token, authority)));
+  }
+
+  static final class Names implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Scenario.ALL.stream().map(Scenario::toString).iterator();
+    }
+  }
+}

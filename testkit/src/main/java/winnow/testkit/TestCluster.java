@@ -1,0 +1,146 @@
+package winnow.testkit;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.client.WinnowClient;
+import winnow.server.local.ClusterFile;
+import winnow.server.local.LocalCluster;
+
+/**
+ * The cluster that a run drives: a throwaway one, one in a folder, or one known only by its URLs.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** A node's process on this machine. */
+  public record Node(String name, String role, long pid, Path folder) {}
+
+  /** What a client needs. {@code authority} is the PEM file to trust for https. */
+  public record Access(List<String> gateways, String token, @Nullable Path authority) {
+    static Access of(ClusterFile file) {
+      String authority = file.authority();
+      return new Access(
+          file.gateways(), file.token(), authority == null ? null : Path.of(authority));
+    }
+  }
+
+  private final Access access;
+  private final @Nullable LocalCluster local;
+  private final @Nullable Thread disposal;
+  private final WinnowClient client;
+
+  private TestCluster(Access access, @Nullable LocalCluster local, @Nullable Thread disposal) {
+    this.access = access;
+    this.local = local;
+    this.disposal = disposal;
+    this.client = connect(1);
+  }
+
+  /** The default cluster, in a new folder under {@code parent}. It goes when closed, or on exit. */
+  public static TestCluster throwaway(Path parent, LocalCluster.Options options) {
+    try {
+      Path dir = Files.createTempDirectory(Files.createDirectories(parent), "winnow-");
+      LocalCluster local = LocalCluster.up(dir, options);
+      var disposal = new Thread(() -> dispose(local));
+      Runtime.getRuntime().addShutdownHook(disposal);
+      return new TestCluster(Access.of(local.file()), local, disposal);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
+    }
+  }
+
+  public static TestCluster in(Path dir) {
+    LocalCluster local = LocalCluster.open(dir);
+    return new TestCluster(Access.of(local.file()), local, null);
+  }
+
+  public static TestCluster at(Access access) {
+    return new TestCluster(access, null, null);
+  }
+
+  public Access access() {
+    return access;
+  }
+
+  public WinnowClient client() {
+    return client;
+  }
+
+  /** Another client, for the caller to close, with at least this many connections in all. */
+  public WinnowClient connect(int connections) {
+    var builder =
+        WinnowClient.builder(access.gateways(), access.token())
+            .connectionsPerGateway(Math.ceilDiv(connections, access.gateways().size()))
+            .timeout(Duration.ofMinutes(3))
+            .directCallbacks();
+    Path authority = access.authority();
+    return (authority == null ? builder : builder.trust(authority)).connect();
+  }
+
+  public boolean isLocal() {
+    return local != null;
+  }
+
+  public LocalCluster local() {
+    if (local == null) {
+      throw new IllegalArgumentException(
+          "this scenario stops and starts nodes, so it needs --dir or a cluster of its own");
+    }
+    return local;
+  }
+
+  /** The nodes on this machine, if any. */
+  public List<Node> nodes() {
+    return local == null
+        ? List.of()
+        : local.file().nodes().stream()
+            .map(node -> new Node(node.name(), node.role(), node.pid(), Path.of(node.dir())))
+            .toList();
+  }
+
+  public List<Node> nodes(String role) {
+    return nodes().stream().filter(node -> node.role().equals(role)).toList();
+  }
+
+  /** The processor time of each of them that is running. */
+  public Map<Node, Duration> cpu() {
+    var used = new HashMap<Node, Duration>();
+    for (Node node : nodes()) {
+      ProcessHandle.of(node.pid())
+          .flatMap(process -> process.info().totalCpuDuration())
+          .ifPresent(time -> used.put(node, time));
+    }
+    return used;
+  }
+
+  public void awaitHealthy() {
+    Time.await(
+        Time.PROMISE,
+        () -> "the cluster is not healthy: " + client.status().getBlockersList(),
+        () -> client.status().getHealthy());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    if (disposal != null && Runtime.getRuntime().removeShutdownHook(disposal)) {
+      dispose(local());
+    }
+  }
+
+  private static void dispose(LocalCluster local) {
+    local.down();
+    try {
+      MoreFiles.deleteRecursively(local.dir(), RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + local.dir() + ": " + e, e);
+    }
+  }
+}

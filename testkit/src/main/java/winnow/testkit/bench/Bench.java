@@ -1,0 +1,189 @@
+package winnow.testkit.bench;
+
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import winnow.client.WinnowClient;
+import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
+import winnow.testkit.editorial.Editors;
+import winnow.testkit.editorial.Library;
+import winnow.testkit.editorial.Pace;
+import winnow.testkit.graph.Archive;
+import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.Census;
+import winnow.testkit.graph.Region;
+import winnow.testkit.graph.Session;
+import winnow.testkit.graph.Shape;
+import winnow.testkit.graph.Site;
+import winnow.testkit.measure.Footprint;
+import winnow.testkit.measure.Meter;
+import winnow.testkit.measure.Phase;
+import winnow.testkit.measure.Report;
+import winnow.v1.StatusReply;
+
+/** One run: the cluster, the model, and the steps that scenarios share. */
+final class Bench {
+  private final TestCluster cluster;
+  private final Settings settings;
+  private final Report report;
+  private final Session session;
+  private final Site site;
+  private final RandomGenerator random;
+
+  Bench(TestCluster cluster, WinnowClient client, Settings settings, Report report) {
+    this.cluster = cluster;
+    this.settings = settings;
+    this.report = report;
+    session = Session.of(client, new Bodies(settings.seed(), settings.bodies()));
+    site = new Site(session);
+    random = new SplittableRandom(settings.seed());
+  }
+
+  TestCluster cluster() {
+    return cluster;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  Report report() {
+    return report;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  Site site() {
+    return site;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  Library loadLibrary() {
+    long start = System.nanoTime();
+    Library library = Library.load(session, site, settings.objects());
+    loaded("library", library.census().live(), start);
+    return library;
+  }
+
+  Archive loadArchive(Shape shape, long size) {
+    return loadArchive(shape, size, settings.gap(), site.id());
+  }
+
+  Archive loadArchive(Shape shape, long size, int gap, long hub) {
+    long start = System.nanoTime();
+    var plan = new Region.Plan(shape, size, gap, new Bodies(settings.seed(), Bodies.Sizes.SMALL));
+    Archive archive = Archive.load(session, site, plan, hub);
+    loaded(
+        shape.name().toLowerCase(Locale.ROOT) + " and neighbours", archive.region().size(), start);
+    return archive;
+  }
+
+  /** Starts the editorial load, and lets it warm up. */
+  Editors startEditors(Library library, Pace pace) {
+    var editors = new Editors(session, library, settings.connections(), pace, random);
+    warmUp(editors);
+    return editors;
+  }
+
+  void warmUp(Editors editors) {
+    report.progress("warming up");
+    editors.runFor(settings.warmUp());
+  }
+
+  Load measure(Editors editors) {
+    return measure(editors, () -> editors.runFor(settings.duration()));
+  }
+
+  /** Measures the editorial load for as long as the work takes. */
+  Load measure(Editors editors, Runnable work) {
+    var reading = new AtomicReference<Meter.Reading>();
+    Phase phase =
+        Phase.of(
+            cluster,
+            () -> {
+              editors.meter().read();
+              work.run();
+              reading.set(editors.meter().read());
+            });
+    editors.throwIfFailed();
+    return new Load(phase, Objects.requireNonNull(reading.get()), editors);
+  }
+
+  /** Waits until the collector has analysed and settled all that is due now. */
+  void awaitCaughtUp() {
+    long start = System.nanoTime();
+    long tid = cluster.client().status().getTid();
+    Time.await(
+        Time.PROMISE,
+        () -> "the collector has not caught up: " + cluster.client().status().getBlockersList(),
+        () -> {
+          long waited = Time.since(start).toMillis();
+          StatusReply status = cluster.client().status();
+          return status.getAnalysedTid() >= tid && status.getReclaimLagMs() <= waited;
+        });
+  }
+
+  /** Does the work with reclaiming paused. */
+  <T> T whilePaused(Supplier<T> work) {
+    cluster.client().operator().pause("a benchmark is running");
+    try {
+      return work.get();
+    } finally {
+      cluster.client().operator().resume();
+    }
+  }
+
+  long reclaimed() {
+    return cluster.client().status().getObjectsReclaimed();
+  }
+
+  void reportDisk(String name) {
+    if (cluster.isLocal()) {
+      report.add(name, "%s", Footprint.inMegabytes(Footprint.disk(cluster)));
+    }
+  }
+
+  void reportMemory(String name) {
+    if (cluster.isLocal()) {
+      report.add(name, "%s", Footprint.inMegabytes(Footprint.memory(cluster)));
+    }
+  }
+
+  void finish() {
+    report.progress("waiting for the last orphans, then reading every object");
+    Census census = site.check();
+    if (settings.audit()) {
+      long start = System.nanoTime();
+      site.audit(census);
+      report.add("clean audit", Time.since(start));
+    }
+    reportDisk("disk at the end");
+    report.add(
+        "check",
+        "passed; %d live objects of %.0f MB, %d reclaimed of %.0f MB",
+        census.live(),
+        census.liveBytes() / 1e6,
+        census.dead(),
+        census.deadBytes() / 1e6);
+  }
+
+  private void loaded(String what, long objects, long start) {
+    double committed = Time.since(start).toMillis() / 1e3;
+    awaitCaughtUp();
+    report.add(
+        "loaded " + what,
+        "%d objects in %.1f s, analysed at %.1f s",
+        objects,
+        committed,
+        Time.since(start).toMillis() / 1e3);
+  }
+}

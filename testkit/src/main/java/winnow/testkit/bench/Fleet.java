@@ -1,0 +1,38 @@
+package winnow.testkit.bench;
+
+import winnow.testkit.editorial.Editors;
+import winnow.testkit.editorial.Library;
+import winnow.testkit.editorial.Pace;
+import winnow.testkit.graph.Archive;
+import winnow.testkit.graph.Shape;
+
+/**
+ * Every kind of traffic in turn, on one publishing graph. It stops no node, so it suits a cluster
+ * on other machines; its progress lines say when each phase begins, for whoever kills nodes there.
+ */
+final class Fleet {
+  private Fleet() {}
+
+  static void run(Bench bench) {
+    Settings settings = bench.settings();
+    Archive archive =
+        bench.loadArchive(settings.parents() ? Shape.PARENTS : Shape.TREE, settings.size());
+    long hub = Contention.loadHub(bench, Math.ceilDiv(settings.size() * 3, 50));
+    Library library = bench.loadLibrary();
+    var space = new SpaceWatch(bench, archive);
+    Pace everyday = Pace.everyday(settings.rate());
+    try (Editors editors = bench.startEditors(library, everyday)) {
+      bench.report().progress("phase editorial");
+      Load plain = bench.measure(editors);
+      plain.report(bench.report(), "editorial");
+      bench.report().progress("phase hub");
+      Contention.onHub(bench, editors, "hub", hub, plain);
+      bench.report().progress("phase race");
+      Contention.race(bench, editors);
+      editors.change(everyday);
+      editors.runFor(bench.session().window());
+      bench.report().progress("phase burst");
+      Bursts.underLoad(bench, archive, editors, space);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package winnow.testkit.bench;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.client.WinnowClient;
+import winnow.testkit.TestCluster;
+import winnow.testkit.graph.Bodies;
+import winnow.testkit.measure.Report;
+
+/** What {@code winnow bench} can run, with each one's defaults. */
+public final class Scenario {
+  public static final List<Scenario> ALL =
+      List.of(
+          new Scenario("editorial", Everyday::editorial, 0, 300, 30),
+          new Scenario("space", Everyday::editorial, 0, 300, 30),
+          new Scenario("soak", Everyday::editorial, 0, 2_400, 600),
+          new Scenario("throughput", Everyday::throughput, 0, 60, 30),
+          new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
+          new Scenario("burst", Bursts::burst, 1_000_000, 20, 30),
+          new Scenario("hub", Contention::hub, 3_000_000, 60, 30),
+          new Scenario("race", Contention::race, 0, 300, 30),
+          new Scenario("rescue", Contention::rescue, 50_000_000, 0, 30),
+          new Scenario("failover", Failures::failover, 0, 20, 30),
+          new Scenario("outage", Failures::outage, 0, 600, 30),
+          new Scenario("fleet", Fleet::run, 50_000_000, 60, 30),
+          new Scenario("transports", Transports::compare, 0, 10, 5),
+          new Scenario("btree", Shapes::btree, 1_000_000, 0, 5),
+          new Scenario("chain", Shapes::chain, 1_000_000, 0, 5),
+          new Scenario("scattered-chain", Shapes::scatteredChain, 30_000, 0, 5),
+          new Scenario("moved", Shapes::moved, 50_000_000, 0, 5),
+          new Scenario("dead-hub", Shapes::deadHub, 3_000_000, 0, 5),
+          new Scenario("candidates", Shapes::candidates, 1_000_000, 0, 5),
+          new Scenario("cycles", Shapes::cycles, 1_000_000, 0, 5),
+          new Scenario("wide", Shapes::wide, 1_000_000, 0, 5));
+
+  private final String name;
+  private final Consumer<Bench> steps;
+  private final long size;
+  private final Duration duration;
+  private final Duration window;
+
+  private Scenario(String name, Consumer<Bench> steps, long size, int seconds, int windowSeconds) {
+    this.name = name;
+    this.steps = steps;
+    this.size = size;
+    this.duration = Duration.ofSeconds(seconds);
+    this.window = Duration.ofSeconds(windowSeconds);
+  }
+
+  public static Scenario named(String name) {
+    return ALL.stream()
+        .filter(scenario -> scenario.name.equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no scenario '%s'. Choose from %s.".formatted(name, ALL)));
+  }
+
+  public long size() {
+    return size;
+  }
+
+  public Duration duration() {
+    return duration;
+  }
+
+  public Duration window() {
+    return window;
+  }
+
+  /** The fleet's graph is three quarters live. */
+  public int gap() {
+    return name.equals("fleet") ? 87 : 10;
+  }
+
+  public Bodies.Sizes bodies() {
+    return name.equals("space") ? Bodies.Sizes.REAL : Bodies.Sizes.EDITORIAL;
+  }
+
+  /** Runs the scenario and checks its outcome. Throws a {@link Violation} at a wrong answer. */
+  public void run(TestCluster cluster, Settings settings, Report report) {
+    try (WinnowClient client = cluster.connect(settings.connections())) {
+      var bench = new Bench(cluster, client, settings, report);
+      report.add(
+          "scenario",
+          "%s, seed %d, window %d s, %d connections",
+          name,
+          settings.seed(),
+          bench.session().window().toSeconds(),
+          settings.connections());
+      steps.accept(bench);
+      bench.finish();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,159 @@
+package winnow.testkit.measure;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.testkit.Parallel;
+import winnow.testkit.Time;
+import winnow.testkit.graph.Bodies;
+
+/**
+ * Follows marked bodies on the nodes' disks, knowing nothing of their file formats. It finds each
+ * copy by its mark, and counts the bytes in a page as returned once the file is gone or the whole
+ * page reads as a hole does. Unlike {@code du}, this is not drowned by the writes that go on.
+ */
+public final class Cohort {
+  private static final int PAGE = 4_096;
+  private static final int CHUNK = 4 << 20;
+  private static final byte[] HOLE = new byte[PAGE];
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final List<Path> folders;
+  private final String mark;
+  private final Map<Path, Long2IntOpenHashMap> bytesByPage = new ConcurrentHashMap<>();
+  private final long total;
+
+  /** The whole is what is found in {@code stores}; a copy anywhere in {@code folders} is kept. */
+  public Cohort(long mark, List<Path> stores, List<Path> folders) {
+    this.folders = folders;
+    this.mark = latin(ByteBuffer.allocate(Long.BYTES).putLong(mark).array(), Long.BYTES);
+    search(stores);
+    total = held();
+    if (total == 0) {
+      throw new IllegalStateException("no marked body was found in " + stores);
+    }
+  }
+
+  /**
+   * Waits until 90% of the bytes are back, and gives that instant; nothing if the deadline comes
+   * first. A fresh search confirms it, since copies may have moved.
+   */
+  public OptionalLong awaitReturn(long deadline) {
+    while (deadline - System.nanoTime() > 0) {
+      if (returned() >= 0.9) {
+        long seen = System.nanoTime();
+        if (searchAndCount() >= 0.9) {
+          return OptionalLong.of(seen);
+        }
+      }
+      Time.sleep(POLL);
+    }
+    return OptionalLong.empty();
+  }
+
+  /** The share of the bytes that is back, after a fresh search. */
+  public double searchAndCount() {
+    search(folders);
+    return returned();
+  }
+
+  private double returned() {
+    return 1 - (double) held() / total;
+  }
+
+  private long held() {
+    bytesByPage.entrySet().removeIf(file -> !dropHoles(file.getKey(), file.getValue()));
+    return bytesByPage.values().stream()
+        .mapToLong(pages -> pages.values().intStream().asLongStream().sum())
+        .sum();
+  }
+
+  private static boolean dropHoles(Path path, Long2IntOpenHashMap pages) {
+    var page = new byte[PAGE];
+    return reading(
+        path,
+        file -> {
+          for (long number : pages.keySet().toLongArray()) {
+            file.seek(number * PAGE);
+            int length = Math.max(0, file.read(page));
+            if (Arrays.equals(page, 0, length, HOLE, 0, length)) {
+              pages.remove(number);
+            }
+          }
+        });
+  }
+
+  private void search(List<Path> roots) {
+    List<Path> files = roots.stream().flatMap(root -> files(root).stream()).toList();
+    Parallel.each(files.size(), 4, i -> reading(files.get(i), file -> search(files.get(i), file)));
+  }
+
+  private void search(Path path, RandomAccessFile file) throws IOException {
+    var found = new Long2IntOpenHashMap();
+    var chunk = new byte[(int) Math.min(CHUNK, file.length()) + Bodies.MARK_BYTES];
+    for (long base = 0; base < file.length(); base += CHUNK) {
+      file.seek(base);
+      int length = Math.max(0, file.read(chunk));
+      String text = latin(chunk, length);
+      int limit = Math.min(CHUNK - 1, length - Bodies.MARK_BYTES);
+      for (int at = text.indexOf(mark); at >= 0 && at <= limit; at = text.indexOf(mark, at + 1)) {
+        long end =
+            Math.min(file.length(), base + at + ByteBuffer.wrap(chunk).getInt(at + Long.BYTES));
+        for (long from = base + at; from < end; from = (from / PAGE + 1) * PAGE) {
+          found.addTo(from / PAGE, (int) Math.min(end - from, PAGE - from % PAGE));
+        }
+      }
+    }
+    // The tail of a body whose first page is punched has no mark, so earlier finds are kept.
+    if (!found.isEmpty()) {
+      var known = bytesByPage.computeIfAbsent(path, _ -> new Long2IntOpenHashMap());
+      found
+          .long2IntEntrySet()
+          .forEach(page -> known.mergeInt(page.getLongKey(), page.getIntValue(), Math::max));
+    }
+  }
+
+  private static String latin(byte[] bytes, int length) {
+    return new String(bytes, 0, length, StandardCharsets.ISO_8859_1);
+  }
+
+  private interface Reader {
+    void read(RandomAccessFile file) throws IOException;
+  }
+
+  /** False if the file is gone. */
+  private static boolean reading(Path path, Reader reader) {
+    try (var file = new RandomAccessFile(path.toFile(), "r")) {
+      reader.read(file);
+      return true;
+    } catch (IOException e) {
+      if (e instanceof FileNotFoundException && Files.notExists(path)) {
+        return false;
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Files come and go meanwhile, which {@link Files#walk} does not survive. */
+  private static List<Path> files(Path folder) {
+    var files = new ArrayList<Path>();
+    for (var child : Objects.requireNonNullElse(folder.toFile().listFiles(), new java.io.File[0])) {
+      files.addAll(child.isFile() ? List.of(child.toPath()) : files(child.toPath()));
+    }
+    return files;
+  }
+}

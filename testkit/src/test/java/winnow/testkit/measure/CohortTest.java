@@ -1,0 +1,55 @@
+package winnow.testkit.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.testkit.graph.Bodies;
+
+class CohortTest {
+  private static final long MARK = 0x1234_5678_9abc_def0L;
+  private static final Bodies BODIES = new Bodies(1, Bodies.Sizes.PHOTO);
+
+  @TempDir Path folder;
+
+  private Cohort cohort() {
+    return new Cohort(MARK, List.of(folder), List.of(folder));
+  }
+
+  @Test
+  void bytesAreBackOnceTheirFileIsGone() throws IOException {
+    Files.write(folder.resolve("marked"), BODIES.of(1, 0, MARK));
+    Files.write(folder.resolve("other"), BODIES.of(2, 0, Bodies.UNMARKED));
+    Cohort cohort = cohort();
+    assertThat(cohort.searchAndCount()).isZero();
+
+    Files.delete(folder.resolve("marked"));
+    assertThat(cohort.searchAndCount()).isOne();
+  }
+
+  @Test
+  void aBodyThatWasOnlyMovedIsNotBack() throws IOException {
+    Files.write(folder.resolve("old"), BODIES.of(1, 0, MARK));
+    Cohort cohort = cohort();
+
+    Files.move(folder.resolve("old"), folder.resolve("new"));
+    assertThat(cohort.awaitReturn(System.nanoTime() + Duration.ofMillis(100).toNanos())).isEmpty();
+  }
+
+  @Test
+  void onlyWholeEmptyPagesCount() throws IOException {
+    byte[] body = BODIES.of(1, 0, MARK);
+    Files.write(folder.resolve("segment"), body);
+    Cohort cohort = cohort();
+
+    Arrays.fill(body, 0, 3 * 4_096 - 100, (byte) 0);
+    Files.write(folder.resolve("segment"), body);
+    assertThat(cohort.searchAndCount()).isEqualTo(1 - (body.length - 2.0 * 4_096) / body.length);
+  }
+}
