@@ -1,0 +1,173 @@
+package winnow.server.node;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.consensus.RatisConsensus;
+import winnow.database.ledger.Founding;
+import winnow.model.Member;
+import winnow.node.Roles;
+import winnow.platform.RealHost;
+import winnow.platform.SetupFailure;
+import winnow.platform.net.Address;
+import winnow.platform.net.Transport;
+import winnow.platform.security.Identity;
+import winnow.platform.security.Secret;
+import winnow.replica.Peers;
+import winnow.runtime.Host;
+import winnow.server.api.ApiServer;
+
+/**
+ * One node, as a process. There is no orderly shutdown to get wrong: a node must survive a crash at
+ * any moment, so that is also how it stops.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long PING_MS = 1000;
+  private static final int FAILED = 1;
+
+  private final NodeSettings node;
+  private final Secret secret;
+
+  private NodeProcess(NodeSettings node, Secret secret) {
+    this.node = node;
+    this.secret = secret;
+  }
+
+  /** Each argument is a setting, as {@code name=value}. */
+  public static void main(String[] args) throws InterruptedException {
+    try {
+      NodeSettings node = NodeSettings.parse(settings(args));
+      new NodeProcess(node, Secret.read(node.secret())).run();
+    } catch (SetupFailure e) {
+      System.err.println(e.getMessage());
+      Runtime.getRuntime().halt(FAILED);
+    } catch (RuntimeException | IOException | Error e) {
+      halt(Thread.currentThread(), e);
+    }
+  }
+
+  private static Map<String, String> settings(String[] args) {
+    Map<String, String> text = new HashMap<>();
+    for (String arg : args) {
+      List<String> pair = Splitter.on('=').limit(2).splitToList(arg);
+      text.put(pair.getFirst(), pair.getLast());
+    }
+    return text;
+  }
+
+  private void run() throws IOException, InterruptedException {
+    try (var _ = NodeFolder.claim(node, secret.clusterId())) {
+      for (Address address : node.listensOn()) {
+        address
+            .obstacle()
+            .ifPresent(
+                obstacle -> {
+                  throw new SetupFailure(
+                      obstacle + ". Stop what uses the port, or give this node another.");
+                });
+      }
+      NodeLog.writeTo(node.log());
+      startRole();
+      LOG.info(
+          "Started {} of cluster {} at {}, with {}",
+          node.name(),
+          secret.clusterId(),
+          node.address(),
+          node.share());
+      System.out.printf(
+          "%s listens on %s and logs to %s%n", node.name(), node.listensOn(), node.log());
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private void startRole() {
+    Optional<Identity> identity = identity(node.address(), List.of());
+    Host host =
+        new RealHost(
+            new RealHost.Settings(
+                node.dir(),
+                new Transport.Settings(node.address(), secret, identity, PING_MS),
+                node.share().lanes(),
+                (long) node.share().tablesMib(node.role()) << 20,
+                NodeProcess::halt));
+    Usage.report(host);
+    Peers peers =
+        new Peers(
+            new Member(node.name(), node.role(), node.address().toString(), node.rack()),
+            node.ledgers().stream().map(Address::toString).toList());
+    switch (node.role()) {
+      case LEDGER -> startLedger(host, peers, identity);
+      case RELAY -> Roles.startRelay(host, peers);
+      case STORE -> Roles.startStore(host, peers);
+      case COLLECTOR -> Roles.startCollector(host, peers);
+      case GATEWAY -> startGateway(host, peers);
+    }
+  }
+
+  private void startLedger(Host host, Peers peers, Optional<Identity> identity) {
+    RatisConsensus.Settings raft =
+        new RatisConsensus.Settings(
+            node.dir().resolve("raft"),
+            secret.clusterId(),
+            peers.self().address(),
+            peers.ledgers(),
+            identity
+                .map(
+                    own ->
+                        new RatisConsensus.Tls(
+                            own.keys().getKeyManagers()[0], own.trust().getTrustManagers()[0]))
+                .orElse(null));
+    Roles.startLedger(
+        host,
+        peers,
+        new Founding(node.partitions(), node.grace().toMillis(), node.stores(), node.collectors()),
+        (loop, network) -> new RatisConsensus(loop, network, raft));
+  }
+
+  private void startGateway(Host host, Peers peers) {
+    List<String> names = new ArrayList<>(node.publicNames());
+    names.add(node.address().host());
+    ApiServer api =
+        ApiServer.start(
+            new ApiServer.Settings(
+                node.http().host(),
+                node.http().port(),
+                secret.token(),
+                secret.applicationToken(),
+                identity(node.http(), names)
+                    .map(own -> new ApiServer.Tls(own.keys()))
+                    .orElse(null)),
+            Roles.startGateway(host, peers));
+    // Only a courtesy to the clients whose calls are under way.
+    Runtime.getRuntime().addShutdownHook(new Thread(api::close));
+  }
+
+  /** Whatever listens off loopback speaks TLS. No setting turns that off. */
+  private Optional<Identity> identity(Address address, List<String> moreNames) {
+    return address.isLoopback()
+        ? Optional.empty()
+        : Optional.of(
+            secret.identity(
+                Stream.concat(Stream.of(address.host()), moreNames.stream()).distinct().toList()));
+  }
+
+  /** After an unexpected failure the state in memory is in doubt, so nothing more may run. */
+  private static void halt(Thread thread, Throwable failure) {
+    try {
+      LOG.error("The node stops, because thread {} failed", thread.getName(), failure);
+      System.err.println("The node stops: " + Throwables.getRootCause(failure));
+    } finally {
+      Runtime.getRuntime().halt(FAILED);
+    }
+  }
+}
