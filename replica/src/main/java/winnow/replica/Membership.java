@@ -40,11 +40,20 @@ public final class Membership {
   private int polls;
 
   public Membership(Host host, Peers peers) {
+    this(host, peers, true);
+  }
+
+  private Membership(Host host, Peers peers, boolean joins) {
     this.host = host;
     this.peers = peers;
     this.view = new View(null, peers.ledgers(), List.of());
     this.loop = host.newLoop("membership");
-    loop.execute(this::start);
+    loop.execute(() -> start(joins));
+  }
+
+  /** For a tool that calls the cluster's nodes without becoming one: it sends no heartbeats. */
+  public static Membership visitor(Host host, List<String> ledgers) {
+    return new Membership(host, new Peers(new Member("", Role.GATEWAY, "", ""), ledgers), false);
   }
 
   public Cluster cluster(Loop caller) {
@@ -108,14 +117,16 @@ public final class Membership {
     return List.copyOf(progress.values());
   }
 
-  private void start() {
+  private void start(boolean joins) {
     Network network = host.network(loop);
     if (servesStream()) {
       network.serve(
           RoutingCalls.AwaitTopology.class,
           request -> announced.await(topology -> topology.version() > request.version()));
     }
-    new Pulse(host, loop, this).start();
+    if (joins) {
+      new Pulse(host, loop, this).start();
+    }
     polls = loop.random().nextInt(1 << 16);
     loop.repeat(POLL_PAUSE_MS, () -> pollTopology(network));
   }

@@ -9,6 +9,9 @@ public interface Reclaimed {
   /** A new set of those of {@code ids} that are reclaimed. */
   IdSet among(IdSet ids);
 
+  /** The reclaimed ids from {@code id} on, in the next {@code maxBlocks} blocks that have any. */
+  IdSet from(long id, int maxBlocks);
+
   /** The partition's share of an open sweep, which the caller must not change; empty if none. */
   IdSet condemned(long sweep);
 }

@@ -45,6 +45,21 @@ class FollowingTest {
   }
 
   @Test
+  void reclaimedIdsCanBeListedAPageAtATime() {
+    scene.reclaim(scene.write(200));
+    scene.assertAllCopiesRight();
+
+    IdSet listed = new IdSet();
+    Reclaimed reclaimed = scene.replica("store-0", 0).reclaimed();
+    for (IdSet page = reclaimed.from(0, 1); !page.isEmpty(); ) {
+      listed.addAll(page);
+      page = reclaimed.from(page.toArray()[(int) page.size() - 1] + 1, 1);
+    }
+
+    assertThat(listed).isEqualTo(scene.expected(0).reclaimed());
+  }
+
+  @Test
   void aNewLeaderEndsOpenSweeps() {
     long sweep = scene.condemn(scene.write(40));
     world.runFor(2_000);

@@ -65,6 +65,14 @@ class RoutingTest {
   }
 
   @Test
+  void aVisitorDoesNotJoin() {
+    read(0);
+
+    assertThat(scene.ledger.heartbeatOf("store-0")).isNotNull();
+    assertThat(scene.ledger.heartbeatOf("")).isNull();
+  }
+
+  @Test
   void readsSpreadOverTheCopies() {
     for (int i = 0; i < 300; i++) {
       read(0);

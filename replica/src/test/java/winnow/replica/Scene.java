@@ -62,7 +62,7 @@ final class Scene {
     stores.forEach(this::start);
     this.client = world.host("client").newLoop("client");
     this.network = world.host("client").network(client);
-    this.cluster = join("client", Role.GATEWAY).cluster(client);
+    this.cluster = Membership.visitor(world.host("client"), ScriptedLedger.MEMBERS).cluster(client);
     world.runFor(1_000);
   }
 

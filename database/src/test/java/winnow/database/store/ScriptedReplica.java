@@ -207,6 +207,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public IdSet from(long id, int maxBlocks) {
+    return IdSet.of(java.util.Arrays.stream(reclaimed.toArray()).filter(it -> it >= id).toArray());
+  }
+
+  @Override
   public IdSet condemned(long sweep) {
     return new IdSet();
   }

@@ -37,16 +37,19 @@ final class ReclaimedIds implements Reclaimed {
   public IdSet among(IdSet ids) {
     IdSet found = new IdSet();
     ids.forEachRun(
-        (first, length) -> {
-          BitSet bits = bits(Ids.block(first));
-          int start = offset(first);
-          int end = start + length;
-          for (int from = bits.nextSetBit(start); from >= 0 && from < end; ) {
-            int to = Math.min(end, bits.nextClearBit(from));
-            found.addRun(first + from - start, to - from);
-            from = bits.nextSetBit(to);
-          }
-        });
+        (first, length) -> collect(bits(Ids.block(first)), first, offset(first) + length, found));
+    return found;
+  }
+
+  @Override
+  public IdSet from(long id, int maxBlocks) {
+    IdSet found = new IdSet();
+    try (KeyValueReader.Scan scan = rows.scan(Keys.of(KIND, Ids.block(id)), Keys.after(KIND))) {
+      for (int blocks = 0; blocks < maxBlocks && scan.next(); blocks += found.isEmpty() ? 0 : 1) {
+        long first = Math.max(id, Keys.number(scan.key(), 0) << Ids.BLOCK_BITS);
+        collect(BitSet.valueOf(scan.value()), first, IN_BLOCK + 1, found);
+      }
+    }
     return found;
   }
 
@@ -77,6 +80,16 @@ final class ReclaimedIds implements Reclaimed {
       }
     }
     return bits;
+  }
+
+  /** Adds the marked ids from {@code first} up to the offset {@code end} in its block. */
+  private static void collect(BitSet bits, long first, int end, IdSet found) {
+    int start = offset(first);
+    for (int from = bits.nextSetBit(start); from >= 0 && from < end; ) {
+      int to = Math.min(end, bits.nextClearBit(from));
+      found.addRun(first + from - start, to - from);
+      from = bits.nextSetBit(to);
+    }
   }
 
   private static int offset(long id) {
