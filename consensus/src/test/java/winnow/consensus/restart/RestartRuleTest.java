@@ -1,0 +1,50 @@
+package winnow.consensus.restart;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartRuleTest {
+  private static final long FIRST_SEED = Long.getLong("seed", 0);
+  private static final long SEEDS = Long.getLong("seeds", 150);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void noHistoryLosesACommitOrStaysStuck(int size) {
+    assertThat(failures(size, true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void withoutTheRuleCommitsAreLost(int size) {
+    assertThat(failures(size, false)).anyMatch(failure -> failure.contains("is lost"));
+  }
+
+  private static List<String> failures(int size, boolean withRule) {
+    List<String> failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .mapToObj(seed -> failure(seed, size, withRule))
+            .flatMap(Optional::stream)
+            .toList();
+    System.out.printf(
+        "%d members, %s the rule: %d of %d histories fail%n",
+        size, withRule ? "with" : "without", failures.size(), SEEDS);
+    return failures;
+  }
+
+  private static Optional<String> failure(long seed, int size, boolean withRule) {
+    try {
+      new History(seed, size, withRule).play();
+      return Optional.empty();
+    } catch (AssertionError e) {
+      return Optional.of(
+          "%s%nreplay: mvn -pl consensus -am test -Dtest=RestartRuleTest -Dseed=%d -Dseeds=1"
+              .formatted(e.getMessage(), seed));
+    }
+  }
+}
