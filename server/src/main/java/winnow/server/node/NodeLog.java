@@ -54,6 +54,8 @@ final class NodeLog {
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    // gRPC uses the JDK's logging, which writes to standard error.
+    java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.SEVERE);
     // Ratis warns without end while a member is down.
     context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
     context.getLogger("winnow").setLevel(Level.INFO);
