@@ -1,5 +1,8 @@
 package winnow.server.api;
 
+import io.netty.channel.EventLoopGroup;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import java.util.concurrent.TimeUnit;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
@@ -27,10 +30,12 @@ public final class ApiServer implements AutoCloseable {
   private static final int HTTP2_WINDOW_BYTES = 8 << 20;
 
   private final Server server;
+  private final EventLoopGroup eventLoops;
   private final Bulk bulk;
 
-  private ApiServer(Server server, Bulk bulk) {
+  private ApiServer(Server server, EventLoopGroup eventLoops, Bulk bulk) {
     this.server = server;
+    this.eventLoops = eventLoops;
     this.bulk = bulk;
   }
 
@@ -48,20 +53,22 @@ public final class ApiServer implements AutoCloseable {
     List<Call> calls = new ArrayList<>(application.calls());
     calls.addAll(new OperatorCalls(lanes).calls());
 
-    ServerBuilder builder = transport(settings);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(threads, "api");
+    ServerBuilder builder = transport(settings).workerGroup(eventLoops, false);
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
     builder.serviceUnder("/", new Calls(calls, tokens, budget, bulk, metrics));
-    Server server = builder.build();
+    ApiServer api = new ApiServer(builder.build(), eventLoops, bulk);
     try {
-      server.start().join();
+      api.server.start().join();
     } catch (CompletionException e) {
-      bulk.close();
+      api.close();
       String message =
           "cannot serve the API on %s:%d: %s"
               .formatted(settings.host(), settings.port(), Throwables.getRootCause(e).getMessage());
       throw new UncheckedIOException(message, new BindException(message));
     }
-    return new ApiServer(server, bulk);
+    return api;
   }
 
   public int port() {
@@ -72,6 +79,7 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     bulk.close();
   }
 
@@ -82,7 +90,6 @@ public final class ApiServer implements AutoCloseable {
             .port(
                 new InetSocketAddress(settings.host(), settings.port()),
                 tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-            .workerGroup(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))
             .errorHandler(new ErrorPages())
             // Upload enforces the limit, and keeps reading so that the refusal gets through.
             .maxRequestLength(0)
@@ -94,6 +101,7 @@ public final class ApiServer implements AutoCloseable {
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)
             .http2InitialStreamWindowSize(HTTP2_WINDOW_BYTES)
             .gracefulShutdownTimeout(Duration.ofMillis(50), Duration.ofSeconds(1))
+            .connectionDrainDuration(Duration.ofMillis(100))
             .disableServerHeader();
     if (tls != null) {
       server.tls(tls.keys());

@@ -1,0 +1,143 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import winnow.database.gateway.Api;
+import winnow.v1.CommitRequest;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import winnow.v1.Failure;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import winnow.database.gateway.Refusal;
+import org.junit.jupiter.api.Test;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.v1.Write;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+
+class ClientFailoverTest {
+  private static final CommitRequest COMMIT =
+      CommitRequest.newBuilder().addWrites(Write.newBuilder().setId(7)).build();
+
+  private final TestGateway first = new TestGateway();
+  private final TestGateway second = new TestGateway();
+
+  @AfterEach
+  void stop() {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aCommitThatGetsNoAnswerGoesToAnotherGatewayWithTheSameRequestId() {
+    first.database.stall();
+    try (WinnowClient client = connect(first.url(), second.url())) {
+      while (first.database.commits.isEmpty()) {
+        client.commit(COMMIT);
+      }
+      assertThat(second.database.commits)
+          .extracting(Api.Transaction::requestId)
+          .contains(first.database.commits.getFirst().requestId());
+    }
+  }
+
+  @Test
+  void aSilentGatewayIsAvoidedUntilItAnswersAgain() {
+    first.database.stall();
+    try (WinnowClient client = connect(first.url(), second.url())) {
+      IntStream.range(0, 50).forEach(_ -> client.commit(COMMIT));
+      assertThat(first.database.commits).hasSizeLessThan(5);
+
+      first.database.release();
+      while (first.database.commits.size() < 10) {
+        client.commit(COMMIT);
+      }
+    }
+  }
+
+  @Test
+  void aGatewayThatAcceptsConnectionsButNeverSpeaksIsPassedOver() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
+        WinnowClient client = connect("http://127.0.0.1:" + frozen.getLocalPort(), second.url())) {
+      assertThat(client.commit(COMMIT)).isLessThan(client.commit(COMMIT));
+    }
+  }
+
+  @Test
+  void theOnlyGatewayMayRestart() {
+    int port = first.server.port();
+    try (WinnowClient client = first.client()) {
+      client.commit(COMMIT);
+      first.server.close();
+      var waiting = client.commitAsync(COMMIT);
+
+      try (TestGateway restarted = new TestGateway(port, Budget.forThisHeap())) {
+        waiting.join();
+        assertThat(restarted.database.commits).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aVerdictIsNotRepeatedAndKeepsItsIds() {
+    first.database.refusal =
+        new Refusal(Refusal.Code.DANGLING_REFERENCE, "gône", LongStream.range(0, 5_000).toArray());
+    try (WinnowClient client = first.client()) {
+      assertThatThrownBy(() -> client.commit(COMMIT))
+          .isInstanceOfSatisfying(
+              WinnowException.class,
+              failed -> {
+                assertThat(failed.error()).isEqualTo(Failure.Error.DANGLING_REFERENCE);
+                assertThat(failed.ids()).hasSize(256).startsWith(0L, 1L);
+              })
+          .hasMessageContaining("gône");
+    }
+    assertThat(first.database.commits).hasSize(1);
+  }
+
+  @Test
+  void aFullDiskAfterAnUnansweredAttemptLeavesTheOutcomeOpen() throws InterruptedException {
+    first.database.stall();
+    try (WinnowClient client = connect(first.url())) {
+      var commit = client.commitAsync(COMMIT);
+      while (first.database.commits.size() < 2) {
+        first.database.stalledCalls.acquire();
+      }
+      first.database.refusal = new Refusal(Refusal.Code.NO_SPACE, "full");
+      first.database.release();
+
+      assertThatThrownBy(commit::join).cause().hasMessageStartingWith("UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void givingUpNamesTheGatewayAndTheCause() {
+    first.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
+    try (WinnowClient client =
+        WinnowClient.builder(List.of(first.url()), TestGateway.OPERATOR)
+            .timeout(Duration.ofSeconds(3))
+            .connect()) {
+      assertThatThrownBy(client::status).hasMessageContainingAll(first.url(), "no leader");
+    }
+  }
+
+  @Test
+  void prefetchedIdsAreNeverHandedOutTwice() {
+    try (WinnowClient client = first.client()) {
+      var ids = IntStream.range(0, 20_000).parallel().mapToObj(_ -> client.newIdAsync()).toList();
+
+      assertThat(ids.stream().map(CompletableFuture::join).distinct().count()).isEqualTo(20_000);
+    }
+  }
+
+  private static WinnowClient connect(String... urls) {
+    return WinnowClient.builder(List.of(urls), TestGateway.APPLICATION)
+        .attemptTimeout(Duration.ofMillis(500))
+        .connect();
+  }
+}

@@ -1,0 +1,59 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import winnow.v1.Check;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import winnow.v1.Write;
+import java.util.SplittableRandom;
+
+/** Damaged requests are decoded or refused. Nothing else may come out of a decoder. */
+class DecoderFuzzTest {
+  private static final byte[] SPICE = "{}[]\",:\\0-e.n\0".getBytes(StandardCharsets.UTF_8);
+  private static final CommitRequest COMMIT =
+      CommitRequest.newBuilder()
+          .setRequestId("réquest")
+          .addWrites(Write.newBuilder().setId(7).addRefs(0).setData(ByteString.copyFromUtf8("body")))
+          .addChecks(Check.newBuilder().setId(Long.MAX_VALUE).setVersion(3))
+          .build();
+
+  @Test
+  void json() {
+    fuzz(new JsonEncoding(), JsonWriter.write(COMMIT));
+  }
+
+  @Test
+  void grpc() {
+    byte[] message = COMMIT.toByteArray();
+    fuzz(
+        new GrpcEncoding(),
+        ByteBuffer.allocate(5 + message.length).put((byte) 0).putInt(message.length).put(message).array());
+  }
+
+  private static void fuzz(Encoding encoding, byte[] sound) {
+    assertThat(encoding.decode(sound, CommitRequest.getDefaultInstance())).isEqualTo(COMMIT);
+    SplittableRandom random = new SplittableRandom(1);
+    int refused = 0;
+    for (int round = 0; round < 100_000; round++) {
+      byte[] damaged =
+          Arrays.copyOf(sound, round % 10 == 0 ? 1 + random.nextInt(sound.length) : sound.length);
+      for (int changes = random.nextInt(1, 5); changes > 0; changes--) {
+        damaged[random.nextInt(damaged.length)] =
+            random.nextBoolean() ? (byte) random.nextInt() : SPICE[random.nextInt(SPICE.length)];
+      }
+      try {
+        encoding.decode(damaged, CommitRequest.getDefaultInstance());
+      } catch (Rejection rejection) {
+        assertThat(rejection.failure().getError()).isEqualTo(Failure.Error.INVALID);
+        assertThat(JsonWriter.write(rejection.failure())).isNotEmpty();
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 99_999);
+  }
+}

@@ -1,0 +1,60 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import winnow.database.gateway.Refusal;
+import winnow.model.message.Status;
+import winnow.v1.StatusReply;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AutoClose;
+
+class MonitoringTest {
+  @AutoClose private final TestGateway gateway = new TestGateway();
+
+  @Test
+  void aGatewayWithoutALedgerIsAliveButNotReady() {
+    assertThat(gateway.send("GET", "/readyz", null, "").status()).isEqualTo(200);
+
+    gateway.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
+
+    assertThat(gateway.send("GET", "/healthz", null, "").status()).isEqualTo(200);
+    assertThat(gateway.send("GET", "/readyz", null, "").status()).isEqualTo(503);
+    assertThat(gateway.get("/metrics").text())
+        .contains("winnow_ledger_reachable 0.0")
+        .doesNotContain("winnow_healthy");
+  }
+
+  @Test
+  void metricsNeedATokenAndCoverTheClusterAndTheGateway() {
+    assertThat(gateway.send("GET", "/metrics", null, "").status()).isEqualTo(401);
+    gateway.post("/v1/read", "{");
+
+    assertThat(gateway.get("/metrics").text().lines())
+        .contains(
+            "winnow_commits_total 3.0",
+            "winnow_node_serving{node=\"store-1\",role=\"store\"} 3.0",
+            "winnow_gateway_call_seconds_count{call=\"read\"} 1",
+            "winnow_gateway_refusals_total{error=\"INVALID\"} 1.0");
+  }
+
+  @Test
+  void theVerdictOnThePromiseNamesWhatStandsInItsWay() {
+    var hold = List.of(new Status.Hold("backup", 1, 1));
+    var sweep = List.of(new Status.Sweep(1, 9, 1, false, true));
+
+    assertThat(verdict(900, true, "", List.of(), List.of())).endsWith("is being kept.");
+    assertThat(verdict(900, false, "", List.of(), List.of())).startsWith("true").contains("at risk");
+    assertThat(verdict(90_000, true, "", List.of(), List.of())).contains("at risk", "90 s");
+    assertThat(verdict(600_000, true, "", List.of(), List.of())).startsWith("false").contains("NOT");
+    assertThat(verdict(0, true, "why", List.of(), List.of())).startsWith("false").contains("paused");
+    assertThat(verdict(0, true, "", hold, List.of())).startsWith("false").contains("hold");
+    assertThat(verdict(0, true, "", List.of(), sweep)).startsWith("false").contains("approval");
+  }
+
+  private static String verdict(
+      long lagMs, boolean healthy, String pause, List<Status.Hold> holds, List<Status.Sweep> sweeps) {
+    StatusReply status =
+        StatusReport.of(ScriptedDatabase.status(lagMs, healthy, pause, holds, sweeps));
+    return status.getPromiseKept() + " " + status.getSummary();
+  }
+}

@@ -1,0 +1,163 @@
+package winnow.server.api;
+
+import winnow.database.gateway.Api;
+import java.util.Arrays;
+import winnow.model.message.AuditCalls;
+import winnow.database.gateway.Database;
+import java.util.HashMap;
+import winnow.model.message.Heartbeat;
+import winnow.model.Ids;
+import winnow.model.message.IndexCalls;
+import java.util.List;
+import java.util.function.LongFunction;
+import winnow.runtime.Loop;
+import java.util.Map;
+import winnow.model.Member;
+import winnow.model.message.Order;
+import winnow.runtime.Promise;
+import java.util.random.RandomGenerator;
+import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import java.util.concurrent.Semaphore;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+import java.util.function.Supplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A database behind the server under test. It stores what it is given and checks no content. */
+final class ScriptedDatabase implements Database, Loop, AutoCloseable {
+  final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
+  final List<Order> orders = new CopyOnWriteArrayList<>();
+  final Semaphore stalledCalls = new Semaphore(0);
+  volatile Refusal refusal;
+  volatile Status status = status(0, true, "", List.of(), List.of());
+
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final Map<Long, StoreCalls.Stored> objects = new HashMap<>();
+  private volatile Promise<Boolean> gate = Promise.of(true);
+  private long nextId = Ids.FIRST;
+  private long tid = 1;
+
+  static Status status(
+      long lagMs, boolean healthy, String pause, List<Status.Hold> holds, List<Status.Sweep> sweeps) {
+    Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
+    var counters = List.of(new Heartbeat.Counter("rows", 9));
+    var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters));
+    return new Status(
+        7, 6, 5_000, 0, lagMs, 0, 0, 0, healthy, pause, List.of(), 3, 4, 500, "ledger-1", nodes,
+        holds, sweeps);
+  }
+
+  /** Calls wait, until {@link #release}. */
+  void stall() {
+    gate = new Promise<>();
+  }
+
+  void release() {
+    execute(() -> gate.complete(true));
+  }
+
+  private void enter() {
+    if (!gate.isDone()) {
+      stalledCalls.release();
+    }
+    gate.await();
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  @Override
+  public long allocate(long count) {
+    enter();
+    nextId += count;
+    return nextId - count;
+  }
+
+  @Override
+  public Api.Snapshot read(long[] ids, long at) {
+    enter();
+    LongFunction<StoreCalls.Stored> absent =
+        id -> new StoreCalls.Stored(id, StoreCalls.State.ABSENT, 0, new long[0], new byte[0]);
+    return new Api.Snapshot(
+        at == 0 ? tid : at,
+        Arrays.stream(ids).mapToObj(id -> objects.getOrDefault(id, absent.apply(id))).toList());
+  }
+
+  @Override
+  public long commit(Api.Transaction transaction) {
+    commits.add(transaction);
+    enter();
+    tid++;
+    for (Api.Put put : transaction.writes()) {
+      objects.put(
+          put.id(),
+          new StoreCalls.Stored(put.id(), StoreCalls.State.PRESENT, tid, put.refs(), put.body()));
+    }
+    return tid;
+  }
+
+  /** Echoes its arguments. */
+  @Override
+  public IndexCalls.Referrers referrers(long id, long from, long limit) {
+    return new IndexCalls.Referrers(tid, new long[] {id, from, limit});
+  }
+
+  @Override
+  public Status status() {
+    enter();
+    return status;
+  }
+
+  @Override
+  public void order(Order order) {
+    orders.add(order);
+  }
+
+  @Override
+  public AuditCalls.Findings audit() {
+    return new AuditCalls.Findings(tid, 1, 1, 0, 0, 0, 0, List.of());
+  }
+
+  @Override
+  public Loop loop() {
+    return this;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public long nanos() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long wallMicros() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Timer after(long millis, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> Promise<T> offload(Supplier<T> work) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
