@@ -1,12 +1,11 @@
 package winnow.server.api;
 
-import io.netty.channel.EventLoopGroup;
-import com.linecorp.armeria.common.util.EventLoopGroups;
-import java.util.concurrent.TimeUnit;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Database;

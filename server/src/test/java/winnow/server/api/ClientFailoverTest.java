@@ -1,24 +1,25 @@
 package winnow.server.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import winnow.database.gateway.Api;
-import winnow.v1.CommitRequest;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import winnow.v1.Failure;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import winnow.database.gateway.Refusal;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Refusal;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
 import winnow.v1.Write;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 class ClientFailoverTest {
   private static final CommitRequest COMMIT =

@@ -1,16 +1,17 @@
 package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import winnow.v1.Write;
-import java.util.SplittableRandom;
 
 /** Damaged requests are decoded or refused. Nothing else may come out of a decoder. */
 class DecoderFuzzTest {
@@ -18,7 +19,8 @@ class DecoderFuzzTest {
   private static final CommitRequest COMMIT =
       CommitRequest.newBuilder()
           .setRequestId("réquest")
-          .addWrites(Write.newBuilder().setId(7).addRefs(0).setData(ByteString.copyFromUtf8("body")))
+          .addWrites(
+              Write.newBuilder().setId(7).addRefs(0).setData(ByteString.copyFromUtf8("body")))
           .addChecks(Check.newBuilder().setId(Long.MAX_VALUE).setVersion(3))
           .build();
 
@@ -32,7 +34,11 @@ class DecoderFuzzTest {
     byte[] message = COMMIT.toByteArray();
     fuzz(
         new GrpcEncoding(),
-        ByteBuffer.allocate(5 + message.length).put((byte) 0).putInt(message.length).put(message).array());
+        ByteBuffer.allocate(5 + message.length)
+            .put((byte) 0)
+            .putInt(message.length)
+            .put(message)
+            .array());
   }
 
   private static void fuzz(Encoding encoding, byte[] sound) {

@@ -1,18 +1,19 @@
 package winnow.server.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import winnow.database.gateway.Api;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import winnow.v1.OperatorGrpc;
-import winnow.database.gateway.Refusal;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Refusal;
+import winnow.v1.OperatorGrpc;
 
 class JsonApiTest {
   private final TestGateway gateway = new TestGateway();
@@ -133,7 +134,9 @@ class JsonApiTest {
 
   @Test
   void aWrongPathOrMethodGetsTheSameJson() throws IOException {
-    assertThat(gateway.post("/v1/comit", "{}").failure()).startsWith("404 INVALID").contains("comit");
+    assertThat(gateway.post("/v1/comit", "{}").failure())
+        .startsWith("404 INVALID")
+        .contains("comit");
     assertThat(gateway.get("/v1/commit").failure()).startsWith("405 INVALID").contains("POST");
   }
 

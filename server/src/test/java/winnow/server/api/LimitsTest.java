@@ -1,24 +1,25 @@
 package winnow.server.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import winnow.database.gateway.Api;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
-import winnow.v1.Check;
-import java.util.Collections;
-import winnow.v1.CommitRequest;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import winnow.v1.StoredObject;
-import org.junit.jupiter.api.Test;
-import winnow.client.WinnowClient;
-import winnow.v1.Write;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import winnow.client.WinnowClient;
+import winnow.database.gateway.Api;
+import winnow.v1.Check;
+import winnow.v1.CommitRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.Write;
 
 class LimitsTest {
   private static final long LONGEST_ID = Long.MAX_VALUE;
@@ -145,7 +146,8 @@ class LimitsTest {
   }
 
   private static String statusLine(Socket socket) throws IOException {
-    return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
+    return new BufferedReader(
+            new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
         .readLine();
   }
 

@@ -1,12 +1,13 @@
 package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Refusal;
 import winnow.model.message.Status;
 import winnow.v1.StatusReply;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AutoClose;
 
 class MonitoringTest {
   @AutoClose private final TestGateway gateway = new TestGateway();
@@ -43,16 +44,26 @@ class MonitoringTest {
     var sweep = List.of(new Status.Sweep(1, 9, 1, false, true));
 
     assertThat(verdict(900, true, "", List.of(), List.of())).endsWith("is being kept.");
-    assertThat(verdict(900, false, "", List.of(), List.of())).startsWith("true").contains("at risk");
+    assertThat(verdict(900, false, "", List.of(), List.of()))
+        .startsWith("true")
+        .contains("at risk");
     assertThat(verdict(90_000, true, "", List.of(), List.of())).contains("at risk", "90 s");
-    assertThat(verdict(600_000, true, "", List.of(), List.of())).startsWith("false").contains("NOT");
-    assertThat(verdict(0, true, "why", List.of(), List.of())).startsWith("false").contains("paused");
+    assertThat(verdict(600_000, true, "", List.of(), List.of()))
+        .startsWith("false")
+        .contains("NOT");
+    assertThat(verdict(0, true, "why", List.of(), List.of()))
+        .startsWith("false")
+        .contains("paused");
     assertThat(verdict(0, true, "", hold, List.of())).startsWith("false").contains("hold");
     assertThat(verdict(0, true, "", List.of(), sweep)).startsWith("false").contains("approval");
   }
 
   private static String verdict(
-      long lagMs, boolean healthy, String pause, List<Status.Hold> holds, List<Status.Sweep> sweeps) {
+      long lagMs,
+      boolean healthy,
+      String pause,
+      List<Status.Hold> holds,
+      List<Status.Sweep> sweeps) {
     StatusReply status =
         StatusReport.of(ScriptedDatabase.status(lagMs, healthy, pause, holds, sweeps));
     return status.getPromiseKept() + " " + status.getSummary();

@@ -1,30 +1,30 @@
 package winnow.server.api;
 
-import winnow.database.gateway.Api;
 import java.util.Arrays;
-import winnow.model.message.AuditCalls;
-import winnow.database.gateway.Database;
 import java.util.HashMap;
-import winnow.model.message.Heartbeat;
-import winnow.model.Ids;
-import winnow.model.message.IndexCalls;
 import java.util.List;
-import java.util.function.LongFunction;
-import winnow.runtime.Loop;
 import java.util.Map;
-import winnow.model.Member;
-import winnow.model.message.Order;
-import winnow.runtime.Promise;
-import java.util.random.RandomGenerator;
-import winnow.database.gateway.Refusal;
-import winnow.model.Role;
-import java.util.concurrent.Semaphore;
-import winnow.model.message.Status;
-import winnow.model.message.StoreCalls;
-import java.util.function.Supplier;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.Ids;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 
 /** A database behind the server under test. It stores what it is given and checks no content. */
 final class ScriptedDatabase implements Database, Loop, AutoCloseable {
@@ -41,13 +41,33 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   private long tid = 1;
 
   static Status status(
-      long lagMs, boolean healthy, String pause, List<Status.Hold> holds, List<Status.Sweep> sweeps) {
+      long lagMs,
+      boolean healthy,
+      String pause,
+      List<Status.Hold> holds,
+      List<Status.Sweep> sweeps) {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
     var counters = List.of(new Heartbeat.Counter("rows", 9));
     var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters));
     return new Status(
-        7, 6, 5_000, 0, lagMs, 0, 0, 0, healthy, pause, List.of(), 3, 4, 500, "ledger-1", nodes,
-        holds, sweeps);
+        7,
+        6,
+        5_000,
+        0,
+        lagMs,
+        0,
+        0,
+        0,
+        healthy,
+        pause,
+        List.of(),
+        3,
+        4,
+        500,
+        "ledger-1",
+        nodes,
+        holds,
+        sweeps);
   }
 
   /** Calls wait, until {@link #release}. */

@@ -1,14 +1,14 @@
 package winnow.server.api;
 
-import java.io.IOException;
-import java.util.List;
-import java.net.URI;
-import winnow.client.WinnowClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import winnow.client.WinnowClient;
 
 /** A real server on a free port, in front of a scripted database. */
 final class TestGateway implements AutoCloseable {
@@ -28,7 +28,8 @@ final class TestGateway implements AutoCloseable {
 
   final ScriptedDatabase database = new ScriptedDatabase();
   final ApiServer server;
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   TestGateway() {
     this(0, Budget.forThisHeap());
