@@ -48,7 +48,7 @@ public final class Replicas {
 
   private void review() {
     Topology topology = membership.topology();
-    if (topology == null || topology.placement(role).isEmpty()) {
+    if (topology == null) {
       return;
     }
     placedHere(topology).forEach(this::assignLane);

@@ -73,6 +73,15 @@ class RoutingTest {
   }
 
   @Test
+  void aReadWaitsForThePartitionToBePlaced() {
+    scene.place(_ -> new int[0]);
+    world.runFor(100);
+    world.after(1_000, () -> scene.place(_ -> new int[] {0, 1, 2}));
+
+    assertThat(read(0)).isEqualTo(scene.expected(0));
+  }
+
+  @Test
   void readsSpreadOverTheCopies() {
     for (int i = 0; i < 300; i++) {
       read(0);

@@ -31,10 +31,7 @@ final class Siblings {
 
   /** The nodes that the topology gives the partition to, in its order. */
   List<Topology.Node> holders() {
-    Topology topology = lane.topology();
-    return topology.placement(lane.role()).isEmpty()
-        ? List.of()
-        : topology.copies(lane.role(), partition);
+    return lane.topology().copies(lane.role(), partition);
   }
 
   boolean includesSelf() {

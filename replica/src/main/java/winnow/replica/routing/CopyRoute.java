@@ -91,10 +91,10 @@ final class CopyRoute {
   /** The best copy not yet tried: up, then not doubted, then on this node, then least busy. */
   private @Nullable Copy choose(Role role, int partition, List<String> tried, long now) {
     Topology known = topology.get();
-    if (known.placement(role).isEmpty()) {
+    int[] holders = known.placement(role).get(partition);
+    if (holders.length == 0) {
       return null;
     }
-    int[] holders = known.placement(role).get(partition);
     int offset = loop.random().nextInt(holders.length);
     Copy best = null;
     long lowestCost = Long.MAX_VALUE;
