@@ -29,6 +29,7 @@ import winnow.server.node.Durations;
     subcommands = {
       DemoCommand.class,
       UpCommand.class,
+      SimulateCommand.class,
       DownCommand.class,
       NodeCommand.class,
       StatusCommand.class,

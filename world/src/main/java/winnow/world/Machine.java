@@ -37,6 +37,11 @@ public final class Machine {
     return program != null;
   }
 
+  /** Whether it is up and not paused. */
+  public boolean isRunning() {
+    return program != null && !program.isPaused();
+  }
+
   /** Cuts the power: the program ends, and only a seeded share of its unsynced writes stay. */
   public void crash() {
     kill();

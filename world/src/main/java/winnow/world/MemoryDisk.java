@@ -23,7 +23,7 @@ public final class MemoryDisk implements Disk {
     }
   }
 
-  /** A planned I/O error. It stops the node, not the run. */
+  /** A planned I/O error, or the cause of planned damage. It stops the node, not the run. */
   static final class Failure extends UncheckedIOException {
     Failure(String message) {
       super(new IOException(message));

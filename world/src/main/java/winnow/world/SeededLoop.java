@@ -82,7 +82,10 @@ final class SeededLoop implements Loop {
         tasks.remove().run();
       } catch (MemoryDisk.PowerCut _) {
         // The machine has crashed under this task.
-      } catch (MemoryDisk.Failure _) {
+      } catch (RuntimeException e) {
+        if (!(e instanceof MemoryDisk.Failure || e.getCause() instanceof MemoryDisk.Failure)) {
+          throw e;
+        }
         program.machine().kill();
       }
       askForTurn();

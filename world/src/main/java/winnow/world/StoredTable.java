@@ -46,7 +46,7 @@ final class StoredTable extends Stored {
 
   void checkIntact(String path) {
     if (damaged) {
-      throw new Damaged(path + " failed its checksum");
+      throw new Damaged(path + " failed its checksum", new MemoryDisk.Failure("Bad checksum"));
     }
   }
 

@@ -1,0 +1,31 @@
+package winnow.simulator;
+
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.fault.Mischief;
+import winnow.simulator.workload.Habits;
+
+/**
+ * All that a seed decides before its run begins.
+ *
+ * @param busyMs how long clients and faults go on
+ * @param thorough whether the run goes on until the space is back, which takes much longer
+ */
+record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, boolean thorough) {
+  static Recipe draw(Dice dice) {
+    Layout layout =
+        new Layout(
+            dice.oneOf(3, 3, 3, 3, 3, 5),
+            dice.oneOf(0, 0, 0, 1, 2),
+            dice.oneOf(1, 3, 3, 3, 4),
+            dice.oneOf(1, 2, 3, 3, 4),
+            dice.oneOf(1, 2, 2),
+            dice.oneOf(1, 2, 2, 3, 3, 4),
+            dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L));
+    return new Recipe(
+        layout,
+        Habits.draw(dice),
+        Mischief.draw(dice),
+        dice.oneOf(3_000L, 6_000L, 6_000L, 15_000L),
+        dice.chance(0.03));
+  }
+}

@@ -1,0 +1,154 @@
+package winnow.simulator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.runtime.DataFile;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+import winnow.simulator.cluster.Client;
+import winnow.simulator.cluster.Fleet;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+import winnow.simulator.oracle.Oracle;
+import winnow.simulator.oracle.Violation;
+import winnow.world.MemoryDisk;
+import winnow.world.World;
+
+/** What must come true once clients and faults have stopped. */
+public final class Rest {
+  /** The ten minutes that are promised. Five of them pass before a dead node is replaced. */
+  private static final long PATIENCE_MS = 600_000;
+
+  private static final long POLL_MS = 200;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Oracle oracle;
+  private final Client client;
+  private @Nullable Status status;
+
+  public Rest(Fleet fleet, Client client) {
+    this.fleet = fleet;
+    this.client = client;
+    world = fleet.world();
+    oracle = fleet.oracle();
+  }
+
+  /** All garbage goes, the status is clean, every copy is right, and the audit agrees. */
+  public void check() {
+    await("every orphan to go and the status to be clean", this::isAtRest);
+    within("every copy to answer", () -> client.insist(this::checkCopies));
+    within("an audit", () -> client.insist(client::audit));
+  }
+
+  /** The stores' files shrink to about what the living objects need. */
+  public void checkSpace() {
+    await(
+        "the space to come back",
+        () ->
+            fleet.nodes(Role.STORE).stream().allMatch(store -> store.isRetired() || isLean(store)));
+  }
+
+  public void awaitPlacement() {
+    await(
+        "the partitions to be placed", () -> oracle.topology().filter(Rest::isPlaced).isPresent());
+  }
+
+  /** Asks in a fiber of the client until the answer is yes. */
+  public void await(String what, BooleanSupplier condition) {
+    within(
+        what,
+        () -> {
+          while (!client.insist(condition::getAsBoolean)) {
+            client.loop().sleep(POLL_MS);
+          }
+          return true;
+        });
+  }
+
+  /** Runs a fiber of the client, which must end in good time. */
+  public <T> T within(String what, Supplier<T> body) {
+    Promise<T> result = client.loop().fork(body);
+    if (!world.runUntil(result::isDone, PATIENCE_MS)) {
+      List<Long> orphans = oracle.graph().orphans().stream().map(Life::id).toList();
+      throw new Violation(
+          orphans.isEmpty() ? Violation.Kind.STUCK : Violation.Kind.LEAK,
+          "waited in vain for %s; orphans %s; settled %b; blockers %s"
+              .formatted(
+                  what,
+                  orphans,
+                  oracle.isSettled(),
+                  status == null ? "unknown" : status.blockers()));
+    }
+    return result.await();
+  }
+
+  private boolean isAtRest() {
+    Status now = client.status();
+    status = now;
+    if (!now.pauseReason().isEmpty()) {
+      // A late copy of a Pause can overtake its Resume.
+      client.order(new Order.Resume());
+    }
+    return oracle.isSettled()
+        && now.healthy()
+        && now.analysedTid() >= now.tid()
+        && now.reclaimLagMs() < 1_000;
+  }
+
+  private boolean checkCopies() {
+    Topology topology = oracle.topology().orElseThrow();
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long[] ids = share(oracle.graph().all(), partition).mapToLong(Life::id).toArray();
+      for (Topology.Node store : topology.copies(Role.STORE, partition)) {
+        client.readCopy(store.member().address(), partition, ids);
+      }
+      for (Topology.Node collector : topology.copies(Role.COLLECTOR, partition)) {
+        for (Life life : share(oracle.graph().present(), partition).toList()) {
+          long[] referrers =
+              client.referrersOnCopy(collector.member().address(), partition, life.id()).ids();
+          if (Arrays.stream(referrers).anyMatch(id -> oracle.graph().get(id).isReclaimed())) {
+            throw new Unavailable(collector + " still lists a reclaimed referrer of " + life.id());
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A living body may keep the pages that it touches, and a file its first and last page. */
+  private boolean isLean(Node store) {
+    MemoryDisk disk = store.machine().disk();
+    Topology topology = oracle.topology().orElseThrow();
+    long allowed = 2L * DataFile.PAGE_BYTES * disk.files("").size();
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      if (topology.copies(Role.STORE, partition).stream()
+          .anyMatch(copy -> copy.member().name().equals(store.name()))) {
+        allowed +=
+            share(oracle.graph().present(), partition)
+                .mapToLong(life -> life.newest().body().length + 2L * DataFile.PAGE_BYTES)
+                .sum();
+      }
+    }
+    return disk.files("").stream().mapToLong(disk::allocatedBytes).sum() <= allowed;
+  }
+
+  private Stream<Life> share(List<Life> lives, int partition) {
+    return lives.stream()
+        .filter(life -> Ids.partition(life.id(), fleet.layout().partitions()) == partition);
+  }
+
+  private static boolean isPlaced(Topology topology) {
+    return Stream.of(topology.stores(), topology.collectors())
+        .allMatch(copies -> !copies.isEmpty() && copies.getFirst().length > 0);
+  }
+}

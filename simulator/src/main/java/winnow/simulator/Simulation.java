@@ -1,0 +1,75 @@
+package winnow.simulator;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.simulator.cluster.Client;
+import winnow.simulator.cluster.Fleet;
+import winnow.simulator.fault.Alarms;
+import winnow.simulator.fault.Nemesis;
+import winnow.simulator.oracle.Violation;
+import winnow.simulator.workload.Workload;
+import winnow.world.World;
+
+/** One seed's run: a cluster is founded, worked and tormented, and must then come to rest. */
+public final class Simulation {
+  /** What a clean run did. Runs of one seed give equal results. */
+  public record Result(long fingerprint, long steps, long virtualMs, Map<String, Long> records) {}
+
+  /** A run that broke a promise or threw. */
+  public static final class Failure extends AssertionError {
+    Failure(long seed, long virtualMs, Throwable cause) {
+      super(
+          "seed %d fails at %.3f s: %s%nReplay it with: ./winnow simulate --first %d --seeds 1 --trace"
+              .formatted(
+                  seed,
+                  virtualMs / 1e3,
+                  cause instanceof Violation ? cause.getMessage() : cause,
+                  seed),
+          cause);
+    }
+  }
+
+  private Simulation() {}
+
+  /** Throws {@link Failure}. The listener, if any, hears the whole story. */
+  public static Result run(long seed, @Nullable Consumer<String> listener) {
+    World world = new World(seed);
+    try {
+      return run(world, new Trace(world, listener));
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      throw new Failure(seed, world.millis(), e);
+    }
+  }
+
+  private static Result run(World world, Trace trace) {
+    Recipe recipe = Recipe.draw(new Dice(world.random()));
+    trace.note(recipe::toString);
+    Fleet fleet = new Fleet(world, recipe.layout(), trace);
+    Map<String, Long> records = new TreeMap<>();
+    fleet
+        .oracle()
+        .watch(entry -> records.merge(entry.record().getClass().getSimpleName(), 1L, Long::sum));
+    Alarms.forbid(fleet.oracle());
+    Client client = new Client(fleet);
+    Rest rest = new Rest(fleet, client);
+
+    Workload workload =
+        rest.within("the first ids", () -> new Workload(fleet, client, recipe.habits()));
+    rest.awaitPlacement();
+    Nemesis nemesis = new Nemesis(fleet, client, recipe.mischief());
+    workload.start();
+    nemesis.start();
+    world.runFor(recipe.busyMs());
+    workload.stop();
+    nemesis.stop();
+
+    rest.await("the operator's answers", nemesis::isOver);
+    rest.check();
+    if (recipe.thorough()) {
+      rest.checkSpace();
+    }
+    return new Result(world.fingerprint(), world.steps(), world.millis(), records);
+  }
+}

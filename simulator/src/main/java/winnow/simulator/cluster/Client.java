@@ -1,0 +1,184 @@
+package winnow.simulator.cluster;
+
+import java.util.function.Function;
+import java.util.function.Supplier;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+import winnow.simulator.Trace;
+import winnow.simulator.oracle.Answers;
+
+/**
+ * The public interface, through a random gateway for each call, with every answer put before the
+ * oracle. Only a fiber of {@link #loop} may call it. A call fails with {@link Unavailable} if its
+ * outcome is open, and otherwise with a {@link Refusal}.
+ */
+public final class Client {
+  private static final long TIMEOUT_MS = 4_000;
+  private static final long AUDIT_TIMEOUT_MS = 120_000;
+  private static final String ADDRESS = "clients";
+
+  private final Fleet fleet;
+  private final Loop loop;
+  private final Network network;
+  private final Answers answers;
+
+  public Client(Fleet fleet) {
+    this.fleet = fleet;
+    Host host = fleet.world().host(ADDRESS);
+    loop = host.newLoop(ADDRESS);
+    network = host.network(loop);
+    answers = new Answers(fleet.oracle());
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /** The newest TID that any answer has shown. A later one may count as being in the future. */
+  public long known() {
+    return answers.ask().known();
+  }
+
+  public long allocate(long count) {
+    long first = call(TIMEOUT_MS, database -> database.allocate(count));
+    answers.allocated(first, count);
+    return first;
+  }
+
+  public long commit(Api.Transaction transaction) {
+    answers.sent(transaction);
+    fleet.trace().note(() -> "a client sends " + Trace.describe(transaction));
+    try {
+      long tid = call(TIMEOUT_MS, database -> database.commit(transaction));
+      fleet.trace().note(() -> transaction.requestId() + " is acknowledged at " + tid);
+      answers.acknowledged(transaction, tid);
+      return tid;
+    } catch (Refusal refusal) {
+      fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
+      answers.refused(transaction, refusal);
+      throw refusal;
+    }
+  }
+
+  public Api.Snapshot read(long[] ids, long at) {
+    Answers.Asked asked = answers.ask();
+    try {
+      Api.Snapshot snapshot = call(TIMEOUT_MS, database -> database.read(ids, at));
+      answers.read(asked, ids, at, snapshot);
+      return snapshot;
+    } catch (Refusal refusal) {
+      answers.readRefused(at, refusal);
+      throw refusal;
+    }
+  }
+
+  public IndexCalls.Referrers referrers(long id, long from, int limit) {
+    IndexCalls.Referrers page = call(TIMEOUT_MS, database -> database.referrers(id, from, limit));
+    answers.referrers(id, from, limit, page);
+    return page;
+  }
+
+  public Status status() {
+    Answers.Asked asked = answers.ask();
+    Status status = call(TIMEOUT_MS, Database::status);
+    answers.status(asked, status);
+    return status;
+  }
+
+  public void order(Order order) {
+    fleet.trace().note(() -> "an operator orders " + order);
+    call(
+        TIMEOUT_MS,
+        database -> {
+          database.order(order);
+          return true;
+        });
+  }
+
+  /** Runs an audit, which must be clean. */
+  public AuditCalls.Findings audit() {
+    AuditCalls.Findings findings = unjudgedAudit();
+    answers.audit(findings);
+    return findings;
+  }
+
+  public AuditCalls.Findings unjudgedAudit() {
+    return call(AUDIT_TIMEOUT_MS, Database::audit);
+  }
+
+  /** Reads objects of one partition from one copy, past the gateways. */
+  public void readCopy(String store, int partition, long[] ids) {
+    Answers.Asked asked = answers.ask();
+    long need = fleet.oracle().position();
+    long at = fleet.oracle().lastCommit();
+    StoreCalls.Read read = new StoreCalls.Read(partition, need, at, ids, Api.MAX_READ_BYTES);
+    StoreCalls.ReadResult result = network.call(store, read, TIMEOUT_MS).await();
+    if (result instanceof StoreCalls.TooOld
+        && at < fleet.oracle().window().time().oldestSnapshot()) {
+      throw new Unavailable("a late commit replaced the snapshot");
+    }
+    answers.read(asked, ids, 0, new Api.Snapshot(at, ((StoreCalls.Found) result).objects()));
+  }
+
+  /** Asks one index copy for all referrers of an object, past the gateways. */
+  public IndexCalls.Referrers referrersOnCopy(String collector, int partition, long id) {
+    IndexCalls.Referrers page =
+        network
+            .call(
+                collector,
+                new IndexCalls.GetReferrers(partition, 0, id, 0, Api.MAX_REFERRERS),
+                TIMEOUT_MS)
+            .await();
+    answers.referrers(id, 0, Api.MAX_REFERRERS, page);
+    return page;
+  }
+
+  /** Makes the call again until its outcome is known. */
+  public <T> T insist(Supplier<T> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (Unavailable _) {
+        loop.sleep(50);
+      }
+    }
+  }
+
+  private <T> T call(long timeoutMs, Function<Database, T> question) {
+    Node gateway = fleet.dice().among(fleet.nodes(Role.GATEWAY));
+    if (!gateway.machine().isUp()) {
+      throw new Unavailable(gateway + " is down");
+    }
+    Database database = fleet.dice().among(gateway.lanes());
+    Promise<T> answer = new Promise<>();
+    database
+        .loop()
+        .spawn(
+            () -> {
+              try {
+                T result = question.apply(database);
+                loop.execute(() -> answer.complete(result));
+              } catch (Refusal refusal) {
+                boolean open = refusal.code() == Refusal.Code.UNAVAILABLE;
+                loop.execute(
+                    () -> answer.fail(open ? new Unavailable(refusal.getMessage()) : refusal));
+              }
+            });
+    if (!answer.doneWithin(timeoutMs)) {
+      throw new Unavailable(gateway + " did not answer");
+    }
+    return answer.await();
+  }
+}

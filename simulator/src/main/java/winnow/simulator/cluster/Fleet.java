@@ -1,0 +1,103 @@
+package winnow.simulator.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.database.ledger.Founding;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.replica.Peers;
+import winnow.simulator.Dice;
+import winnow.simulator.Trace;
+import winnow.simulator.oracle.Oracle;
+import winnow.simulator.quorum.Quorum;
+import winnow.world.Machine;
+import winnow.world.World;
+
+/** A whole cluster of the real roles in one world, with the oracle reading its log. */
+public final class Fleet {
+  private final World world;
+  private final Layout layout;
+  private final Dice dice;
+  private final Trace trace;
+  private final Oracle oracle;
+  private final Quorum quorum;
+  private final List<Node> nodes = new ArrayList<>();
+
+  public Fleet(World world, Layout layout, Trace trace) {
+    this.world = world;
+    this.layout = layout;
+    this.trace = trace;
+    dice = new Dice(world.random());
+    oracle = new Oracle(world);
+    oracle.watch(entry -> trace.note(() -> entry.tid() + " " + Trace.describe(entry.record())));
+    quorum = new Quorum(world, dice, trace, oracle::committed);
+    for (Role role : Role.values()) {
+      for (int i = 0; i < layout.count(role); i++) {
+        add(role);
+      }
+    }
+  }
+
+  /** Starts a node that the cluster has not seen before. */
+  public Node add(Role role) {
+    int number = nodes(role).size() + 1;
+    String name = name(role, number);
+    Machine machine = world.machine(name);
+    machine.setLanes(1 + dice.below(2));
+    Node node =
+        new Node(
+            world,
+            new Peers(
+                new Member(name, role, name, "rack-" + number % 4),
+                IntStream.rangeClosed(1, layout.ledgers())
+                    .mapToObj(n -> name(Role.LEDGER, n))
+                    .toList()),
+            new Founding(
+                layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors()),
+            role == Role.LEDGER ? quorum.addSeat(machine) : null);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  public List<Node> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public Node node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Dice dice() {
+    return dice;
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Oracle oracle() {
+    return oracle;
+  }
+
+  public Quorum quorum() {
+    return quorum;
+  }
+
+  private static String name(Role role, int number) {
+    return role.word() + "-" + number;
+  }
+}

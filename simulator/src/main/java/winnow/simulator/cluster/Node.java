@@ -1,0 +1,103 @@
+package winnow.simulator.cluster;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.database.gateway.Database;
+import winnow.database.ledger.Founding;
+import winnow.model.Role;
+import winnow.node.Roles;
+import winnow.replica.Peers;
+import winnow.runtime.Host;
+import winnow.simulator.quorum.Seat;
+import winnow.world.Machine;
+import winnow.world.MemoryDisk;
+import winnow.world.World;
+
+/** One machine and the role that it runs. */
+public final class Node {
+  private final World world;
+  private final Peers peers;
+  private final Founding founding;
+  private final Machine machine;
+  private final @Nullable Seat seat;
+  private List<Database> lanes = List.of();
+  private boolean retired;
+
+  Node(World world, Peers peers, Founding founding, @Nullable Seat seat) {
+    this.world = world;
+    this.peers = peers;
+    this.founding = founding;
+    this.seat = seat;
+    machine = world.machine(peers.self().address());
+  }
+
+  public String name() {
+    return peers.self().name();
+  }
+
+  public Role role() {
+    return peers.self().role();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  /** Starts the role, unless it is up or retired. */
+  public void start() {
+    if (machine.isUp() || retired) {
+      return;
+    }
+    machine.disk().relent();
+    Host host = world.host(machine.address());
+    switch (role()) {
+      case LEDGER -> {
+        Seat own = Objects.requireNonNull(seat);
+        own.vacate();
+        Roles.startLedger(host, peers, founding, (loop, _) -> own.join(loop));
+      }
+      case RELAY -> Roles.startRelay(host, peers);
+      case STORE -> Roles.startStore(host, peers);
+      case COLLECTOR -> Roles.startCollector(host, peers);
+      case GATEWAY -> lanes = Roles.startGateway(host, peers);
+    }
+  }
+
+  /** Switches the machine off for good. */
+  public void retire() {
+    retired = true;
+    machine.crash();
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** Returns an action that crashes the machine and puts its disk back as it is now. */
+  public Runnable backUp() {
+    MemoryDisk.Backup backup = machine.disk().backUp();
+    Runnable restoreLog = seat == null ? () -> {} : seat.backUp();
+    return () -> {
+      machine.disk().rollBack(backup);
+      restoreLog.run();
+    };
+  }
+
+  /** Crashes the machine and empties its disk. */
+  public void wipe() {
+    machine.disk().wipe();
+    if (seat != null) {
+      seat.wipe();
+    }
+  }
+
+  List<Database> lanes() {
+    return lanes;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

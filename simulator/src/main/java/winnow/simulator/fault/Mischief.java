@@ -1,0 +1,25 @@
+package winnow.simulator.fault;
+
+import java.util.List;
+import java.util.stream.Stream;
+import winnow.simulator.Dice;
+
+/**
+ * The faults of one run. Each run has only some kinds, so that none drowns out the others.
+ *
+ * @param meanGapMs between faults that strike at random
+ * @param ambush the chance that a step of a sweep sets off a fault at once
+ * @param longestMs the longest that a fault lasts
+ */
+public record Mischief(List<Fault> faults, long meanGapMs, double ambush, long longestMs) {
+  public static Mischief draw(Dice dice) {
+    double share = dice.oneOf(0.1, 0.2, 0.4, 0.8);
+    return new Mischief(
+        Stream.of(Fault.values())
+            .filter(fault -> dice.chance(fault == Fault.DEAD_NODE ? share / 20 : share))
+            .toList(),
+        dice.oneOf(200L, 600L, 2_000L),
+        dice.oneOf(0.0, 0.05, 0.3),
+        dice.oneOf(300L, 1_500L, 4_000L, 12_000L));
+  }
+}

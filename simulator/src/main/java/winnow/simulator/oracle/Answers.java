@@ -1,0 +1,183 @@
+package winnow.simulator.oracle;
+
+import static winnow.simulator.oracle.Violation.Kind.RECLAIMED_IN_WINDOW;
+import static winnow.simulator.oracle.Violation.Kind.UNCLEAN_AUDIT;
+import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Refusal;
+import winnow.model.Ids;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+
+/** The judge of what clients are told. One serves all clients, who may talk to each other. */
+public final class Answers {
+  /**
+   * What was true when a question was put.
+   *
+   * @param known the newest TID that any answer had shown to be in the log
+   */
+  public record Asked(long known, long clockMs) {}
+
+  private final Oracle oracle;
+  private final Graph graph;
+  private final NavigableMap<Long, Long> allocated = new TreeMap<>(Map.of(0L, Ids.FIRST));
+  private long known;
+
+  public Answers(Oracle oracle) {
+    this.oracle = oracle;
+    graph = oracle.graph();
+  }
+
+  public Asked ask() {
+    return new Asked(known, oracle.window().time().clockMs());
+  }
+
+  public void allocated(long first, long count) {
+    Map.Entry<Long, Long> below = allocated.lowerEntry(first + count);
+    if (below == null || below.getValue() > first) {
+      throw new Violation(
+          WRONG_ANSWER, "some of the " + count + " ids from " + first + " were handed out before");
+    }
+    allocated.put(first, first + count);
+  }
+
+  public void sent(Api.Transaction transaction) {
+    oracle.requests().sent(transaction);
+  }
+
+  public void acknowledged(Api.Transaction transaction, long tid) {
+    oracle.requests().acknowledged(transaction, tid);
+    known = Math.max(known, tid);
+  }
+
+  public void refused(Api.Transaction transaction, Refusal refusal) {
+    oracle.requests().refused(transaction, refusal);
+  }
+
+  public void read(Asked asked, long[] ids, long at, Api.Snapshot snapshot) {
+    long tid = snapshot.tid();
+    if (at == 0 ? !isCurrent(asked, tid) : tid != at) {
+      throw new Violation(
+          WRONG_ANSWER, "a read at " + at + ", " + asked + ", shows snapshot " + tid);
+    }
+    if (!Graph.list(ids).equals(snapshot.objects().stream().map(StoreCalls.Stored::id).toList())) {
+      throw new Violation(
+          WRONG_ANSWER, "a read of " + Arrays.toString(ids) + " shows other objects");
+    }
+    snapshot.objects().forEach(object -> checkObject(object, tid, at == 0 ? asked.known() : tid));
+    known = Math.max(known, tid);
+  }
+
+  public void readRefused(long at, Refusal refusal) {
+    if (refusal.code() != Refusal.Code.SNAPSHOT_TOO_OLD
+        || at == 0
+        || at >= oracle.window().time().oldestSnapshot()) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "a read at " + at + " is told " + refusal.code() + ": " + refusal.getMessage());
+    }
+  }
+
+  public void referrers(long id, long from, int limit, IndexCalls.Referrers page) {
+    long tid = page.analysedTid();
+    List<Long> shown = Graph.list(page.ids());
+    long end = shown.size() < limit ? Long.MAX_VALUE : shown.getLast();
+    List<Long> expected =
+        graph.all().stream()
+            .filter(life -> life.id() != id && life.id() >= from && life.id() <= end)
+            .filter(life -> life.at(tid).filter(version -> version.refs().contains(id)).isPresent())
+            .filter(life -> !life.isReclaimed() || shown.contains(life.id()))
+            .map(Life::id)
+            .toList();
+    if (tid > oracle.position() || shown.size() > limit || !shown.equals(expected)) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "the referrers of " + id + " at " + tid + " are " + expected + ", not " + shown);
+    }
+  }
+
+  public void status(Asked asked, Status status) {
+    Oracle.Total total = new Oracle.Total(status.objectsReclaimed(), status.bytesReclaimed());
+    if (!isCurrent(asked, status.tid())
+        || status.analysedTid() > oracle.position()
+        || !oracle.totalsSince(asked.known()).contains(total)) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "the status shows TID %d, analysed %d and %s; %s, and the log has %s"
+              .formatted(status.tid(), status.analysedTid(), total, asked, oracle.reclaimed()));
+    }
+    oracle.lag().check(asked.clockMs(), status.reclaimLagMs());
+  }
+
+  public void audit(AuditCalls.Findings findings) {
+    long tid = findings.tid();
+    long objects =
+        graph.all().stream()
+            .filter(life -> life.at(tid).isPresent() && !life.wasReclaimedBy(tid))
+            .count();
+    int reachable = graph.reachableAt(tid).size();
+    long faults =
+        findings.missedOrphans()
+            + findings.danglingReferences()
+            + findings.indexMismatches()
+            + findings.replicaMismatches();
+    if (faults != 0 || findings.reachable() != reachable || findings.objects() != objects) {
+      throw new Violation(
+          UNCLEAN_AUDIT,
+          findings + "; " + reachable + " of " + objects + " objects were reachable");
+    }
+  }
+
+  private boolean isCurrent(Asked asked, long tid) {
+    return tid >= oracle.window().commitAt(asked.known()) && tid <= oracle.position();
+  }
+
+  /** An object that was reclaimed by {@code goneBy} must show as such. */
+  private void checkObject(StoreCalls.Stored object, long tid, long goneBy) {
+    Life life = graph.find(object.id());
+    Optional<Life.Version> version = life == null ? Optional.empty() : life.at(tid);
+    boolean right =
+        switch (object.state()) {
+          case ABSENT -> version.isEmpty();
+          case RECLAIMED -> life != null && life.isReclaimed();
+          case PRESENT ->
+              life != null
+                  && !life.wasReclaimedBy(goneBy)
+                  && version.filter(it -> matches(it, object)).isPresent();
+        };
+    if (!right) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "at %d, %d shows as %s with version %d; it is %s"
+              .formatted(
+                  tid,
+                  object.id(),
+                  object.state(),
+                  object.version(),
+                  version.map(it -> it.tid() + " " + it.refs())));
+    }
+    if (object.state() == StoreCalls.State.RECLAIMED) {
+      if (graph.reachableAt(tid).contains(object.id())) {
+        throw new Violation(
+            RECLAIMED_IN_WINDOW,
+            object.id() + " is reachable at " + tid + ", and unreadable there");
+      }
+      known = Math.max(known, graph.get(object.id()).reclaimedAt);
+    }
+  }
+
+  private static boolean matches(Life.Version version, StoreCalls.Stored object) {
+    return version.tid() == object.version()
+        && version.refs().equals(Graph.list(object.refs()))
+        && Arrays.equals(version.body(), object.body());
+  }
+}

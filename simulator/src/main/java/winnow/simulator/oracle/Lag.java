@@ -1,0 +1,41 @@
+package winnow.simulator.oracle;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The least that the reported lag may be. An orphan's wait begins when its window ends, and begins
+ * again when a record hands it on: an Execute, Release or Suspect of something that leads to it.
+ */
+final class Lag {
+  /** The status takes a report for current until it is 1.5 s old, and a tick adds up to 0.5 s. */
+  private static final long SLACK_MS = 2_000;
+
+  private final Graph graph;
+  private final Window window;
+  private final Map<Long, Long> handedOnMs = new HashMap<>();
+
+  Lag(Graph graph, Window window) {
+    this.graph = graph;
+    this.window = window;
+  }
+
+  void progressAbove(Collection<Long> ids) {
+    graph.reach(ids).forEach(id -> handedOnMs.put(id, window.time().clockMs()));
+  }
+
+  /** Checks an answer to a question that was put when the log's clock showed {@code askedMs}. */
+  void check(long askedMs, long reportedMs) {
+    for (Life orphan : graph.orphans()) {
+      long dueMs = window.expiredAtMs(orphan.neededAt).orElse(askedMs);
+      long waitedMs = askedMs - Math.max(dueMs, handedOnMs.getOrDefault(orphan.id(), 0L));
+      if (reportedMs < waitedMs - SLACK_MS) {
+        throw new Violation(
+            Violation.Kind.HIDDEN_LAG,
+            "%d has been overdue for %d ms, and the status shows %d ms"
+                .formatted(orphan.id(), waitedMs, reportedMs));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package winnow.simulator.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** All that ever happened to one object. */
+public final class Life {
+  /** The object as one commit wrote it. */
+  public record Version(long tid, List<Long> refs, byte[] body) {}
+
+  private final long id;
+  private final List<Version> versions = new ArrayList<>();
+
+  /** The last commit that used the object. */
+  long usedAt;
+
+  /** The last commit just before or after which the root, or an object in use, reached it. */
+  long neededAt;
+
+  /** The TID of the Execute that reclaimed it, or 0. */
+  long reclaimedAt;
+
+  /** Once it is reclaimed: the survivors that it still refers to in the index. */
+  final Set<Long> unreleased = new TreeSet<>();
+
+  Life(long id) {
+    this.id = id;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public boolean isReclaimed() {
+    return reclaimedAt != 0;
+  }
+
+  public long neededAt() {
+    return neededAt;
+  }
+
+  public Version newest() {
+    return versions.getLast();
+  }
+
+  public List<Version> versions() {
+    return versions;
+  }
+
+  Optional<Version> at(long tid) {
+    return versions.reversed().stream().filter(version -> version.tid() <= tid).findFirst();
+  }
+
+  boolean wasReclaimedBy(long tid) {
+    return reclaimedAt != 0 && reclaimedAt <= tid;
+  }
+}

@@ -1,0 +1,201 @@
+package winnow.simulator.oracle;
+
+import static winnow.simulator.oracle.Violation.Kind.BROKEN_LOG;
+import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Topology;
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.world.World;
+
+/**
+ * The judge of the log. It sees each record at the instant when it commits, and shares no code and
+ * no state with the ledger, the stores or the collector.
+ */
+public final class Oracle {
+  /** What has been reclaimed over the database's life. */
+  public record Total(long objects, long bytes) {}
+
+  private final Graph graph = new Graph();
+  private final Coverage coverage = new Coverage(graph);
+  private final Requests requests = new Requests(graph);
+  private final Window window;
+  private final Lag lag;
+  private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
+  private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
+  private final List<Consumer<Entry>> watchers = new ArrayList<>();
+  private @Nullable Topology topology;
+  private int partitions;
+  private long position;
+
+  public Oracle(World world) {
+    window = new Window(world);
+    lag = new Lag(graph, window);
+  }
+
+  /** Shows the watcher each entry, just before it is judged. */
+  public void watch(Consumer<Entry> watcher) {
+    watchers.add(watcher);
+  }
+
+  public void committed(byte[] bytes) {
+    Batch batch = Batch.decode(bytes);
+    if (batch.previous() != position) {
+      throw new Violation(BROKEN_LOG, "a batch after " + batch.previous() + " follows " + position);
+    }
+    for (Entry entry : batch.entries()) {
+      if (entry.tid() <= position) {
+        throw new Violation(BROKEN_LOG, "TID " + entry.tid() + " follows " + position);
+      }
+      position = entry.tid();
+      watchers.forEach(watcher -> watcher.accept(entry));
+      judge(entry.record());
+    }
+  }
+
+  public Graph graph() {
+    return graph;
+  }
+
+  public Window window() {
+    return window;
+  }
+
+  public Optional<Topology> topology() {
+    return Optional.ofNullable(topology);
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long lastCommit() {
+    return window.commitAt(position);
+  }
+
+  /** The members of every open sweep. */
+  public List<Life> condemned() {
+    return openSweeps.values().stream().flatMap(Set::stream).map(graph::get).toList();
+  }
+
+  public Total reclaimed() {
+    return totals.lastEntry().getValue();
+  }
+
+  /** Whether every orphan is reclaimed, every reference released and every candidate settled. */
+  public boolean isSettled() {
+    return graph.orphans().isEmpty() && openSweeps.isEmpty() && coverage.isIdle();
+  }
+
+  /** Each total that stood at or after a TID. */
+  Collection<Total> totalsSince(long tid) {
+    return totals.tailMap(totals.floorKey(tid)).values();
+  }
+
+  Requests requests() {
+    return requests;
+  }
+
+  Lag lag() {
+    return lag;
+  }
+
+  private void judge(LogRecord record) {
+    switch (record) {
+      case Commit commit -> judgeCommit(commit);
+      case Notice notice -> judgeNotice(notice);
+      case SweepRecord step -> judgeSweep(step);
+      case CollectorRecord work -> judgeCollector(work);
+      case LedgerRecord.Placement placement -> topology = placement.topology();
+      case LedgerRecord.SetGrace grace -> window.setGrace(grace.graceMs());
+      case LedgerRecord.Hold hold -> window.hold(hold);
+      case LedgerRecord.ReleaseHold release -> window.releaseHold(release.name());
+      case LedgerRecord _ -> {}
+    }
+  }
+
+  private void judgeCommit(Commit commit) {
+    if (lastCommit() != 0) {
+      requests.committed(position, commit);
+    }
+    window.commit(position);
+    graph.commit(position, commit.writes()).forEach(id -> coverage.queue(id, position, position));
+    coverage.check(position);
+  }
+
+  private void judgeNotice(Notice notice) {
+    switch (notice) {
+      case Notice.Genesis genesis -> {
+        partitions = genesis.partitions();
+        window.setGrace(genesis.graceMs());
+      }
+      case Notice.Tick tick -> window.tick(position, tick);
+      case Notice.NewLeader _, Notice.Pause _ -> openSweeps.clear();
+      default -> {}
+    }
+  }
+
+  private void judgeSweep(SweepRecord step) {
+    Set<Long> members = openSweeps.computeIfAbsent(step.sweep(), _ -> new TreeSet<>());
+    switch (step) {
+      case SweepRecord.Condemn condemn -> condemn.ids().forEach(members::add);
+      case SweepRecord.Spare spare -> spare.ids().forEach(members::remove);
+      case SweepRecord.Execute execute -> judgeExecute(execute, members);
+      case SweepRecord.End _ -> openSweeps.remove(step.sweep());
+      default -> {}
+    }
+  }
+
+  private void judgeExecute(SweepRecord.Execute execute, Set<Long> members) {
+    openSweeps.remove(execute.sweep());
+    lag.progressAbove(members);
+    graph.reclaim(position, members, window.time().floor());
+    coverage.reclaimed(members);
+    long bytes = members.stream().mapToLong(id -> graph.get(id).newest().body().length).sum();
+    if (execute.objects() != members.size() || execute.bytes() != bytes) {
+      throw new Violation(
+          WRONG_ANSWER,
+          execute + " reclaims " + members.size() + " objects of " + bytes + " bytes");
+    }
+    totals.put(
+        position, new Total(reclaimed().objects() + members.size(), reclaimed().bytes() + bytes));
+    coverage.check(position);
+  }
+
+  private void judgeCollector(CollectorRecord work) {
+    switch (work) {
+      case CollectorRecord.Suspect suspect -> {
+        suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
+        lag.progressAbove(Graph.list(suspect.ids().toArray()));
+      }
+      case CollectorRecord.Release release -> {
+        for (CollectorRecord.Released released : release.references()) {
+          released
+              .referrers()
+              .forEach(dead -> coverage.release(position, released.survivor(), dead));
+          lag.progressAbove(List.of(released.survivor()));
+        }
+      }
+      case CollectorRecord.Cursor cursor ->
+          coverage.settle(cursor, window.floorAt(cursor.position()), partitions);
+    }
+    coverage.check(position);
+  }
+}

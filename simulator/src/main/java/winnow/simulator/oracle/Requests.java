@@ -1,0 +1,160 @@
+package winnow.simulator.oracle;
+
+import static winnow.simulator.oracle.Violation.Kind.CONFLICTING_COMMIT;
+import static winnow.simulator.oracle.Violation.Kind.LOST_COMMIT;
+import static winnow.simulator.oracle.Violation.Kind.REPEATED_COMMIT;
+import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Refusal;
+import winnow.model.log.Commit;
+
+/**
+ * Matches what clients sent, and were told, with what the log holds. A commit is recognised by the
+ * objects and bodies that it writes, so no two transactions may write the same.
+ */
+final class Requests {
+  private record Written(long id, List<Long> refs, ByteBuffer body) {}
+
+  private static final class Fate {
+    final Api.Transaction transaction;
+    long tid;
+    boolean refused;
+
+    Fate(Api.Transaction transaction) {
+      this.transaction = transaction;
+    }
+  }
+
+  private final Graph graph;
+  private final Map<Set<Written>, Fate> byContent = new HashMap<>();
+  private final Map<String, Fate> committedById = new HashMap<>();
+
+  Requests(Graph graph) {
+    this.graph = graph;
+  }
+
+  void sent(Api.Transaction transaction) {
+    fate(transaction);
+  }
+
+  /** Called before the graph shows the commit. */
+  void committed(long tid, Commit commit) {
+    Fate fate =
+        byContent.get(
+            content(
+                commit.writes().stream()
+                    .map(write -> written(write.id(), write.refs(), write.body()))));
+    if (fate == null) {
+      throw new Violation(CONFLICTING_COMMIT, "no client sent commit " + tid);
+    }
+    String id = fate.transaction.requestId();
+    if (committedById.put(id, fate) != null) {
+      throw new Violation(REPEATED_COMMIT, "request " + id + " commits again at " + tid);
+    }
+    if (fate.refused) {
+      throw new Violation(WRONG_ANSWER, "request " + id + " was refused, and commits at " + tid);
+    }
+    for (Api.Check check : expectations(fate.transaction)) {
+      if (isReclaimed(check.id()) || isStale(check)) {
+        throw new Violation(
+            CONFLICTING_COMMIT, "request " + id + " commits at " + tid + " despite " + check);
+      }
+    }
+    fate.tid = tid;
+  }
+
+  void acknowledged(Api.Transaction transaction, long tid) {
+    long logged = fate(transaction).tid;
+    if (logged != tid) {
+      throw new Violation(
+          LOST_COMMIT,
+          "request %s is acknowledged at %d, and the log has it at %d"
+              .formatted(transaction.requestId(), tid, logged));
+    }
+  }
+
+  /** Every ground for refusal lasts, so it is enough that it holds when the answer comes. */
+  void refused(Api.Transaction transaction, Refusal refusal) {
+    Fate fate = fate(transaction);
+    if (fate.tid != 0) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "request %s committed at %d, and is told %s"
+              .formatted(transaction.requestId(), fate.tid, refusal.code()));
+    }
+    if (refusal.code() == Refusal.Code.NO_SPACE) {
+      return;
+    }
+    fate.refused = true;
+    boolean justified =
+        refusal.code() == Refusal.Code.INVALID
+            ? committedById.containsKey(transaction.requestId())
+            : refusal.ids().length > 0
+                && atFault(transaction, refusal.code()).containsAll(Graph.list(refusal.ids()));
+    if (!justified) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "request %s is wrongly told %s %s: %s"
+              .formatted(
+                  transaction.requestId(),
+                  refusal.code(),
+                  Arrays.toString(refusal.ids()),
+                  refusal.getMessage()));
+    }
+  }
+
+  private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {
+    Stream<Api.Check> expected = expectations(transaction).stream();
+    return switch (code) {
+      case CONFLICT -> expected.filter(this::isStale).map(Api.Check::id).toList();
+      case RECLAIMED -> expected.map(Api.Check::id).filter(this::isReclaimed).toList();
+      case DANGLING_REFERENCE ->
+          transaction.writes().stream()
+              .flatMap(put -> Graph.list(put.refs()).stream())
+              .filter(id -> graph.find(id) == null || isReclaimed(id))
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  private boolean isReclaimed(long id) {
+    Life life = graph.find(id);
+    return life != null && life.isReclaimed();
+  }
+
+  private boolean isStale(Api.Check check) {
+    Life life = graph.find(check.id());
+    return check.version() != (life == null ? 0 : life.newest().tid());
+  }
+
+  private Fate fate(Api.Transaction transaction) {
+    return byContent.computeIfAbsent(
+        content(
+            transaction.writes().stream().map(put -> written(put.id(), put.refs(), put.body()))),
+        _ -> new Fate(transaction));
+  }
+
+  private static List<Api.Check> expectations(Api.Transaction transaction) {
+    return Stream.concat(
+            transaction.writes().stream().map(put -> new Api.Check(put.id(), put.version())),
+            transaction.checks().stream())
+        .toList();
+  }
+
+  private static Written written(long id, long[] refs, byte[] body) {
+    return new Written(id, Graph.list(refs), ByteBuffer.wrap(body));
+  }
+
+  private static Set<Written> content(Stream<Written> writes) {
+    return writes.collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,34 @@
+package winnow.simulator.oracle;
+
+/** Something that the system promises not to do. */
+public final class Violation extends AssertionError {
+  /** What was broken. */
+  public enum Kind {
+    RECLAIMED_IN_WINDOW,
+    DANGLING_REFERENCE,
+    DOUBLE_DELETE,
+    LOST_COMMIT,
+    REPEATED_COMMIT,
+    CONFLICTING_COMMIT,
+    SHORT_WINDOW,
+    COVERAGE,
+    BROKEN_LOG,
+    WRONG_ANSWER,
+    HIDDEN_LAG,
+    FALSE_ALARM,
+    UNCLEAN_AUDIT,
+    LEAK,
+    STUCK
+  }
+
+  private final Kind kind;
+
+  public Violation(Kind kind, String detail) {
+    super(kind + ": " + detail);
+    this.kind = kind;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+}

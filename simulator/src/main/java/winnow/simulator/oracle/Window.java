@@ -1,0 +1,124 @@
+package winnow.simulator.oracle;
+
+import static winnow.simulator.oracle.Violation.Kind.BROKEN_LOG;
+import static winnow.simulator.oracle.Violation.Kind.SHORT_WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.world.World;
+
+/** Follows the floor, and checks each of its steps against true time and the holds. */
+public final class Window {
+  private final World world;
+
+  /** The true time at which each commit reached a quorum. */
+  private final NavigableMap<Long, Long> committedNanos = new TreeMap<>();
+
+  /** The log's clock when the floor first stood at each TID. */
+  private final NavigableMap<Long, Long> floorClocks = new TreeMap<>();
+
+  /** The floor from each position on. */
+  private final NavigableMap<Long, Long> floors = new TreeMap<>(Map.of(0L, 0L));
+
+  private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
+  private Notice.Tick time = Notice.Tick.START;
+  private long graceMs;
+
+  Window(World world) {
+    this.world = world;
+  }
+
+  public Notice.Tick time() {
+    return time;
+  }
+
+  public long graceMs() {
+    return graceMs;
+  }
+
+  /** The commits that can still be read as snapshots, after a few that cannot. */
+  public List<Long> recentCommits() {
+    List<Long> recent = new ArrayList<>();
+    int expired = 0;
+    for (long tid : committedNanos.descendingKeySet()) {
+      if (tid < time.oldestSnapshot() && ++expired > 2) {
+        break;
+      }
+      recent.add(tid);
+    }
+    return recent.reversed();
+  }
+
+  /** The last commit at or below a TID, or 0. */
+  long commitAt(long tid) {
+    return Objects.requireNonNullElse(committedNanos.floorKey(tid), 0L);
+  }
+
+  /** The log's clock when a TID left the window, if it has. */
+  Optional<Long> expiredAtMs(long tid) {
+    return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);
+  }
+
+  long floorAt(long position) {
+    return floors.floorEntry(position).getValue();
+  }
+
+  void commit(long tid) {
+    committedNanos.put(tid, world.nanos());
+  }
+
+  void setGrace(long graceMs) {
+    this.graceMs = graceMs;
+  }
+
+  void hold(LedgerRecord.Hold hold) {
+    holds.put(hold.name(), hold);
+  }
+
+  void releaseHold(String name) {
+    holds.remove(name);
+  }
+
+  void tick(long tid, Notice.Tick next) {
+    if (next.floor() < time.floor() || next.floor() >= tid || next.clockMs() < time.clockMs()) {
+      throw new Violation(BROKEN_LOG, next + " at " + tid + " follows " + time);
+    }
+    if (next.oldestSnapshot() > commitAt(next.floor())) {
+      throw new Violation(SHORT_WINDOW, next + " refuses a snapshot that was current at the floor");
+    }
+    if (next.clockMs() > world.millis()) {
+      throw new Violation(SHORT_WINDOW, next + " is ahead of true time");
+    }
+    if (next.floor() > time.floor()) {
+      checkStep(next);
+      floors.put(tid, next.floor());
+      floorClocks.put(next.floor(), next.clockMs());
+    }
+    time = next;
+  }
+
+  private void checkStep(Notice.Tick next) {
+    Map.Entry<Long, Long> passed = committedNanos.floorEntry(next.floor());
+    if (passed != null && passed.getKey() > time.floor()) {
+      double ageMs = (world.nanos() - passed.getValue()) / 1e6;
+      if (ageMs < graceMs) {
+        throw new Violation(
+            SHORT_WINDOW,
+            "the floor passed commit %d after %.1f ms of a %d ms window"
+                .formatted(passed.getKey(), ageMs, graceMs));
+      }
+    }
+    for (LedgerRecord.Hold hold : holds.values()) {
+      if (next.floor() > hold.floor() && next.clockMs() < hold.untilMs()) {
+        throw new Violation(SHORT_WINDOW, next + " passed " + hold);
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package winnow.simulator.workload;
+
+import winnow.simulator.Dice;
+
+/**
+ * How one run's clients behave.
+ *
+ * @param objects about how many objects they keep alive
+ * @param thinkMs the longest pause between one editor's commits
+ * @param aim the chance that an edit picks an object that is condemned or about to fall due
+ * @param pounce the chance that a step of a sweep sets off a commit at once
+ * @param backLinks the chance that a new object refers to its parent
+ * @param retries the chance that a request is also sent a second time, unprompted
+ * @param bodyBytes the longest body
+ */
+public record Habits(
+    int editors,
+    int objects,
+    long thinkMs,
+    double aim,
+    double pounce,
+    double backLinks,
+    double retries,
+    int bodyBytes) {
+  public static Habits draw(Dice dice) {
+    return new Habits(
+        dice.oneOf(1, 2, 3),
+        dice.oneOf(4, 6, 10, 15, 30),
+        dice.oneOf(100L, 400L, 400L, 1_500L),
+        dice.oneOf(0.0, 0.1, 0.3, 0.6),
+        dice.oneOf(0.0, 0.2, 0.5, 0.9),
+        dice.oneOf(0.0, 0.3, 1.0),
+        dice.oneOf(0.0, 0.1, 0.4),
+        dice.oneOf(20, 200, 200, 20_000));
+  }
+}

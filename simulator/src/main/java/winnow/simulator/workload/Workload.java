@@ -1,0 +1,142 @@
+package winnow.simulator.workload;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Refusal;
+import winnow.model.log.Entry;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+import winnow.simulator.Dice;
+import winnow.simulator.cluster.Client;
+import winnow.simulator.cluster.Fleet;
+import winnow.simulator.oracle.Life;
+import winnow.simulator.oracle.Oracle;
+
+/** Editors, a reader and a watcher of the status, at work until they are told to stop. */
+public final class Workload {
+  private static final int ATTEMPTS = 4;
+
+  private final Oracle oracle;
+  private final Dice dice;
+  private final Client client;
+  private final Loop loop;
+  private final Habits habits;
+  private final Edits edits;
+  private boolean stopped;
+
+  /** In a fiber of the client's loop. */
+  public Workload(Fleet fleet, Client client, Habits habits) {
+    this.client = client;
+    this.habits = habits;
+    oracle = fleet.oracle();
+    dice = fleet.dice();
+    loop = client.loop();
+    edits = new Edits(oracle, dice, habits, client.insist(() -> client.allocate(Edits.IDS)));
+  }
+
+  public void start() {
+    for (int i = 0; i < habits.editors(); i++) {
+      keepDoing(habits.thinkMs(), () -> submit(edits.any()));
+    }
+    keepDoing(600, this::look);
+    keepDoing(1_000, client::status);
+    oracle.watch(this::react);
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void keepDoing(long longestPauseMs, Runnable action) {
+    loop.spawn(
+        () -> {
+          while (!stopped) {
+            attempt(action);
+            loop.sleep(1 + dice.random().nextLong(longestPauseMs));
+          }
+        });
+  }
+
+  /** The moments at which a commit is most likely to slip through: between a sweep's steps. */
+  private void react(Entry entry) {
+    boolean tempting =
+        entry.record() instanceof SweepRecord || entry.record() instanceof Notice.Tick;
+    if (stopped || !tempting) {
+      return;
+    }
+    List<Life> targets =
+        entry.record() instanceof Notice.Tick tick ? fallingDue(tick) : oracle.condemned();
+    if (entry.record() instanceof SweepRecord.Condemn condemn) {
+      targets = Arrays.stream(condemn.ids().toArray()).mapToObj(oracle.graph()::get).toList();
+    }
+    if (!targets.isEmpty() && dice.chance(habits.pounce() / 3)) {
+      Api.Transaction transaction = edits.touching(targets);
+      later(dice.spread(30), () -> submit(transaction));
+    }
+  }
+
+  private List<Life> fallingDue(Notice.Tick tick) {
+    long floor = oracle.window().time().floor();
+    return oracle.graph().orphans().stream()
+        .filter(life -> life.neededAt() > floor && life.neededAt() <= tick.floor())
+        .toList();
+  }
+
+  private void submit(Api.Transaction transaction) {
+    if (dice.chance(habits.retries())) {
+      later(dice.spread(3_000), () -> client.commit(transaction));
+    }
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      try {
+        client.commit(transaction);
+        if (dice.chance(habits.retries() / 4)) {
+          client.commit(edits.impostor(transaction.requestId()));
+        }
+        return;
+      } catch (Unavailable _) {
+        loop.sleep(dice.spread(300));
+      }
+    }
+  }
+
+  private void look() {
+    List<Life> known = dice.chance(0.7) ? oracle.graph().present() : oracle.graph().all();
+    long[] ids =
+        LongStream.generate(() -> dice.among(known).id() + (dice.chance(0.1) ? 1 : 0))
+            .limit(1 + dice.spread(12))
+            .toArray();
+    switch (dice.below(8)) {
+      case 0 -> client.allocate(1 + dice.spread(10_000));
+      case 1, 2 ->
+          client.referrers(
+              ids[0], dice.chance(0.7) ? 0 : dice.among(known).id(), dice.oneOf(1, 2, 1_000));
+      case 3, 4 -> client.read(ids, 0);
+      default -> {
+        List<Long> snapshots =
+            oracle.window().recentCommits().stream()
+                .map(tid -> Math.min(tid, client.known()))
+                .toList();
+        client.read(
+            ids,
+            snapshots.get(
+                dice.below(dice.chance(0.5) ? snapshots.size() : Math.min(4, snapshots.size()))));
+      }
+    }
+  }
+
+  private void later(long millis, Runnable action) {
+    loop.after(millis, () -> loop.spawn(() -> attempt(stopped ? () -> {} : action)));
+  }
+
+  private static void attempt(Runnable action) {
+    try {
+      action.run();
+    } catch (Unavailable | Refusal _) {
+      // The oracle has judged the answer, and any that passes will do.
+    }
+  }
+}

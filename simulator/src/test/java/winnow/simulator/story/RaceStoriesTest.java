@@ -1,0 +1,61 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A commit lands inside a walk. Each story is told once for every moment of the walk. */
+class RaceStoriesTest {
+  private static final long SLOW_READ_MS = 40;
+
+  private final Story story = new Story(1, 1, 6);
+  private final long a = story.child(story.child(ROOT));
+  private final long b = story.child(story.child(ROOT));
+  private final long x = story.child(a);
+
+  static LongStream moments() {
+    return LongStream.range(0, 12).map(step -> step * SLOW_READ_MS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("moments")
+  void anObjectThatMovesDuringItsWalkSurvives(long momentMs) {
+    walkFromX(momentMs);
+
+    story.commit(draft -> draft.unlink(a, x).link(b, x));
+    story.settle();
+
+    assertThat(story.present(x)).containsExactly(x);
+  }
+
+  @ParameterizedTest
+  @MethodSource("moments")
+  void anObjectThatLosesItsLastReferenceWhileBeingKeptGoesAWindowLater(long momentMs) {
+    walkFromX(momentMs);
+
+    story.unlink(a, x);
+    story.world.runFor(Story.GRACE_MS - 100);
+    assertThat(story.present(x)).containsExactly(x);
+    story.settle();
+
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  private void walkFromX(long forMs) {
+    story.link(b, x);
+    long queued = story.unlink(b, x);
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.from().startsWith("collector") && message.to().startsWith("collector")
+                    ? SLOW_READ_MS
+                    : 0);
+    story.runUntilFloorPasses(queued);
+    story.world.runFor(forMs);
+  }
+}

@@ -1,0 +1,54 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import org.junit.jupiter.api.Test;
+import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import winnow.simulator.cluster.Node;
+import winnow.world.MemoryDisk;
+
+/** Space must come back when nothing else stirs the disk, and when there is hardly any left. */
+class SpaceStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void coldScatteredObjectsGiveTheirSpaceBackAfterAllWritingStops() {
+    long[] documents = story.folder(2_000, 1_000);
+    long folder = documents[0];
+    story.world.runFor(30_000);
+    long stores = story.diskBytes(Role.STORE);
+    long index = story.diskBytes(Role.COLLECTOR);
+
+    story.commit(draft -> draft.write(folder).removeIf(_ -> story.world.random().nextInt(4) > 0));
+
+    story.rest.await("half of the stores' space", () -> story.diskBytes(Role.STORE) < stores / 2);
+    story.rest.await(
+        "half of the index's space", () -> story.diskBytes(Role.COLLECTOR) < index / 2);
+    story.settle();
+    assertThat(story.present(documents)).hasSizeBetween(400, 600);
+  }
+
+  @Test
+  void aFolderDetachedOnAFullDiskFreesItAndCommitsResume() {
+    long[] folder = story.folder(100, 100_000);
+    story.settle();
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      MemoryDisk disk = store.machine().disk();
+      disk.setTotalBytes(disk.allocatedBytes("") * 100 / 98);
+    }
+    story.world.runFor(2_000);
+    assertThatThrownBy(() -> story.folder(1, 100_000))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.NO_SPACE));
+
+    story.unlink(ROOT, folder[0]);
+    story.settle();
+    story.rest.checkSpace();
+    story.world.runFor(2_000);
+
+    assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
+  }
+}

@@ -1,0 +1,169 @@
+package winnow.simulator.story;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import winnow.database.gateway.Api;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.log.LogRecord;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+import winnow.simulator.Rest;
+import winnow.simulator.Trace;
+import winnow.simulator.cluster.Client;
+import winnow.simulator.cluster.Fleet;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Oracle;
+import winnow.simulator.workload.Draft;
+import winnow.world.World;
+
+/** A cluster and one client, for scripted histories. The oracle judges all that happens. */
+final class Story {
+  static final long ROOT = Ids.ROOT;
+  static final long GRACE_MS = 2_000;
+  static final int PARTITIONS = 4;
+  private static final int BLOCKS = 64;
+
+  final World world;
+  final Fleet fleet;
+  final Client client;
+  final Oracle oracle;
+  final Rest rest;
+  private final long firstId;
+  private final int[] taken = new int[BLOCKS];
+  private int objects;
+  private int requests;
+
+  Story(long seed, int stores, int collectors) {
+    this(seed, new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS));
+  }
+
+  Story() {
+    this(1, 3, 3);
+  }
+
+  Story(long seed, Layout layout) {
+    world = new World(seed);
+    fleet =
+        new Fleet(
+            world,
+            layout,
+            new Trace(world, Boolean.getBoolean("trace") ? System.out::println : null));
+    oracle = fleet.oracle();
+    client = new Client(fleet);
+    rest = new Rest(fleet, client);
+    firstId = ask(() -> client.allocate(BLOCKS << Ids.BLOCK_BITS));
+    rest.awaitPlacement();
+  }
+
+  /** Each is in another block than the one before, and so usually in another partition. */
+  long newId() {
+    int block = objects++ % BLOCKS;
+    return firstId + ((long) block << Ids.BLOCK_BITS) + taken[block]++;
+  }
+
+  long[] newIds(int count) {
+    return LongStream.generate(this::newId).limit(count).toArray();
+  }
+
+  /** Commits a new object under a parent. */
+  long child(long parent) {
+    long id = newId();
+    commit(draft -> draft.create(id).link(parent, id));
+    return id;
+  }
+
+  /** Commits a new folder of documents under the root. The folder comes first in the result. */
+  long[] folder(int documents, int bodyBytes) {
+    long[] ids = newIds(1 + documents);
+    commit(
+        bodyBytes,
+        draft -> {
+          draft.create(ids).link(ROOT, ids[0]);
+          Arrays.stream(ids).skip(1).forEach(id -> draft.link(ids[0], id));
+        });
+    return ids;
+  }
+
+  long link(long from, long to) {
+    return commit(draft -> draft.link(from, to));
+  }
+
+  long unlink(long from, long to) {
+    return commit(draft -> draft.unlink(from, to));
+  }
+
+  long commit(Consumer<Draft> edit) {
+    return commit(16, edit);
+  }
+
+  long commit(int bodyBytes, Consumer<Draft> edit) {
+    Draft draft = new Draft(oracle.graph());
+    edit.accept(draft);
+    Api.Transaction transaction = draft.finish("request-" + ++requests, () -> body(bodyBytes));
+    return ask(() -> client.commit(transaction));
+  }
+
+  void order(Order order) {
+    ask(
+        () -> {
+          client.order(order);
+          return true;
+        });
+  }
+
+  Status status() {
+    return ask(client::status);
+  }
+
+  /** The ids that read as present now. */
+  List<Long> present(long... ids) {
+    return ask(() -> client.read(ids, 0)).objects().stream()
+        .filter(object -> object.state() == StoreCalls.State.PRESENT)
+        .map(StoreCalls.Stored::id)
+        .toList();
+  }
+
+  /** Runs until the log has a record that matches. */
+  void runUntil(Predicate<LogRecord> wanted) {
+    boolean[] seen = {false};
+    oracle.watch(entry -> seen[0] |= wanted.test(entry.record()));
+    world.runUntil(() -> seen[0]);
+  }
+
+  void runUntilFloorPasses(long tid) {
+    world.runUntil(() -> oracle.window().time().floor() >= tid);
+  }
+
+  /** Waits for all garbage to go, then checks every copy and runs an audit. */
+  void settle() {
+    rest.check();
+  }
+
+  void restart(List<Node> nodes) {
+    nodes.forEach(node -> node.machine().crash());
+    nodes.forEach(Node::start);
+  }
+
+  long diskBytes(Role role) {
+    return fleet.nodes(role).stream()
+        .mapToLong(node -> node.machine().disk().allocatedBytes(""))
+        .sum();
+  }
+
+  <T> T ask(Supplier<T> question) {
+    return rest.within("an answer", () -> client.insist(question));
+  }
+
+  private byte[] body(int length) {
+    byte[] body = new byte[length];
+    world.random().nextBytes(body);
+    return body;
+  }
+}
