@@ -1,0 +1,114 @@
+package winnow.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.model.Ids.ROOT;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
+
+/** The work for each hard shape stays near the garbage freed, counted in index rows read. */
+class ShapeCostTest {
+  private static final int SIZE = 20_000;
+
+  /** The standard limits, scaled down as the shapes are. */
+  private final Scene scene =
+      new Scene(1, new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048));
+
+  @Test
+  void aTreeGoesInOneSweepAndReleasesNothing() {
+    detach(scene.plant(ROOT, SIZE, 10, false)[0]);
+    assertCost(SIZE, 2.2 * SIZE);
+    assertThat(scene.counter("sweeps_executed")).isOne();
+    assertThat(scene.counter("survivors_released")).isZero();
+  }
+
+  @Test
+  void aTreeWithParentPointersReleasesOnlyItsReferenceToTheLiving() {
+    detach(scene.plant(ROOT, SIZE, 10, true)[0]);
+    assertCost(SIZE, 2.3 * SIZE);
+    assertThat(scene.counter("survivors_released")).isOne();
+  }
+
+  @Test
+  void aDeadChainGoesInOneSweep() {
+    detach(scene.plant(ROOT, SIZE, 1, false)[0]);
+    assertCost(SIZE, 2.2 * SIZE);
+    assertThat(scene.counter("sweeps_executed")).isOne();
+  }
+
+  @Test
+  void aMovedSubtreeIsNotEntered() {
+    long[] home = scene.plant(ROOT, 5, 1, true);
+    long oldHome = scene.plant(ROOT, 1, 1, true)[0];
+    long top = scene.plant(oldHome, SIZE, 10, true)[0];
+    scene.edit().link(home[4], top).commit();
+    detach(oldHome);
+    scene.edit().unlink(top, oldHome).commit();
+    assertCost(1, 50);
+  }
+
+  @Test
+  void aFolderWhoseChildrenPointBackIsKeptWithoutReadingThem() {
+    long[] home = scene.plant(ROOT, 5, 1, false);
+    long folder = scene.plant(ROOT, SIZE, SIZE, true)[0];
+    scene.edit().link(home[4], folder).commit();
+    detach(folder);
+    assertCost(0, 20);
+  }
+
+  @Test
+  void aDeepLiveChainIsWalkedAboutOnceForAllItsCandidates() {
+    long[] chain = scene.plant(ROOT, SIZE, 1, false);
+    for (int i = 1; i <= 20; i++) {
+      scene.edit().link(ROOT, chain[SIZE - i]).commit();
+    }
+    Scene.Edit edit = scene.edit();
+    IntStream.rangeClosed(1, 20).forEach(i -> edit.unlink(ROOT, chain[SIZE - i]));
+    edit.commit();
+    assertCost(0, 1.6 * SIZE);
+  }
+
+  @Test
+  void manyCandidatesInOneComponentDoNotEachWalkIt() {
+    long[] ids = scene.plant(ROOT, SIZE, 10, true);
+    long[] entrances = IntStream.range(0, 1_000).mapToLong(i -> ids[i * (SIZE / 1_000)]).toArray();
+    scene.edit().link(ROOT, entrances).commit();
+    detach(entrances);
+    assertCost(SIZE, 5 * SIZE);
+  }
+
+  @Test
+  void aHubOutlivesNearlyAllItsReferrers() {
+    long hub = scene.plant(scene.plant(ROOT, 1, 1, false)[0], 1, 1, false)[0];
+    long[] ids = scene.plant(ROOT, SIZE, 10, false);
+    Scene.Edit edit = scene.edit();
+    Arrays.stream(ids).forEach(id -> edit.link(id, hub));
+    edit.commit();
+    assertThat(scene.referrers(hub, ids[700], 3)).containsExactly(ids[700], ids[701], ids[702]);
+    detach(ids[0]);
+    assertCost(SIZE, 2.2 * SIZE);
+    assertThat(scene.referrers(hub, 0, 10)).hasSize(1);
+  }
+
+  @Test
+  void aWideObjectIsEditedOneReferenceAtATime() {
+    long[] ids = scene.plant(ROOT, SIZE, SIZE, false);
+    for (int i = 1; i <= 10; i++) {
+      scene.edit().unlink(ids[0], ids[i * 1_000]).commit();
+    }
+    assertCost(10, 30);
+  }
+
+  private void detach(long... ids) {
+    scene.edit().unlink(ROOT, ids).commit();
+  }
+
+  private void assertCost(long reclaimed, double mostRows) {
+    scene.settle();
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(reclaimed);
+    assertThat(scene.counter("index_rows_read")).isLessThanOrEqualTo((long) mostRows);
+    scene.assertIndexIsTheGraph();
+  }
+}

@@ -1,0 +1,138 @@
+package winnow.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.model.Ids.ROOT;
+
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.SweepStep;
+
+/** Small graphs on which collectors have gone wrong. The scene checks every reclaim as it comes. */
+class SweepStoriesTest {
+  private final Scene scene = new Scene();
+  private final long a = scene.farId();
+  private final long b = scene.farId();
+  private final long x = scene.farId();
+
+  @Test
+  void anObjectWithASecondPathSurvivesWithAllBelowIt() {
+    scene.edit().link(ROOT, a, x).link(a, x).link(x, b).link(b).commit();
+    scene.edit().unlink(ROOT, x).commit();
+    assertReclaims();
+  }
+
+  @Test
+  void aDetachedObjectDoesNotTakeWhatItRefersTo() {
+    scene.edit().link(ROOT, a).link(a, x).link(x, a, ROOT).commit();
+    scene.edit().unlink(a, x).commit();
+    assertReclaims(x);
+  }
+
+  @Test
+  void aCycleThatWasNeverLinkedGoes() {
+    scene.edit().link(a, b).link(b, x).link(x, a).commit();
+    assertReclaims(a, b, x);
+  }
+
+  @Test
+  void aSecondDetachStartsTheWindowAgain() {
+    scene.edit().link(ROOT, x).link(x).commit();
+    scene.edit().unlink(ROOT, x).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    scene.edit().link(ROOT, x).commit();
+    scene.edit().unlink(ROOT, x).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS - 100);
+    assertThat(scene.graph.has(x)).isTrue();
+    assertReclaims(x);
+  }
+
+  @Test
+  void aLinkJustBeforeTheSealSparesItsTargetAndWhatThatReaches() {
+    scene.edit().link(ROOT, a).link(a, b).link(b, x).link(x).commit();
+    scene.edit().unlink(ROOT, a).commit();
+    before(SweepStep.Seal.class, () -> scene.edit().link(ROOT, b).commit());
+    assertReclaims(a);
+    assertThat(scene.counter("objects_spared")).isEqualTo(2);
+  }
+
+  @Test
+  void aWriteUnderALapsedSealIsSeenBeforeAnythingGoes() {
+    scene.edit().link(a, b).link(b).commit();
+    before(
+        SweepStep.Execute.class,
+        () -> {
+          scene.ledger.lapseSeals();
+          scene.edit().link(ROOT, b).commit();
+        });
+    assertReclaims(a);
+  }
+
+  @Test
+  void anotherCopyFinishesWhatACrashedOneBegan() {
+    scene.edit().link(a, b).link(b, ROOT).commit();
+    String leader = Scene.NODES.get(Ids.partition(a, Scene.PARTITIONS) % Scene.NODES.size());
+    before(SweepStep.Seal.class, () -> scene.world.after(0, () -> scene.crash(leader)));
+    scene.settle();
+    assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(a, b));
+    scene.restart(leader);
+    assertReclaims(a, b);
+  }
+
+  @Test
+  void aPauseKeepsEverythingAndShowsAsLag() {
+    scene.ledger.append(new Notice.Pause("a test"));
+    scene.edit().link(x).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 20_000);
+    assertThat(scene.graph.has(x)).isTrue();
+    assertThat(scene.ledger.lagMs()).isBetween(19_000L, 20_000L);
+    scene.ledger.append(new Notice.Resume());
+    assertReclaims(x);
+  }
+
+  @Test
+  void anUnreleasedReferenceShowsAsLag() {
+    scene.edit().link(ROOT, a).link(a).link(x, a).commit();
+    scene
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.request() instanceof LedgerCalls.Submit submit
+                    && submit.record() instanceof CollectorRecord.Release);
+    scene.world.runFor(SmallLedger.GRACE_MS + 20_000);
+    assertThat(scene.referrers(a, 0, 10)).containsExactly(ROOT, x);
+    assertThat(scene.ledger.lagMs()).isGreaterThan(18_000);
+    scene.world.wires().heal();
+    assertReclaims(x);
+  }
+
+  @Test
+  void anIdleCollectorWritesNothing() {
+    scene.edit().link(x).commit();
+    scene.settle();
+    int written = scene.ledger.log.size();
+    scene.world.runFor(30_000);
+    assertThat(scene.ledger.log.stream().skip(written))
+        .allMatch(entry -> entry.record() instanceof Notice.Tick);
+  }
+
+  private void before(Class<? extends SweepStep.Step> step, Runnable once) {
+    scene.ledger.beforeStep =
+        asked -> {
+          if (step.isInstance(asked)) {
+            scene.ledger.beforeStep = _ -> {};
+            once.run();
+          }
+        };
+  }
+
+  private void assertReclaims(long... ids) {
+    scene.settle();
+    assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(ids));
+    scene.assertIndexIsTheGraph();
+  }
+}
