@@ -70,8 +70,8 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
-    long[] ids = array("ids", request.getIdsCount(), request::getIds);
-    long at = inRange("at", request.getAt());
+    long[] ids = array(request.getIdsCount(), request::getIds);
+    long at = request.getAt();
     return lanes
         .run(database -> database.read(ids, at))
         .thenCompose(snapshot -> bulk.convert(workToConvert(snapshot), () -> reply(snapshot)));
@@ -82,15 +82,14 @@ final class ApplicationCalls {
     for (Write write : request.getWritesList()) {
       puts.add(
           new Api.Put(
-              inRange("id", write.getId()),
-              inRange("version", write.getVersion()),
-              array("refs", write.getRefsCount(), write::getRefs),
+              write.getId(),
+              write.getVersion(),
+              array(write.getRefsCount(), write::getRefs),
               write.getData().toByteArray()));
     }
     List<Api.Check> checks = new ArrayList<>(request.getChecksCount());
     for (Check check : request.getChecksList()) {
-      checks.add(
-          new Api.Check(inRange("id", check.getId()), inRange("version", check.getVersion())));
+      checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
     Api.Transaction transaction = new Api.Transaction(request.getRequestId(), puts, checks);
     return lanes
@@ -99,7 +98,7 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<ReferrersReply> referrers(ReferrersRequest request) {
-    long id = inRange("id", request.getId());
+    long id = request.getId();
     long limit =
         request.getLimit() == 0 ? DEFAULT_REFERRERS : Integer.toUnsignedLong(request.getLimit());
     // No object has the highest id, so stopping short of it loses nothing.
@@ -146,10 +145,10 @@ final class ApplicationCalls {
     return bytes;
   }
 
-  private static long[] array(String field, int count, IntToLongFunction list) {
+  private static long[] array(int count, IntToLongFunction list) {
     long[] array = new long[count];
     for (int i = 0; i < count; i++) {
-      array[i] = inRange(field, list.applyAsLong(i));
+      array[i] = list.applyAsLong(i);
     }
     return array;
   }

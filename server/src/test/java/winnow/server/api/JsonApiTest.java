@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -142,7 +143,7 @@ class JsonApiTest {
 
   @Test
   void soDoesBrokenHttp() throws IOException {
-    try (Socket socket = new Socket("127.0.0.1", gateway.server.port())) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.server.port())) {
       socket
           .getOutputStream()
           .write(

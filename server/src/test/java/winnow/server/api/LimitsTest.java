@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import winnow.client.WinnowClient;
 import winnow.database.gateway.Api;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
+import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
@@ -97,7 +99,7 @@ class LimitsTest {
 
   @Test
   void idsPastTheSignedRangeAreRefusedOverGrpcToo() {
-    assertThatThrownBy(() -> client.read(-1))
+    assertThatThrownBy(() -> client.referrers(ReferrersRequest.newBuilder().setAfter(-1).build()))
         .hasMessageStartingWith("INVALID")
         .hasMessageContaining("18446744073709551615");
   }
@@ -134,7 +136,7 @@ class LimitsTest {
   }
 
   private Socket upload(long announcedBytes, int sentMib) throws IOException {
-    Socket socket = new Socket("127.0.0.1", gateway.server.port());
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.server.port());
     String head =
         "POST /v1/commit HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
             .formatted(TestGateway.APPLICATION, announcedBytes);
