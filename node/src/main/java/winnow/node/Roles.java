@@ -7,6 +7,7 @@ import winnow.audit.Auditor;
 import winnow.audit.IndexWitness;
 import winnow.audit.StoreWitness;
 import winnow.collector.IndexKind;
+import winnow.collector.index.Limits;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
 import winnow.database.ledger.Consensus;
@@ -64,11 +65,17 @@ public final class Roles {
   }
 
   public static void startCollector(Host host, Peers peers) {
+    startCollector(host, peers, Limits.STANDARD);
+  }
+
+  /** Every collector of a cluster must have the same limits. */
+  public static void startCollector(Host host, Peers peers, Limits limits) {
     Membership membership = new Membership(host, peers);
     Replicas.start(
         host,
         membership,
-        new Extended<>(new IndexKind(), replica -> IndexWitness.attach(replica, IndexKind::view)));
+        new Extended<>(
+            new IndexKind(limits), replica -> IndexWitness.attach(replica, IndexKind::view)));
     Loop loop = host.newLoop("audit");
     loop.execute(
         () -> Auditor.start(loop, host.network(loop), membership.cluster(loop), peers.self()));
