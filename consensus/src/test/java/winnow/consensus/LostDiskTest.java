@@ -14,7 +14,7 @@ class LostDiskTest {
 
   @Test
   void aWipedFollowerIsRefilledByTheSameLeader() throws IOException {
-    try (Members members = started(3)) {
+    try (Members members = Members.started(root, 3)) {
       int follower = members.follower();
       members.stop(follower);
       members.wipe(follower);
@@ -28,7 +28,7 @@ class LostDiskTest {
 
   @Test
   void aWipedFollowerBehindTheCutCopiesTheStateAndCanThenLead() throws IOException {
-    try (Members members = started(3)) {
+    try (Members members = Members.started(root, 3)) {
       members.commitMuch();
       members.cutEverywhere();
       int follower = members.follower();
@@ -48,7 +48,7 @@ class LostDiskTest {
 
   @Test
   void aRolledBackFollowerIsRefilled() throws IOException {
-    try (Members members = started(3)) {
+    try (Members members = Members.started(root, 3)) {
       int follower = members.follower();
       members.stop(follower);
       Members.Backup old = members.backUp(follower);
@@ -66,7 +66,7 @@ class LostDiskTest {
 
   @Test
   void aMemberThatForgotACommitDoesNotElectOneThatNeverHadIt() throws IOException {
-    try (Members members = started(3)) {
+    try (Members members = Members.started(root, 3)) {
       members.stopAll();
       Members.Backup old = members.backUp(1);
       members.startAll();
@@ -88,7 +88,7 @@ class LostDiskTest {
 
   @Test
   void fiveRestartWithOneWipedAndOneMissing() throws IOException {
-    try (Members members = started(5)) {
+    try (Members members = Members.started(root, 5)) {
       members.stop(3);
       members.stop(4);
       members.commit("on 0, 1 and 2 only");
@@ -105,7 +105,7 @@ class LostDiskTest {
 
   @Test
   void withTwoOfFiveWipedAllFiveMustCompare() throws IOException {
-    try (Members members = started(5)) {
+    try (Members members = Members.started(root, 5)) {
       members.stop(3);
       members.stop(4);
       members.commit("on 0, 1 and 2 only");
@@ -123,7 +123,7 @@ class LostDiskTest {
 
   @Test
   void theWholeClusterRestartsOnCutLogsWithOneWiped() throws IOException {
-    try (Members members = started(3)) {
+    try (Members members = Members.started(root, 3)) {
       members.commitMuch();
       members.cutEverywhere();
       members.commit("after the cut");
@@ -135,13 +135,5 @@ class LostDiskTest {
       members.commit("after the restart");
       members.awaitAgreement();
     }
-  }
-
-  private Members started(int size) {
-    Members members = new Members(root, size);
-    members.startAll();
-    members.commit("first");
-    members.awaitAgreement();
-    return members;
   }
 }

@@ -47,6 +47,15 @@ final class Members implements Closeable {
     }
   }
 
+  /** All running and proven, with the one entry "first". */
+  static Members started(Path root, int size) {
+    Members members = new Members(root, size);
+    members.startAll();
+    members.commit("first");
+    members.awaitAgreement();
+    return members;
+  }
+
   /** Below the range of outgoing ports, where nothing takes it while its member is down. */
   static String freeAddress() {
     while (true) {

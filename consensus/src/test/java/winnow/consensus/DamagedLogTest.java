@@ -1,0 +1,167 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Arrays;
+import winnow.database.ledger.Consensus;
+import winnow.runtime.Damaged;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import winnow.runtime.Unavailable;
+import java.io.RandomAccessFile;
+import com.google.common.io.MoreFiles;
+
+class DamagedLogTest {
+  @TempDir Path root;
+
+  @Test
+  void aTornWriteOnEveryMemberLosesNothing() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stopAll();
+      for (int member = 0; member < 3; member++) {
+        byte[] halfAnEntry = Arrays.copyOf(new byte[] {100, 8, 3, 16}, 4096);
+        Files.write(members.segments(member).getLast(), halfAnEntry, StandardOpenOption.APPEND);
+      }
+
+      members.startAll();
+
+      members.commit("after the power cut");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aSegmentDamagedWhileStoppedIsRefilled() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.commitMuch();
+      members.stopAll();
+      damage(members.segments(0).get(1));
+
+      members.startAll();
+
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void twoDamagedLogsOfThreeElectNobody() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stop(2);
+      members.commitMuch();
+      members.stopAll();
+      damage(members.segments(0).get(1));
+      damage(members.segments(1).get(1));
+
+      members.startAll();
+
+      members.assertNoLeader();
+    }
+  }
+
+  @Test
+  void damageFoundByAReadIsNeverServedAndTheMemberCarriesOn() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      byte[] old = new byte[3_000_000];
+      members.commit(old);
+      members.commit(new byte[Consensus.MAX_ENTRY_BYTES]);
+      members.commitMuch();
+      members.awaitAgreement();
+      int follower = members.follower();
+      Node node = members.node(follower);
+      long index = node.placeOf(old).index();
+      damage(members.segments(follower).stream().filter(DamagedLogTest::isLarge).findFirst().get());
+
+      assertThatThrownBy(() -> node.consensus.read(index)).isInstanceOf(Unavailable.class);
+
+      members.await("the repair", () -> canRead(node, index));
+      assertThat(node.consensus.read(index)).isEqualTo(old);
+      members.commit("after the repair");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aLogThatStartsAfterTheSavedStateIsGivenUp() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.commitMuch();
+      members.cutEverywhere();
+      members.stop(0);
+      members.loseState(0);
+
+      Node node = members.start(0);
+
+      members.awaitAgreement();
+      assertThat(node.copied).isTrue();
+    }
+  }
+
+  @Test
+  void aSavedStateThatOutlivedItsLogCarriesOn() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.node(0).saveAndCut(-1);
+      members.stop(0);
+      MoreFiles.deleteRecursively(members.folder(0));
+      members.commit("meanwhile");
+
+      Node node = members.start(0);
+
+      members.awaitAgreement();
+      assertThat(node.copied).isFalse();
+    }
+  }
+
+  @Test
+  void aLoneMemberStopsRatherThanDropADamagedSegment() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.commitMuch();
+      members.stopAll();
+      List<Path> segments = members.segments(0);
+      damage(segments.get(1));
+
+      Node node = members.start(0);
+
+      Members.waitUntil("the refusal", () -> node.loop.failure != null);
+      assertThat(node.loop.failure).isInstanceOf(Damaged.class);
+      assertThat(members.segments(0)).isEqualTo(segments);
+    }
+  }
+
+  @Test
+  void aFailedSyncStopsTheMemberAndAcknowledgesNothing() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      Node node = members.node(0);
+      Files.move(members.folder(0), root.resolve("unplugged"));
+
+      node.append(new byte[1]);
+
+      Members.waitUntil("the stop", () -> node.loop.failure != null);
+      assertThat(node.loop.failure).hasMessageContaining("the ledger's log cannot be written");
+      assertThat(node.entries()).containsExactly("first");
+    }
+  }
+
+
+  private static boolean isLarge(Path file) {
+    return file.toFile().length() > 1_000_000;
+  }
+
+  private static boolean canRead(Node node, long index) {
+    try {
+      return node.consensus.read(index) != null;
+    } catch (Unavailable e) {
+      return false;
+    }
+  }
+
+  private static void damage(Path segment) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(file.length() / 2);
+      file.writeLong(0x0123456789abcdefL);
+    }
+  }
+}
