@@ -24,7 +24,6 @@ import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import winnow.consensus.restart.Admission;
-import winnow.consensus.restart.Places;
 import winnow.database.ledger.Consensus.Place;
 
 /**
@@ -89,9 +88,7 @@ final class Gate {
 
   synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     Admission terms = admit(request.getServerRequest());
-    // A pre-vote is about the next term. Ratis answers an old one with the term to catch up to.
-    long election = request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
-    if (!terms.allowsVote(election, Terms.place(request.getCandidateLastEntry()))) {
+    if (!terms.allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and gives no vote below " + terms);
     }
     RequestVoteReplyProto reply = askRatis(request);
@@ -105,7 +102,7 @@ final class Gate {
 
   /** Throws unless this member may ask for that vote: it votes for itself on the same terms. */
   void stand(RequestVoteRequestProto request) throws IOException {
-    if (!Places.reaches(Terms.place(request.getCandidateLastEntry()), admitted().bar())) {
+    if (!admitted().allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and has not caught up");
     }
     if (!request.getPreVote()) {

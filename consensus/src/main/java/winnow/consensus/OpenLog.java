@@ -131,6 +131,24 @@ final class OpenLog implements Closeable {
 
   /** Blocks. Null for an index that ends no entry. */
   byte @Nullable [] read(long index) {
+    if (index > division.getRaftLog().getLastCommittedIndex()) {
+      throw new Unavailable("this ledger member does not know entry " + index + " to be committed");
+    }
+    return entryEndingAt(index);
+  }
+
+  /** Blocks. The newest entry after the saved state, committed or not; empty if there is none. */
+  byte[] newestEntry() {
+    for (long index = last().index(); index > delivery.saved().index(); index--) {
+      byte[] entry = entryEndingAt(index);
+      if (entry != null) {
+        return entry;
+      }
+    }
+    return new byte[0];
+  }
+
+  private byte @Nullable [] entryEndingAt(long index) {
     LogEntryProto last = piece(index);
     if (!Pieces.endsEntry(last)) {
       return null;
@@ -140,8 +158,7 @@ final class OpenLog implements Closeable {
   }
 
   private LogEntryProto piece(long index) {
-    LogEntryProto piece =
-        use(log -> index <= log.getLastCommittedIndex() ? load(log, index) : null);
+    LogEntryProto piece = use(log -> load(log, index));
     if (piece == null) {
       throw new Unavailable("this ledger member does not hold entry " + index);
     }

@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
 import winnow.database.ledger.Consensus;
@@ -89,6 +90,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   }
 
   private final Loop loop;
+  private final Network network;
   private final Settings settings;
   private final MemberFile member;
   private final LogFolder folder;
@@ -102,6 +104,7 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   public RatisConsensus(Loop loop, Network network, Settings settings) {
     this.loop = loop;
+    this.network = network;
     this.settings = settings;
     member = new MemberFile(settings.folder(), settings.clusterId());
     folder = new LogFolder(settings, member);
@@ -113,6 +116,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   public void start(Place from, Listener listener) {
     saved = from;
     rule.start();
+    network.serve(MemberCalls.GetNewestEntry.class, _ -> loop.offload(log()::newestEntry).await());
     loop.spawn(
         () -> {
           long delivered = from.index();
@@ -216,7 +220,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     return rule.proven();
   }
 
-  /** The TID that the newest forced recovery named, or 0 if this member knows of none. */
+  @Override
   public long epochAbove() {
     return member.epochAbove();
   }

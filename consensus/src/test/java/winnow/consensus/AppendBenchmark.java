@@ -1,17 +1,17 @@
 package winnow.consensus;
 
+import com.sun.management.OperatingSystemMXBean;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.TimeUnit;
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times appends and changes of leader with three members in one process. Not a test: run it with

@@ -1,20 +1,21 @@
 package winnow.consensus;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
-import winnow.database.ledger.Consensus;
-import winnow.runtime.Damaged;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.util.List;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.database.ledger.Consensus;
+import winnow.runtime.Damaged;
 import winnow.runtime.Unavailable;
-import java.io.RandomAccessFile;
-import com.google.common.io.MoreFiles;
 
 class DamagedLogTest {
   @TempDir Path root;
@@ -144,7 +145,6 @@ class DamagedLogTest {
       assertThat(node.entries()).containsExactly("first");
     }
   }
-
 
   private static boolean isLarge(Path file) {
     return file.toFile().length() > 1_000_000;

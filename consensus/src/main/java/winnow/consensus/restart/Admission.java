@@ -4,11 +4,11 @@ import winnow.database.ledger.Consensus.Place;
 
 /**
  * The terms on which a restarted member takes part in Raft. They stand in for whatever it has
- * forgotten: it acts as though it had voted in {@code term}, and as though its log reached {@code
- * bar}.
+ * forgotten: its term is at least {@code term}, and it votes as though its log reached {@code bar}.
  */
 public record Admission(long term, Place bar) {
-  public boolean allowsVote(long electionTerm, Place candidatesLast) {
-    return electionTerm > term && Places.reaches(candidatesLast, bar);
+  /** Whether the member may support a candidate whose log ends there, be it the member itself. */
+  public boolean allows(Place candidatesLast) {
+    return Places.reaches(candidatesLast, bar);
   }
 }

@@ -15,6 +15,9 @@ public final class MemberCalls {
   /** Asks a leader to commit a fresh entry. */
   public record Vouch() implements Request<Place> {}
 
+  /** Asks for the newest entry after the saved state, committed or not. Empty if there is none. */
+  public record GetNewestEntry() implements Request<byte[]> {}
+
   /** An operator's order to take part on these terms, without the evidence that the rule needs. */
   public record Force(Admission admission) implements Request<Request.Done> {}
 }

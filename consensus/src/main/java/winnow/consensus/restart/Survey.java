@@ -73,11 +73,12 @@ record Survey(int members, Map<String, Standing> answers) {
   }
 
   /**
-   * A term above any in which a forgotten vote may lie. A candidate that did not answer can be one
-   * term ahead of those that did, and no more: its pre-vote brought a majority to the term before.
+   * A term above any that has had a leader, and no lower than any with a forgotten vote. A
+   * candidate that did not answer is at most one term ahead: its pre-vote brought a majority to the
+   * one before.
    */
   long fenceTerm() {
-    return answers.values().stream().mapToLong(Standing::term).max().orElse(0) + 2;
+    return answers.values().stream().mapToLong(Standing::term).max().orElse(0) + 1;
   }
 
   long epochAbove() {

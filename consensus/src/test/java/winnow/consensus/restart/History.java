@@ -24,7 +24,7 @@ import winnow.world.World;
  */
 final class History {
   final List<String> members;
-  private final World world;
+  final World world;
   private final RandomGenerator random;
   private final boolean withRule;
   private final Map<String, ModelRaft> runs = new LinkedHashMap<>();
@@ -46,16 +46,28 @@ final class History {
     return members.size() / 2 + 1;
   }
 
-  /** Throws an AssertionError if a commit is lost, or the cluster does not recover. */
-  void play() {
+  void boot() {
     bad.addAll(members);
     members.forEach(member -> restart(member, ModelRaft.Disk.EMPTY));
+  }
+
+  ModelRaft run(String member) {
+    return runs.get(member);
+  }
+
+  /** Throws an AssertionError if a commit is lost, or the cluster does not recover. */
+  void play() {
+    boot();
     world.wires().setWeather(random.nextBoolean() ? Weather.CALM : Weather.STORMY);
     world.wires().delay(message -> slowLinks.getOrDefault(message.from() + message.to(), 0L));
     for (int step = 0; step < 60; step++) {
       world.runFor(random.nextLong(random.nextBoolean() ? 150 : 1500));
       disturb();
     }
+    recover();
+  }
+
+  void recover() {
     world.wires().heal();
     world.wires().setWeather(Weather.CALM);
     int before = longest.length;
@@ -102,7 +114,7 @@ final class History {
     }
   }
 
-  private void restart(String member, ModelRaft.Disk disk) {
+  void restart(String member, ModelRaft.Disk disk) {
     if (runs.containsKey(member)) {
       world.machine(member).crash();
     }

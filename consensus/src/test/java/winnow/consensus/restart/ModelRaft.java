@@ -76,6 +76,10 @@ final class ModelRaft implements Participant {
     return proven.getAsBoolean();
   }
 
+  boolean isAdmitted() {
+    return admission.get() != null;
+  }
+
   boolean leading() {
     return leading;
   }
@@ -85,7 +89,7 @@ final class ModelRaft implements Participant {
       lead();
     } else if (loop.millis() - quietSince > loop.random().nextLong(200, 1200)) {
       quietSince = loop.millis();
-      if (Places.reaches(durable(), admitted().bar())) {
+      if (admitted().allows(durable())) {
         canvass(
             true,
             () -> {
@@ -121,7 +125,7 @@ final class ModelRaft implements Participant {
 
   private void lead() {
     heardFrom.put(self, loop.millis());
-    long inTouch = heardFrom.values().stream().filter(at -> loop.millis() - at < 4000).count();
+    long inTouch = heardFrom.values().stream().filter(at -> loop.millis() - at < 6000).count();
     leading = inTouch >= history.majority();
     if (leading && loop.random().nextInt(4) == 0) {
       appendOwn();
@@ -165,7 +169,7 @@ final class ModelRaft implements Participant {
   }
 
   private Reply vote(Vote vote) {
-    if (!admitted().allowsVote(vote.trial() ? Long.MAX_VALUE : vote.term(), vote.last())) {
+    if (!admitted().allows(vote.last())) {
       throw new Unavailable("below the admission");
     }
     boolean agreed = vote.term() >= disk.term() && Places.reaches(vote.last(), durable());

@@ -58,4 +58,9 @@ public interface Consensus {
 
   /** Whether this member has been proven since it started. */
   boolean proven();
+
+  /** The TID that the newest forced recovery must start above, or 0 if there has been none. */
+  default long epochAbove() {
+    return 0;
+  }
 }

@@ -40,4 +40,11 @@ public sealed interface LedgerRecord extends LogRecord {
   /** An audit ran to its end. {@code findings} is empty if it was clean. */
   @Tag(48)
   record Audited(String findings) implements LedgerRecord {}
+
+  /**
+   * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from
+   * {@code nextId}, so that none from the lost part of the log is given again.
+   */
+  @Tag(60)
+  record Epoch(long aboveTid, long nextId) implements LedgerRecord {}
 }

@@ -43,7 +43,6 @@ final class Admission {
     this.state = state;
     this.recent = recent;
     this.sweeps = sweeps;
-    nextId = state.nextId();
   }
 
   /** {@code fullNode} names a node whose disk is full, or is empty. */
@@ -56,8 +55,8 @@ final class Admission {
   }
 
   CommitCalls.Allocated allocate(CommitCalls.Allocate request) {
-    long first = nextId;
-    nextId += request.count();
+    long first = Math.max(nextId, state.nextId());
+    nextId = first + request.count();
     sequencer.append(new LedgerRecord.Allocate(nextId)).await();
     return new CommitCalls.Allocated(first);
   }

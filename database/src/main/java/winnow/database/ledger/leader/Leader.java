@@ -30,6 +30,7 @@ import winnow.runtime.Unavailable;
 /** The ledger's leader for one term. It starts with no memory but the replayed state. */
 public final class Leader {
   private static final long CUT_EVERY_MS = 1_000;
+  private static final long LOST_IDS = 1L << 40;
 
   private final Loop loop;
   private final Sequencer sequencer;
@@ -85,6 +86,8 @@ public final class Leader {
     this.peers = peers;
     if (state.position() == 0) {
       found(sequencer, founding);
+    } else if (sequencer.epochAbove() > state.epochAbove()) {
+      startEpoch(sequencer, state);
     }
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
@@ -120,6 +123,16 @@ public final class Leader {
     sequencer.append(
         new Commit(
             new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
+  }
+
+  /** The first records after a forced recovery, likewise in one batch. */
+  private static void startEpoch(Sequencer sequencer, LedgerState state) {
+    long above = sequencer.epochAbove();
+    // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
+    long nextId = Math.max(state.nextId() + LOST_IDS, above);
+    sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId));
+    sequencer.append(
+        new Notice.Pause("a forced recovery may have lost commits; check the data, then resume"));
   }
 
   private void every(long pauseMs, Runnable duty) {

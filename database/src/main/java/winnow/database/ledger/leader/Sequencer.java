@@ -82,6 +82,10 @@ public final class Sequencer {
     send();
   }
 
+  long epochAbove() {
+    return consensus.epochAbove();
+  }
+
   /** The newest TID given, committed or not. */
   long newest() {
     return newest;
@@ -93,7 +97,12 @@ public final class Sequencer {
 
   /** Appends a record that names its own TID. */
   Appended append(LongFunction<LogRecord> recordAt) {
-    long tid = Math.max(newest + 1, loop.wallMicros());
+    return appendAbove(newest, recordAt);
+  }
+
+  /** Appends a record whose TID is also above {@code aboveTid}. */
+  Appended appendAbove(long aboveTid, LongFunction<LogRecord> recordAt) {
+    long tid = Math.max(Math.max(newest, aboveTid) + 1, loop.wallMicros());
     LogRecord record = recordAt.apply(tid);
     long bytes = roughSize(record);
     Pending pending = room(bytes);

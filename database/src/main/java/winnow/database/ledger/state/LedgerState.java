@@ -31,6 +31,7 @@ public final class LedgerState {
       long position,
       long lastCommit,
       long nextId,
+      long epochAbove,
       GraceClock.Saved clock,
       List<Hold> holds,
       String pauseReason,
@@ -45,6 +46,7 @@ public final class LedgerState {
             0,
             0,
             Ids.FIRST,
+            0,
             GraceClock.Saved.START,
             List.of(),
             "",
@@ -62,6 +64,7 @@ public final class LedgerState {
   private long position;
   private long lastCommit;
   private long nextId;
+  private long epochAbove;
   private String pauseReason;
   private long sweepLimit;
   private Totals totals;
@@ -77,6 +80,7 @@ public final class LedgerState {
     position = saved.position();
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
+    epochAbove = saved.epochAbove();
     pauseReason = saved.pauseReason();
     sweepLimit = saved.sweepLimit();
     totals = saved.totals();
@@ -91,6 +95,7 @@ public final class LedgerState {
         position,
         lastCommit,
         nextId,
+        epochAbove,
         clock.save(),
         holds(),
         pauseReason,
@@ -149,6 +154,10 @@ public final class LedgerState {
   private void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.Allocate allocate -> nextId = allocate.nextId();
+      case LedgerRecord.Epoch epoch -> {
+        epochAbove = epoch.aboveTid();
+        nextId = epoch.nextId();
+      }
       case LedgerRecord.Placement placement -> topology = placement.topology();
       case Cut next -> cut = next;
       case Hold hold -> holds.put(hold.name(), hold);
@@ -181,6 +190,11 @@ public final class LedgerState {
 
   public long nextId() {
     return nextId;
+  }
+
+  /** The TID that the last forced recovery started above, or 0. */
+  public long epochAbove() {
+    return epochAbove;
   }
 
   public RecentRequests requests() {

@@ -1,0 +1,81 @@
+package winnow.consensus.restart;
+
+import java.util.List;
+import java.util.Map;
+import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Sets the restart rule aside: the newest log among the members that answer becomes the ledger's,
+ * although nothing shows that it holds every commit. Runs in a fiber, outside the members.
+ */
+public final class ForcedRecovery {
+  private static final long TIMEOUT_MS = 5000;
+
+  private final Network network;
+  private final Survey survey;
+
+  private ForcedRecovery(Network network, Survey survey) {
+    this.network = network;
+    this.survey = survey;
+  }
+
+  /**
+   * Asks the members, and changes nothing.
+   *
+   * @throws IllegalStateException if force is not needed, or cannot help
+   */
+  public static ForcedRecovery prepare(Network network, List<String> members) {
+    Survey survey = Survey.take(network, members, new MemberCalls.Ask());
+    if (survey.leader().isPresent() || survey.hasProvenMajority() || survey.isConclusive()) {
+      throw new IllegalStateException(
+          "the ledger needs no force: its members have a leader, or can safely elect one."
+              + " Nothing was changed.");
+    }
+    if (survey.answers().size() < survey.majority()) {
+      throw new IllegalStateException(
+          "only %s of %s answer, and a majority must. Start the others first, with empty folders if"
+                  .formatted(survey.answers().keySet(), members)
+              + " theirs are gone. Nothing was changed.");
+    }
+    if (survey.newest().equals(Place.START)) {
+      throw new IllegalStateException(
+          "no member that answers holds any of the log. Bring back one that does, or restore a"
+              + " backup into a new cluster. Nothing was changed.");
+    }
+    return new ForcedRecovery(network, survey);
+  }
+
+  /** By address, for those that answered. */
+  public Map<String, Standing> standings() {
+    return survey.answers();
+  }
+
+  /** The member whose log will be kept. */
+  public String source() {
+    return survey.answers().entrySet().stream()
+        .filter(answer -> answer.getValue().last().equals(survey.newest()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Every member stores the new epoch before any is admitted, so whichever is elected starts it.
+   *
+   * @param aboveTid at least every TID that the lost log may have given
+   */
+  public void carryOut(long aboveTid) {
+    List<String> members = List.copyOf(survey.answers().keySet());
+    long term = survey.fenceTerm();
+    long above = Math.max(aboveTid, survey.epochAbove() + 1);
+    Survey fenced = Survey.take(network, members, new MemberCalls.Fence(term, above));
+    if (fenced.answers().size() < members.size()) {
+      throw new Unavailable("a ledger member stopped answering; run the command again");
+    }
+    MemberCalls.Force force = new MemberCalls.Force(new Admission(term, fenced.newest()));
+    Promise.awaitAll(members.stream().map(each -> network.call(each, force, TIMEOUT_MS)).toList());
+  }
+}

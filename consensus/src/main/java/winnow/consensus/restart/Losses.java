@@ -1,0 +1,75 @@
+package winnow.consensus.restart;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.Batch;
+import winnow.replica.routing.RoutingCalls;
+import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * What the replicas show of the commits that a forced recovery would give up.
+ *
+ * @param keptTid where the log that would be kept ends
+ * @param newestTid the newest TID that any copy has seen, or {@code keptTid}
+ */
+public record Losses(long keptTid, long newestTid, Copies stores, Copies index) {
+  private static final long TIMEOUT_MS = 10_000;
+
+  /**
+   * The copies of one role's partitions.
+   *
+   * @param ahead how many have applied records that the kept log lacks
+   * @param stranded the partitions whose every copy has, so that none can be copied from
+   */
+  public record Copies(int ahead, int silent, List<Integer> stranded, long newestTid) {}
+
+  /** In a fiber. {@code source} is the ledger member whose log would be kept. */
+  public static Losses survey(Network network, String source) {
+    byte[] entry = network.call(source, new MemberCalls.GetNewestEntry(), TIMEOUT_MS).await();
+    long kept =
+        entry.length > 0
+            ? Batch.decode(entry).last()
+            : network.call(source, new StreamCalls.GetHead(), TIMEOUT_MS).await().position();
+    Topology topology = network.call(source, new RoutingCalls.AwaitTopology(0), TIMEOUT_MS).await();
+    Copies stores = probe(network, topology, Role.STORE, kept);
+    Copies index = probe(network, topology, Role.COLLECTOR, kept);
+    return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
+  }
+
+  private static Copies probe(Network network, Topology topology, Role role, long kept) {
+    List<List<Promise<RoutingCalls.Standing>>> probes = new ArrayList<>();
+    for (int partition = 0; partition < topology.placement(role).size(); partition++) {
+      RoutingCalls.Probe probe = new RoutingCalls.Probe(partition);
+      probes.add(
+          topology.copies(role, partition).stream()
+              .map(node -> network.call(node.member().address(), probe, TIMEOUT_MS))
+              .toList());
+    }
+    int ahead = 0;
+    int silent = 0;
+    long newest = kept;
+    List<Integer> stranded = new ArrayList<>();
+    for (int partition = 0; partition < probes.size(); partition++) {
+      int aheadHere = 0;
+      for (Promise<RoutingCalls.Standing> probe : probes.get(partition)) {
+        try {
+          long position = probe.await().position();
+          newest = Math.max(newest, position);
+          aheadHere += position > kept ? 1 : 0;
+        } catch (Unavailable e) {
+          silent++;
+        }
+      }
+      ahead += aheadHere;
+      if (aheadHere > 0 && aheadHere == probes.get(partition).size()) {
+        stranded.add(partition);
+      }
+    }
+    return new Copies(ahead, silent, stranded, newest);
+  }
+}
