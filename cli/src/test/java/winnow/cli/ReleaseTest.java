@@ -1,0 +1,77 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds the archive, and uses it outside the checkout as an operator would. */
+@Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReleaseTest {
+  private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+
+  @TempDir static Path folder;
+
+  private record Result(int exit, String output) {
+    String succeeded() {
+      assertThat(exit).as(output).isZero();
+      return output;
+    }
+  }
+
+  @BeforeAll
+  static void unpack() throws Exception {
+    run(CHECKOUT.resolve("winnow").toString(), "release", "winnow.tar.gz").succeeded();
+    run("tar", "-xzf", "winnow.tar.gz").succeeded();
+  }
+
+  @Test
+  void theDemoPassesItsCheck() throws Exception {
+    assertThat(run("winnow/winnow", "demo").succeeded()).containsIgnoringCase("audit").doesNotContain("building");
+  }
+
+  @Test
+  void nodesOutliveUpWithoutHoldingItsOutputUntilDown() throws Exception {
+    String dir = "a cluster (100%)";
+    try {
+      // This reads the output to its end, which comes only when no process holds it.
+      run("winnow/winnow", "up", "--dir", dir, "--port=0", "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1").succeeded();
+
+      assertThat(run("winnow/winnow", "status", "--dir", dir).succeeded()).contains("healthy");
+    } finally {
+      assertThat(run("winnow/winnow", "down", "--dir", dir).succeeded()).contains("Stopped 4 nodes");
+    }
+  }
+
+  @Test
+  void aMistypedDurationIsRefusedBeforeAnythingIsMade() throws Exception {
+    Result result = run("winnow/winnow", "up", "--dir", "typo", "--grace", "5 minutes");
+
+    assertThat(result.exit()).isEqualTo(2);
+    assertThat(result.output()).contains("--grace", "'5 minutes' is not a duration");
+    assertThat(folder.resolve("typo")).doesNotExist();
+  }
+
+  @Test
+  void offLoopbackSeparateNodesFormAClusterThatSpeaksOnlyTls() throws Exception {
+    String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
+    assumeTrue(run("sh", "-c", isolated + "ip link set lo up").exit() == 0, "this machine allows no network namespaces");
+    Files.copy(CHECKOUT.resolve("cli/src/test/resources/fleet.sh"), folder.resolve("fleet.sh"));
+
+    assertThat(run("sh", "-c", isolated + "--mount-proc bash fleet.sh").succeeded())
+        .containsSubsequence("\"healthy\":true", "\"first\"", "no answer without TLS", "no answer without the authority");
+  }
+
+  private static Result run(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    return new Result(process.waitFor(), output);
+  }
+}

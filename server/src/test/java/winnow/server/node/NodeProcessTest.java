@@ -1,0 +1,122 @@
+package winnow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.platform.security.Secret;
+import org.junit.jupiter.api.Test;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One store, started in every wrong way. Its ledger is a socket that never answers. */
+@Timeout(120)
+class NodeProcessTest {
+  @TempDir Path folder;
+  private final Map<String, String> settings = new HashMap<>();
+  private final List<Process> started = new ArrayList<>();
+  private ServerSocket ledger;
+
+  @BeforeEach
+  void describeAStore() throws IOException {
+    Secret.create(folder.resolve("ours"));
+    ledger = listen();
+    settings.put("role", "store");
+    settings.put("name", "store-1");
+    settings.put("dir", folder.resolve("store").toString());
+    settings.put("secret", folder.resolve("ours").resolve(Secret.FILE).toString());
+    settings.put("ledgers", "127.0.0.1:" + ledger.getLocalPort());
+    try (ServerSocket free = listen()) {
+      settings.put("address", "127.0.0.1:" + free.getLocalPort());
+    }
+  }
+
+  @AfterEach
+  void stopAll() throws IOException {
+    started.forEach(NodeProcessTest::kill);
+    ledger.close();
+  }
+
+  @Test
+  void aFolderInUseIsRefusedUntilItsNodeIsKilled() throws Exception {
+    Process first = running();
+
+    assertThat(refusal()).contains("is in use by a running node");
+
+    kill(first);
+    running();
+    assertThat(folder.resolve("store/logs/node.log")).content().contains("Started store-1");
+  }
+
+  @Test
+  void aFolderIsRefusedToAnotherClusterRoleOrVersion() throws Exception {
+    kill(running());
+    Path label = folder.resolve("store/node.json");
+    String original = Files.readString(label);
+
+    settings.put("role", "collector");
+    assertThat(refusal()).contains("belongs to the store store-1");
+
+    Secret.create(folder.resolve("theirs"));
+    settings.put("secret", folder.resolve("theirs").resolve(Secret.FILE).toString());
+    assertThat(refusal()).contains("belongs to another cluster");
+    assertThat(label).hasContent(original);
+
+    Files.writeString(label, original.replaceFirst("\"format\" : \\d+", "\"format\" : 99"));
+    assertThat(refusal()).contains("has format 99");
+
+    Files.delete(label);
+    assertThat(refusal()).contains("holds data but no node.json");
+  }
+
+  @Test
+  void aTakenPortIsNamed() throws Exception {
+    settings.put("address", settings.get("ledgers"));
+
+    assertThat(refusal()).contains("port " + ledger.getLocalPort(), "in use");
+  }
+
+  @Test
+  void aMissingSecretSaysHowToMakeOne() throws Exception {
+    settings.put("secret", folder.resolve("nothing").toString());
+
+    assertThat(refusal()).contains("winnow credentials");
+    assertThat(folder.resolve("store")).doesNotExist();
+  }
+
+  private Process running() throws IOException {
+    Process node = start();
+    assertThat(node.inputReader().readLine()).startsWith("store-1 listens on");
+    return node;
+  }
+
+  private String refusal() throws IOException, InterruptedException {
+    Process node = start();
+    try (BufferedReader output = node.inputReader()) {
+      assertThat(node.waitFor()).isEqualTo(1);
+      return output.readAllAsString();
+    }
+  }
+
+  private Process start() throws IOException {
+    started.add(new ProcessBuilder(NodeJvm.command(settings)).redirectErrorStream(true).start());
+    return started.getLast();
+  }
+
+  private static void kill(Process node) {
+    node.destroyForcibly().onExit().join();
+  }
+
+  private static ServerSocket listen() throws IOException {
+    return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  }
+}
