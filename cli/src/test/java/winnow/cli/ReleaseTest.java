@@ -1,14 +1,14 @@
 package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +34,9 @@ class ReleaseTest {
 
   @Test
   void theDemoPassesItsCheck() throws Exception {
-    assertThat(run("winnow/winnow", "demo").succeeded()).containsIgnoringCase("audit").doesNotContain("building");
+    assertThat(run("winnow/winnow", "demo").succeeded())
+        .containsIgnoringCase("audit")
+        .doesNotContain("building");
   }
 
   @Test
@@ -42,11 +44,22 @@ class ReleaseTest {
     String dir = "a cluster (100%)";
     try {
       // This reads the output to its end, which comes only when no process holds it.
-      run("winnow/winnow", "up", "--dir", dir, "--port=0", "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1").succeeded();
+      run(
+              "winnow/winnow",
+              "up",
+              "--dir",
+              dir,
+              "--port=0",
+              "--ledgers=1",
+              "--stores=1",
+              "--collectors=1",
+              "--gateways=1")
+          .succeeded();
 
       assertThat(run("winnow/winnow", "status", "--dir", dir).succeeded()).contains("healthy");
     } finally {
-      assertThat(run("winnow/winnow", "down", "--dir", dir).succeeded()).contains("Stopped 4 nodes");
+      assertThat(run("winnow/winnow", "down", "--dir", dir).succeeded())
+          .contains("Stopped 4 nodes");
     }
   }
 
@@ -62,15 +75,22 @@ class ReleaseTest {
   @Test
   void offLoopbackSeparateNodesFormAClusterThatSpeaksOnlyTls() throws Exception {
     String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
-    assumeTrue(run("sh", "-c", isolated + "ip link set lo up").exit() == 0, "this machine allows no network namespaces");
+    assumeTrue(
+        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
+        "this machine allows no network namespaces");
     Files.copy(CHECKOUT.resolve("cli/src/test/resources/fleet.sh"), folder.resolve("fleet.sh"));
 
     assertThat(run("sh", "-c", isolated + "--mount-proc bash fleet.sh").succeeded())
-        .containsSubsequence("\"healthy\":true", "\"first\"", "no answer without TLS", "no answer without the authority");
+        .containsSubsequence(
+            "\"healthy\":true",
+            "\"first\"",
+            "no answer without TLS",
+            "no answer without the authority");
   }
 
   private static Result run(String... command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
     return new Result(process.waitFor(), output);
   }

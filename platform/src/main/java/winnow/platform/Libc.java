@@ -19,13 +19,28 @@ public final class Libc {
   private static final int O_WRONLY = 1;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = 0x01 | 0x02;
   private static final int EINTR = 4;
+  private static final int AT_FDCWD = -100;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final int STATX_BYTES = 256;
+  private static final int STX_BLOCKS_OFFSET = 48;
 
   private static final Call OPEN = new Call("open", ADDRESS, JAVA_INT);
   private static final Call FALLOCATE =
       new Call("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final Call CLOSE = new Call("close", JAVA_INT);
+  private static final Call STATX =
+      new Call("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
 
   private Libc() {}
+
+  /** What the file takes up on its disk, which is less than its size if it has holes. */
+  public static long allocatedBytes(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment result = arena.allocate(STATX_BYTES, Long.BYTES);
+      STATX.make(arena, AT_FDCWD, arena.allocateFrom(file.toString()), 0, STATX_BLOCKS, result);
+      return result.get(JAVA_LONG, STX_BLOCKS_OFFSET) * 512;
+    }
+  }
 
   /** A channel hides its descriptor, so this opens another. An fsync of either covers the file. */
   public static void punchHole(Path file, long offset, long length) throws IOException {

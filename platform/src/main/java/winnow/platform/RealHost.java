@@ -2,14 +2,20 @@ package winnow.platform;
 
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 import winnow.platform.disk.FolderDisk;
+import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
+import winnow.platform.security.Identity;
+import winnow.platform.security.Secret;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
@@ -31,24 +37,37 @@ public final class RealHost implements Host, AutoCloseable {
       long tablesBytes,
       UncaughtExceptionHandler onFatal) {}
 
-  private final Settings settings;
+  private final int lanes;
+  private final UncaughtExceptionHandler onFatal;
   private final Counters counters = new Counters();
   private final Map<Loop, Network> networks = new ConcurrentHashMap<>();
   private final ExecutorService blocking;
   private final Transport transport;
-  private final FolderDisk disk;
+  private @Nullable FolderDisk disk;
 
   public RealHost(Settings settings) {
-    this.settings = settings;
-    blocking = Executors.newCachedThreadPool(pool("blocking-"));
-    transport =
-        new Transport(settings.network, settings.lanes, pool("socket-"), blocking, counters);
+    this(settings.network, settings.lanes, settings.onFatal);
     disk = new FolderDisk(settings.folder, settings.tablesBytes, pool("tables-"));
+  }
+
+  private RealHost(Transport.Settings network, int lanes, UncaughtExceptionHandler onFatal) {
+    this.lanes = lanes;
+    this.onFatal = onFatal;
+    blocking = Executors.newCachedThreadPool(pool("blocking-"));
+    transport = new Transport(network, lanes, pool("socket-"), blocking, counters);
+  }
+
+  /** A host for a tool that calls a cluster's nodes. It listens on nothing and has no disk. */
+  public static RealHost visitor(
+      Secret secret, List<Address> ledgers, int lanes, UncaughtExceptionHandler onFatal) {
+    Optional<Identity> identity = secret.identityFor(ledgers.getFirst(), List.of());
+    return new RealHost(
+        new Transport.Settings(null, secret, identity, Transport.TICK_MS), lanes, onFatal);
   }
 
   @Override
   public int lanes() {
-    return settings.lanes;
+    return lanes;
   }
 
   @Override
@@ -66,7 +85,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   @Override
   public Disk disk() {
-    return disk;
+    return Objects.requireNonNull(disk, "a visitor has no disk");
   }
 
   @Override
@@ -79,7 +98,9 @@ public final class RealHost implements Host, AutoCloseable {
   public void close() {
     networks.keySet().forEach(loop -> ((ThreadLoop) loop).stop());
     transport.close();
-    disk.close();
+    if (disk != null) {
+      disk.close();
+    }
     blocking.close();
   }
 
@@ -88,6 +109,6 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   private Thread.Builder threads() {
-    return Thread.ofPlatform().daemon().uncaughtExceptionHandler(settings.onFatal);
+    return Thread.ofPlatform().daemon().uncaughtExceptionHandler(onFatal);
   }
 }

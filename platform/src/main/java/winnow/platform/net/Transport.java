@@ -14,8 +14,10 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,11 +42,15 @@ public final class Transport implements AutoCloseable {
   /**
    * Who the node is.
    *
+   * @param address null for a visitor, which calls and does not listen
    * @param identity turns on TLS, with certificates on both sides
    * @param tickMillis the pace of pings, by which dead and idle connections are found
    */
   public record Settings(
-      Address address, Secret secret, Optional<Identity> identity, long tickMillis) {}
+      @Nullable Address address, Secret secret, Optional<Identity> identity, long tickMillis) {}
+
+  /** The usual pace of pings. */
+  public static final long TICK_MS = 1000;
 
   private static final int CONNECT_TIMEOUT_MS = 2_500;
 
@@ -61,7 +67,7 @@ public final class Transport implements AutoCloseable {
   private final Routes routes;
   private final Optional<Encryption> encryption;
   private final EventLoopGroup threads;
-  private final InetSocketAddress listening;
+  private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final AtomicLong callNumbers = new AtomicLong();
 
@@ -75,12 +81,15 @@ public final class Transport implements AutoCloseable {
     this.settings = settings;
     this.blocking = blocking;
     this.counters = counters;
-    self = settings.address.toString();
+    Address address = settings.address;
+    self = Objects.toString(address, "a visitor");
     routes = new Routes(self);
     encryption = settings.identity.map(Encryption::new);
-    listening = new InetSocketAddress(settings.address.resolve(), settings.address.port());
+    source = address == null ? null : source(address.resolve());
     threads = new MultiThreadIoEventLoopGroup(threadCount, factory, NioIoHandler.newFactory());
-    listen();
+    if (address != null) {
+      listen(new InetSocketAddress(address.resolve(), address.port()));
+    }
   }
 
   /** The network as that loop sees it. */
@@ -93,7 +102,7 @@ public final class Transport implements AutoCloseable {
     threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void listen() {
+  private void listen(InetSocketAddress listening) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -147,7 +156,7 @@ public final class Transport implements AutoCloseable {
                   encryption.ifPresent(tls -> tls.connect(channel, peer));
                   assemble(channel, caller);
                 }))
-        .connect(new InetSocketAddress(peer.resolve(), peer.port()), source())
+        .connect(new InetSocketAddress(peer.resolve(), peer.port()), source)
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
@@ -160,10 +169,8 @@ public final class Transport implements AutoCloseable {
    * Calls come from the node's own address, so a firewall can tell nodes apart. From 127.0.0.1 they
    * do so anyway, and binding would use up a port for each connection of each local node.
    */
-  private @Nullable InetSocketAddress source() {
-    return listening.getAddress().getHostAddress().equals("127.0.0.1")
-        ? null
-        : new InetSocketAddress(listening.getAddress(), 0);
+  private static @Nullable InetSocketAddress source(InetAddress own) {
+    return own.getHostAddress().equals("127.0.0.1") ? null : new InetSocketAddress(own, 0);
   }
 
   private void assemble(Channel channel, Connection end) {

@@ -9,9 +9,12 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.net.Address;
 
 /**
  * The one file that makes a process a member of a cluster.
@@ -82,6 +85,15 @@ public record Secret(
               .formatted(file, FORMAT));
     }
     return secret;
+  }
+
+  /** Whatever is off loopback speaks TLS, and needs an identity. No setting turns that off. */
+  public Optional<Identity> identityFor(Address address, List<String> moreHosts) {
+    return address.isLoopback()
+        ? Optional.empty()
+        : Optional.of(
+            identity(
+                Stream.concat(Stream.of(address.host()), moreHosts.stream()).distinct().toList()));
   }
 
   /** A fresh key, and a certificate for these host names or IP addresses. */

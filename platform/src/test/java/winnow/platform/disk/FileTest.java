@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import winnow.platform.Folders;
 import winnow.runtime.DataFile;
 import winnow.runtime.Unavailable;
 
@@ -42,6 +43,7 @@ class FileTest extends Stored {
       file.sync();
 
       assertThat(before - allocatedBytes()).isGreaterThan(90 * DataFile.PAGE_BYTES);
+      assertThat(Folders.allocatedBytes(folder)).isEqualTo(allocatedBytes());
       Arrays.fill(ones, DataFile.PAGE_BYTES, 99 * DataFile.PAGE_BYTES, (byte) 0);
       assertThat(file.read(0, (int) file.size())).isEqualTo(ones);
     }

@@ -12,8 +12,10 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import winnow.model.codec.Codec;
 import winnow.platform.Hosts;
+import winnow.platform.RealHost;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
+import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 class MembersOnlyTest extends Calls {
@@ -38,6 +40,19 @@ class MembersOnlyTest extends Calls {
         .hasMessageContaining("same secret");
     assertThatThrownBy(() -> echo(member, stranger.address(), "?"))
         .hasMessageContaining("same secret");
+  }
+
+  @Test
+  void aVisitorWithTheSecretMayCall() {
+    String node = echoing(hosts.start()).address();
+
+    try (RealHost host =
+        RealHost.visitor(
+            hosts.secret, List.of(Address.parse(node)), 1, (_, e) -> hosts.fatal.add(e))) {
+      Loop loop = host.newLoop("tool");
+      assertThat(echo(new Hosts.Node(host, loop, host.network(loop), ""), node, "hello"))
+          .isEqualTo("hello");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package winnow.server.local;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -9,14 +10,15 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Secret;
@@ -179,7 +181,7 @@ public final class LocalCluster {
 
   private void bringUp(Options options) {
     boolean founding = !Files.exists(dir.resolve(Layout.FILE));
-    Map<String, ProcessHandle> running =
+    Map<Layout.Slot, ProcessHandle> launched =
         exclusively(
             () -> {
               Layout layout = plan(options);
@@ -187,10 +189,10 @@ public final class LocalCluster {
             });
     Optional<Duration> grace;
     try {
-      grace = awaitReady(running).grace();
+      grace = awaitReady(launched).grace();
     } catch (SetupFailure e) {
       if (founding) {
-        Processes.stop(running.values());
+        Processes.stop(launched.values());
       }
       throw e;
     }
@@ -213,8 +215,11 @@ public final class LocalCluster {
     return Layout.found(options, port);
   }
 
-  /** Starts nothing until every setting, port and folder has been checked. Returns all that run. */
-  private Map<String, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
+  /**
+   * Starts nothing until every setting, port and folder has been checked. Returns those that it
+   * started.
+   */
+  private Map<Layout.Slot, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
     Map<String, ProcessHandle> running = processes.running(layout);
     List<Layout.Slot> missing =
         wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
@@ -227,31 +232,28 @@ public final class LocalCluster {
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
     nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
-    missing.forEach(slot -> running.put(slot.name(), processes.start(layout, slot)));
+    Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
+    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot)));
+    launched.forEach((slot, process) -> running.put(slot.name(), process));
     ClusterFile.publish(dir, layout, secret, running);
-    return running;
+    return launched;
   }
 
-  private Readiness awaitReady(Map<String, ProcessHandle> running) {
-    Layout layout = Layout.read(dir);
-    Readiness cluster = new Readiness(file().gateways(), Secret.read(dir.resolve(Secret.FILE)));
-    BooleanSupplier allRun =
-        () -> {
-          running.forEach(
-              (name, process) -> {
-                if (Processes.ended(process)) {
-                  throw processes.lastWords(layout.slot(name));
-                }
-              });
-          return true;
-        };
-    if (!Processes.within(COMMITS_LIMIT, () -> allRun.getAsBoolean() && cluster.takesCommits())) {
+  private Readiness awaitReady(Map<Layout.Slot, ProcessHandle> launched) {
+    ClusterFile file = file();
+    Readiness cluster = new Readiness(file.gateways(), Secret.read(dir.resolve(Secret.FILE)));
+    if (!Processes.within(
+        COMMITS_LIMIT, () -> processes.haveStarted(launched) && cluster.takesCommits())) {
       throw new SetupFailure(
           "the cluster takes no commits after %s: %s. See the logs in %s."
               .formatted(Durations.format(COMMITS_LIMIT), cluster.obstacle(), dir.resolve("logs")));
     }
+    // Until it hears from a restarted node, the ledger may go by the last report of its old life.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * Heartbeat.INTERVAL_MS));
     // A node that is copying much data may take longer, and is no reason to fail.
-    Processes.within(HEALTH_LIMIT, () -> allRun.getAsBoolean() && cluster.healthy(running.size()));
+    Processes.within(
+        HEALTH_LIMIT,
+        () -> processes.haveStarted(launched) && cluster.healthy(file.nodes().size()));
     return cluster;
   }
 

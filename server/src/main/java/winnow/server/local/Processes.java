@@ -3,7 +3,9 @@ package winnow.server.local;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,10 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import winnow.platform.SetupFailure;
 import winnow.server.node.NodeJvm;
+import winnow.server.node.NodeProcess;
 
 /**
  * A local cluster's processes. They are found by their command lines, never by a remembered pid,
@@ -65,15 +66,26 @@ final class Processes {
     }
   }
 
-  /** Why a node has stopped, in its own words. */
-  SetupFailure lastWords(Layout.Slot slot) {
-    try (Stream<String> lines = Files.lines(output(slot))) {
-      return new SetupFailure(
-          "%s stopped: %s\nIts log is %s."
-              .formatted(
-                  slot.name(),
-                  lines.limit(20).collect(Collectors.joining("\n")),
-                  Layout.log(dir, slot)));
+  /** Whether all these nodes have got through their start. Throws if one has stopped. */
+  boolean haveStarted(Map<Layout.Slot, ProcessHandle> launched) {
+    launched.forEach(
+        (slot, process) -> {
+          if (ended(process)) {
+            throw lastWords(slot);
+          }
+        });
+    return launched.keySet().stream().allMatch(slot -> printed(slot).contains(NodeProcess.STARTED));
+  }
+
+  private SetupFailure lastWords(Layout.Slot slot) {
+    return new SetupFailure(
+        "%s stopped: %s\nIts log is %s."
+            .formatted(slot.name(), printed(slot).strip(), Layout.log(dir, slot)));
+  }
+
+  private String printed(Layout.Slot slot) {
+    try (InputStream output = Files.newInputStream(output(slot))) {
+      return new String(output.readNBytes(4096), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,7 +25,7 @@ final class Readiness {
   private final List<String> gateways;
   private final Secret secret;
   private JsonNode status = JSON.createObjectNode();
-  private String obstacle = "";
+  private String obstacle = "some nodes have not finished starting";
 
   Readiness(List<String> gateways, Secret secret) {
     this.gateways = gateways;

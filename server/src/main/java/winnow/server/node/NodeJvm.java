@@ -24,7 +24,7 @@ public final class NodeJvm {
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToList(System.getenv().getOrDefault("WINNOW_NODE_OPTS", "")));
-    command.addAll(List.of("-cp", classPath(), "winnow.server.node.NodeProcess"));
+    command.addAll(List.of("-cp", classPath(), NodeProcess.class.getName()));
     new TreeMap<>(text).forEach((key, value) -> command.add(key + "=" + value));
     return command;
   }

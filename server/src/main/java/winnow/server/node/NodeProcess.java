@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
@@ -31,8 +30,10 @@ import winnow.server.api.ApiServer;
  * any moment, so that is also how it stops.
  */
 public final class NodeProcess {
+  /** Part of the line that a node prints once it has started. */
+  public static final String STARTED = " listens on ";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
-  private static final long PING_MS = 1000;
   private static final int FAILED = 1;
 
   private final NodeSettings node;
@@ -84,23 +85,22 @@ public final class NodeProcess {
           secret.clusterId(),
           node.address(),
           node.share());
-      System.out.printf(
-          "%s listens on %s and logs to %s%n", node.name(), node.listensOn(), node.log());
+      System.out.println(node.name() + STARTED + node.listensOn() + " and logs to " + node.log());
       new CountDownLatch(1).await();
     }
   }
 
   private void startRole() {
-    Optional<Identity> identity = identity(node.address(), List.of());
+    Optional<Identity> identity = secret.identityFor(node.address(), List.of());
     Host host =
         new RealHost(
             new RealHost.Settings(
                 node.dir(),
-                new Transport.Settings(node.address(), secret, identity, PING_MS),
+                new Transport.Settings(node.address(), secret, identity, Transport.TICK_MS),
                 node.share().lanes(),
                 (long) node.share().tablesMib(node.role()) << 20,
                 NodeProcess::halt));
-    Usage.report(host);
+    Usage.report(host, node.dir());
     Peers peers =
         new Peers(
             new Member(node.name(), node.role(), node.address().toString(), node.rack()),
@@ -144,21 +144,13 @@ public final class NodeProcess {
                 node.http().port(),
                 secret.token(),
                 secret.applicationToken(),
-                identity(node.http(), names)
+                secret
+                    .identityFor(node.http(), names)
                     .map(own -> new ApiServer.Tls(own.keys()))
                     .orElse(null)),
             Roles.startGateway(host, peers));
     // Only a courtesy to the clients whose calls are under way.
     Runtime.getRuntime().addShutdownHook(new Thread(api::close));
-  }
-
-  /** Whatever listens off loopback speaks TLS. No setting turns that off. */
-  private Optional<Identity> identity(Address address, List<String> moreNames) {
-    return address.isLoopback()
-        ? Optional.empty()
-        : Optional.of(
-            secret.identity(
-                Stream.concat(Stream.of(address.host()), moreNames.stream()).distinct().toList()));
   }
 
   /** After an unexpected failure the state in memory is in doubt, so nothing more may run. */

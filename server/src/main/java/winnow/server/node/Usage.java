@@ -2,7 +2,9 @@ package winnow.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
+import winnow.platform.Folders;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 
@@ -10,7 +12,7 @@ import winnow.runtime.Loop;
 final class Usage {
   private Usage() {}
 
-  static void report(Host host) {
+  static void report(Host host, Path folder) {
     Loop loop = host.newLoop("usage");
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Runtime heap = Runtime.getRuntime();
@@ -19,6 +21,16 @@ final class Usage {
         () -> {
           set(host.counters().get("process_cpu_ms"), system.getProcessCpuTime() / 1_000_000);
           set(host.counters().get("heap_bytes"), heap.totalMemory() - heap.freeMemory());
+        });
+    loop.repeat(
+        2000,
+        () -> {
+          long start = loop.millis();
+          set(
+              host.counters().get("disk_used_bytes"),
+              loop.offload(() -> Folders.allocatedBytes(folder)).await());
+          // A folder of very many files is measured less often.
+          loop.sleep(100 * Math.min(loop.millis() - start, 600));
         });
   }
 

@@ -1,15 +1,8 @@
 package winnow.server.local;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import winnow.platform.JsonFiles;
-import java.util.List;
-import java.util.Map;
-import winnow.model.Role;
-import winnow.platform.security.Secret;
-import winnow.platform.SetupFailure;
-import org.junit.jupiter.api.Test;
-import winnow.client.WinnowClient;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -19,8 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.client.WinnowClient;
+import winnow.model.Role;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+import winnow.platform.security.Secret;
 import winnow.server.local.LocalCluster.Options;
 
 class LocalClusterTest {
@@ -38,7 +39,10 @@ class LocalClusterTest {
     LocalCluster cluster = LocalCluster.up(dir, new Options().port(0));
     ClusterFile before = cluster.file();
     assertThat(before.nodes()).hasSize(11);
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("cluster.json")))).isEqualTo("rw-------");
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(dir.resolve("cluster.json"))))
+        .isEqualTo("rw-------");
     writeRoot(cluster, "kept");
 
     List<String> lost = List.of("gateway-1", "ledger-2", "store-3", "collector-1");
@@ -48,7 +52,10 @@ class LocalClusterTest {
     }
     cluster.up();
 
-    assertThat(cluster.file().nodes()).filteredOn(node -> !before.nodes().contains(node)).map(ClusterFile.Node::name).isEqualTo(lost);
+    assertThat(cluster.file().nodes())
+        .filteredOn(node -> !before.nodes().contains(node))
+        .map(ClusterFile.Node::name)
+        .isEqualTo(lost);
     try (WinnowClient client = connect(cluster)) {
       assertThat(client.status().getHealthy()).isTrue();
     }
@@ -59,7 +66,10 @@ class LocalClusterTest {
   void dataSurvivesDownAndTheClusterMayGrowButNotChange() {
     LocalCluster cluster = LocalCluster.up(dir, smallest().grace(Duration.ofSeconds(5)));
     writeRoot(cluster, "kept");
-    List<ProcessHandle> processes = cluster.file().nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
+    List<ProcessHandle> processes =
+        cluster.file().nodes().stream()
+            .map(node -> ProcessHandle.of(node.pid()).orElseThrow())
+            .toList();
 
     assertThat(cluster.down()).isEqualTo(4);
     assertThat(processes).allMatch(Processes::ended);
@@ -92,7 +102,8 @@ class LocalClusterTest {
 
   @Test
   void aTakenPortIsNamedAndLeavesNoClusterBehind() throws IOException {
-    try (ServerSocket taken = new ServerSocket(Ports.freeRange(10), 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket taken =
+        new ServerSocket(Ports.freeRange(10), 1, InetAddress.getLoopbackAddress())) {
       assertRefused(smallest().port(taken.getLocalPort()), "port " + taken.getLocalPort());
     }
 
@@ -114,7 +125,9 @@ class LocalClusterTest {
   void aNodeThatCannotStartIsQuotedAndTheRestAreStopped() {
     List<String> failing = List.of("sh", "-c", "echo out of luck; exit 1");
 
-    assertRefused(smallest().wrappers(name -> name.equals("store-1") ? failing : List.of()), "store-1 stopped: out of luck");
+    assertRefused(
+        smallest().wrappers(name -> name.equals("store-1") ? failing : List.of()),
+        "store-1 stopped: out of luck");
     assertThat(LocalCluster.open(dir).down()).isZero();
   }
 
@@ -131,7 +144,9 @@ class LocalClusterTest {
   }
 
   private void assertRefused(Options options, String cause) {
-    assertThatThrownBy(() -> LocalCluster.up(dir, options)).isInstanceOf(SetupFailure.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> LocalCluster.up(dir, options))
+        .isInstanceOf(SetupFailure.class)
+        .hasMessageContaining(cause);
   }
 
   private static void writeRoot(LocalCluster cluster, String text) {

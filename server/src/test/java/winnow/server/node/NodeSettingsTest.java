@@ -1,17 +1,18 @@
 package winnow.server.node;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import winnow.platform.net.Address;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import winnow.model.Role;
-import winnow.platform.SetupFailure;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.Role;
+import winnow.platform.SetupFailure;
+import winnow.platform.net.Address;
 
 class NodeSettingsTest {
   private final Map<String, String> text =
@@ -52,7 +53,9 @@ class NodeSettingsTest {
   void aWrongSettingIsRefusedWithItsCause(String key, String value, String cause) {
     text.put(key, value);
 
-    assertThatThrownBy(() -> NodeSettings.parse(text)).isInstanceOf(SetupFailure.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> NodeSettings.parse(text))
+        .isInstanceOf(SetupFailure.class)
+        .hasMessageContaining(cause);
   }
 
   @Test
