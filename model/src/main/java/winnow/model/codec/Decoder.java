@@ -68,6 +68,11 @@ public final class Decoder {
     return Arrays.copyOfRange(buffer, at - length, at);
   }
 
+  /** Passes over bytes that {@link #count} has vouched for. */
+  public void skip(int bytes) {
+    at += bytes;
+  }
+
   public int remaining() {
     return buffer.length - at;
   }
