@@ -24,5 +24,5 @@ public record Limits(
     int purgeIds) {
 
   public static final Limits STANDARD =
-      new Limits(32, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384);
+      new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384);
 }

@@ -15,7 +15,12 @@ import winnow.runtime.Unavailable;
  * rows may come from several positions, all at or past the viewpoint's.
  */
 public final class Reading {
-  private static final int SLICE_ROWS = 2_048;
+  private static final long SLICE_NANOS = 1_500_000;
+  private static final int ROWS_BETWEEN_CLOCK_READS = 128;
+
+  /** Ends a slice even on a clock that stands still while a task runs. */
+  private static final int MOST_CHECKS_A_SLICE = 64;
+
   private static final int LINKS_AS_A_ROW = 8;
 
   private final Replica replica;
@@ -23,6 +28,8 @@ public final class Reading {
   private final Viewpoint view;
   private final LongAdder rowsRead;
   private int work;
+  private int checks;
+  private long sliceBegan;
 
   /** Waits for the viewpoint's position. Rows are counted as a sweep's. */
   public Reading(Replica replica, Index index, Viewpoint view) {
@@ -35,6 +42,7 @@ public final class Reading {
     this.view = view;
     rowsRead = replica.counters().get(counter);
     replica.awaitPosition(view.position());
+    sliceBegan = replica.loop().nanos();
   }
 
   /** The object's row, or null if it is reclaimed. Nothing waits between reading and returning. */
@@ -93,14 +101,18 @@ public final class Reading {
 
   private void spend(int rows) {
     work += rows;
-    if (work < SLICE_ROWS) {
+    if (work < ROWS_BETWEEN_CLOCK_READS) {
       return;
     }
     work = 0;
+    if (++checks % MOST_CHECKS_A_SLICE != 0 && replica.loop().nanos() - sliceBegan < SLICE_NANOS) {
+      return;
+    }
     if (view.background()) {
       replica.pace(replica.time().clockMs() - view.dueMs());
     } else {
       replica.loop().giveWay();
     }
+    sliceBegan = replica.loop().nanos();
   }
 }
