@@ -11,9 +11,11 @@ import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
+import winnow.cli.operator.ExplainCommand;
 import winnow.cli.operator.GraceCommand;
 import winnow.cli.operator.HoldCommand;
 import winnow.cli.operator.PauseCommand;
+import winnow.cli.operator.PreviewCommand;
 import winnow.cli.operator.RelinkCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
@@ -34,6 +36,8 @@ import winnow.server.node.Durations;
       NodeCommand.class,
       StatusCommand.class,
       AuditCommand.class,
+      ExplainCommand.class,
+      PreviewCommand.class,
       RelinkCommand.class,
       PauseCommand.class,
       ResumeCommand.class,

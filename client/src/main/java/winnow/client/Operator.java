@@ -12,6 +12,8 @@ import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReleaseHoldRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
@@ -33,6 +35,12 @@ public final class Operator {
     return Gateways.await(
         gateways.callSlow(
             OperatorGrpc.getAuditMethod(), AuditRequest.getDefaultInstance(), SCAN_PATIENCE));
+  }
+
+  /** A dry run: the detached subtrees that wait to be reclaimed. */
+  public PreviewReply preview(PreviewRequest request) {
+    return Gateways.await(
+        gateways.callSlow(OperatorGrpc.getPreviewMethod(), request, SCAN_PATIENCE));
   }
 
   /** Stops all deletion, durably. Commits and analysis go on. */

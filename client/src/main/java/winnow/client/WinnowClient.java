@@ -14,6 +14,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
@@ -116,6 +118,12 @@ public final class WinnowClient implements AutoCloseable {
 
   public StatusReply status() {
     return Gateways.await(statusAsync());
+  }
+
+  /** What keeps an object, or when and why it went. */
+  public ExplainReply explain(long id) {
+    ExplainRequest request = ExplainRequest.newBuilder().setId(id).build();
+    return Gateways.await(gateways.call(WinnowGrpc.getExplainMethod(), request));
   }
 
   /**

@@ -1,6 +1,8 @@
 package winnow.collector;
 
 import winnow.collector.analyser.Share;
+import winnow.collector.explain.ExplainService;
+import winnow.collector.explain.History;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
@@ -26,9 +28,11 @@ final class IndexPartition implements PartitionState<Share> {
   IndexPartition(Replica replica, Limits limits) {
     this.replica = replica;
     witness = new Witness(replica);
-    index = new Index(replica, limits, witness::beforeUse);
+    History history = new History(replica);
+    index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
     SearchService.serve(replica, index);
+    ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     Copies copies = new Copies(replica);
     sweeper = new Sweeper(replica, index.queue(), copies, limits);

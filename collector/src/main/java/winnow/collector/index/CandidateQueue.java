@@ -1,6 +1,7 @@
 package winnow.collector.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
@@ -74,6 +75,19 @@ public final class CandidateQueue {
       }
     }
     return found;
+  }
+
+  /** The first candidates that are not yet due and have a later due TID, until {@code enough}. */
+  public IdSet waitingAfter(long due, int enough) {
+    IdSet ids = new IdSet();
+    byte[] from = Keys.of(WAITING, due + 1);
+    from = Arrays.compareUnsigned(from, lowestWaiting) > 0 ? from : lowestWaiting;
+    try (KeyValueReader.Scan scan = stored.scan(from, Keys.after(WAITING))) {
+      for (long found = 0; found < enough && scan.next(); ) {
+        found += Arrays.stream(IDS.decode(scan.value()).toArray()).filter(ids::add).count();
+      }
+    }
+    return ids;
   }
 
   /** When the oldest candidate after a position fell due; the present if there is none. */

@@ -22,6 +22,19 @@ import winnow.replica.Rows;
  * references of dead objects that are not yet released. Apart from hints, only the log changes it.
  */
 public final class Index {
+  /** Hears how objects leave the index. Its calls may not wait. */
+  public interface Departures {
+    void reclaimed(long tid, IdSet ids);
+
+    /** The row is about to lose these reclaimed referrers, which ascend. */
+    void released(Row survivor, long[] referrers);
+
+    void purged(Row row);
+
+    /** Follows the releases and purges of one record. */
+    void recordApplied();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Index.class);
 
   private final Replica replica;
@@ -32,13 +45,15 @@ public final class Index {
   private final CandidateQueue queue;
   private final DeadRows dead;
   private final Consumer<Row> beforeUse;
+  private final Departures departures;
 
   /**
    * Opens the index on the replica's rows.
    *
    * @param beforeUse is shown the old row of each object that a commit uses
    */
-  public Index(Replica replica, Limits limits, Consumer<Row> beforeUse) {
+  public Index(Replica replica, Limits limits, Consumer<Row> beforeUse, Departures departures) {
+    this.departures = departures;
     this.replica = replica;
     this.beforeUse = beforeUse;
     Rows stored = replica.rows();
@@ -79,6 +94,7 @@ public final class Index {
       case Share.Releases releases -> {
         release(tid, releases.references());
         Arrays.stream(releases.purged()).forEach(batch -> dead.remove(batch).forEach(this::purge));
+        departures.recordApplied();
       }
       case Share.Settled settled -> queue.settle(settled.position());
     }
@@ -90,6 +106,7 @@ public final class Index {
 
   public void reclaim(long tid, IdSet ids) {
     dead.add(tid, replica.time().clockMs(), ids);
+    departures.reclaimed(tid, ids);
   }
 
   /** Makes {@code referrer} the object's hint on this copy, if it still is a referrer. */
@@ -177,7 +194,9 @@ public final class Index {
     for (CollectorRecord.Released released : references) {
       Row row = rows.get(released.survivor());
       if (row != null) {
-        rows.put(withoutReferrers(row, released.referrers().toArray()));
+        long[] dropped = released.referrers().toArray();
+        departures.released(row, dropped);
+        rows.put(withoutReferrers(row, dropped));
         if (mayBeQueued(row.id())) {
           queued.add(row.id());
         }
@@ -189,6 +208,7 @@ public final class Index {
   private void purge(long id) {
     Row row = rows.get(id);
     if (row != null) {
+      departures.purged(row);
       referents.clear(id, row.referents());
       referrers.clear(id, row.referrers());
       rows.remove(id);

@@ -1,6 +1,7 @@
 package winnow.database.gateway;
 
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -24,6 +25,12 @@ public interface Database {
 
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
   IndexCalls.Referrers referrers(long id, long from, long limit);
+
+  /** Why an object is kept, or when it went. */
+  ExplainCalls.Explanation explain(long id);
+
+  /** What waits to be reclaimed, from so many candidates queued after the TID {@code since}. */
+  ExplainCalls.Pending preview(long since, int candidates);
 
   Status status();
 

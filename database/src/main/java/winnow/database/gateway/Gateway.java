@@ -5,6 +5,7 @@ import winnow.database.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Order;
@@ -74,6 +75,35 @@ public final class Gateway implements Database {
           long lastCommit =
               (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
           return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());
+        });
+  }
+
+  @Override
+  public ExplainCalls.Explanation explain(long id) {
+    return refusing(
+        () -> {
+          int partition = cluster.topology().partitionOf(id);
+          long need = newestPosition.ask().position();
+          return cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+        });
+  }
+
+  /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
+  @Override
+  public ExplainCalls.Pending preview(long since, int candidates) {
+    return refusing(
+        () -> {
+          long need = newestPosition.ask().position();
+          int partition = loop.random().nextInt(cluster.topology().partitions());
+          Topology.Node copy =
+              cluster.topology().copies(Role.COLLECTOR, partition).stream()
+                  .filter(Topology.Node::up)
+                  .reduce((_, last) -> last)
+                  .orElseThrow(() -> new Unavailable("index partition " + partition + " is down"));
+          var preview = new ExplainCalls.Preview(partition, need, since, candidates);
+          return network
+              .call(copy.member().address(), preview, 2 * ExplainCalls.PREVIEW_MS)
+              .await();
         });
   }
 

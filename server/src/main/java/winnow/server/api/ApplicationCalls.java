@@ -13,6 +13,8 @@ import winnow.model.message.StoreCalls;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.ReadReply;
@@ -42,6 +44,7 @@ final class ApplicationCalls {
         Call.of(WinnowGrpc.getReadMethod(), this::read),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.of(WinnowGrpc.getReferrersMethod(), this::referrers),
+        Call.of(WinnowGrpc.getExplainMethod(), this::explain),
         Call.of(WinnowGrpc.getStatusMethod(), _ -> status()));
   }
 
@@ -109,6 +112,11 @@ final class ApplicationCalls {
     return lanes
         .run(database -> database.referrers(id, from, limit))
         .thenApply(ApplicationCalls::reply);
+  }
+
+  private CompletableFuture<ExplainReply> explain(ExplainRequest request) {
+    long id = inRange("id", request.getId());
+    return lanes.run(database -> Explanations.explain(id, database.explain(id), database.status()));
   }
 
   private static ReferrersReply reply(IndexCalls.Referrers page) {

@@ -22,12 +22,16 @@ import winnow.v1.Done;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
 
 /** Translates the calls of the service {@code Operator} for the database. */
 final class OperatorCalls {
   private static final int MAX_TEXT_CHARS = 200;
   private static final int RELINK_TRIES = 20;
+  private static final int DEFAULT_CANDIDATES = 50_000;
+  private static final int MAX_CANDIDATES = 500_000;
 
   private final Lanes lanes;
 
@@ -39,6 +43,7 @@ final class OperatorCalls {
     return List.of(
         Call.of(OperatorGrpc.getAuditMethod(), _ -> lanes.run(OperatorCalls::audit))
             .withoutTimeout(),
+        Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         order(OperatorGrpc.getPauseMethod(), OperatorCalls::pause),
@@ -103,6 +108,16 @@ final class OperatorCalls {
         .setReplicaMismatches(findings.replicaMismatches())
         .addAllExamples(findings.examples())
         .build();
+  }
+
+  private CompletableFuture<PreviewReply> preview(PreviewRequest request) {
+    long since = Math.min(inRange("since", request.getSince()), Long.MAX_VALUE - 1);
+    if (Integer.toUnsignedLong(request.getCandidates()) > MAX_CANDIDATES) {
+      throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
+    }
+    int candidates = request.getCandidates() == 0 ? DEFAULT_CANDIDATES : request.getCandidates();
+    return lanes.run(
+        database -> Explanations.preview(database.preview(since, candidates), database.status()));
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {

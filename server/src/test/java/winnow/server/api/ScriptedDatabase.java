@@ -18,6 +18,7 @@ import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Order;
@@ -123,6 +124,17 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
     return new IndexCalls.Referrers(tid, new long[] {id, from, limit});
+  }
+
+  @Override
+  public ExplainCalls.Explanation explain(long id) {
+    return new ExplainCalls.Explanation(
+        ExplainCalls.Fate.REACHABLE, tid, new long[] {Ids.ROOT, id}, 0, 0, 0);
+  }
+
+  @Override
+  public ExplainCalls.Pending preview(long since, int candidates) {
+    return new ExplainCalls.Pending(tid, List.of(), true);
   }
 
   @Override

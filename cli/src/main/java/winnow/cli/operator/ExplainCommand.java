@@ -1,0 +1,33 @@
+package winnow.cli.operator;
+
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import winnow.client.WinnowClient;
+import winnow.v1.ExplainReply;
+
+@Command(name = "explain", description = "Says what keeps an object, or when and why it went.")
+public final class ExplainCommand extends ClusterCommand {
+  @Parameters(paramLabel = "ID")
+  long id;
+
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    ExplainReply reply = client.explain(id);
+    screen.result(reply, () -> print(reply, screen));
+    return 0;
+  }
+
+  private static void print(ExplainReply reply, Screen screen) {
+    screen.line(reply.getSummary());
+    if (reply.getPathCount() > 1) {
+      screen.line(
+          reply.getPathList().stream()
+              .map(step -> step == 0 ? "root" : step.toString())
+              .collect(Collectors.joining(" -> ", "  ", "")));
+    }
+    if (reply.getFate() == ExplainReply.Fate.DETACHED) {
+      screen.line("To keep it: winnow relink " + reply.getPath(0) + " --under PARENT");
+    }
+  }
+}

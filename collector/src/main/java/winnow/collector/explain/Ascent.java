@@ -1,0 +1,153 @@
+package winnow.collector.explain;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import winnow.collector.explain.Questions.Facts;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.message.ExplainCalls.Fate;
+
+/**
+ * A walk from one object toward the root that, unlike a sweep's, remembers its path and does not
+ * stop at recent uses. It follows hints, and tries ever more other referrers as those disappoint.
+ */
+final class Ascent {
+  private static final int MOST_OBJECTS = 500_000;
+  private static final int WIDEN_EVERY = 8;
+  private static final int MOST_AT_ONCE = 8_192;
+  private static final long NONE = -1;
+
+  /** A page of an object's referrers that has not been tried. */
+  private record Untried(long id, long[] page) {}
+
+  private final Atlas atlas;
+  private final IdSet reachable;
+  private final IdSet detached;
+
+  /** For each object found, the one that it was found from. */
+  private final Long2LongOpenHashMap below = new Long2LongOpenHashMap();
+
+  private final ArrayDeque<Untried> untried = new ArrayDeque<>();
+  private IdSet unread = new IdSet();
+  private Fate fate = Fate.UNDECIDED;
+  private long top;
+  private long detachedBy;
+  private long lastUse;
+  private long objects;
+  private long bytes;
+
+  private Ascent(Atlas atlas, IdSet reachable, IdSet detached, long start) {
+    this.atlas = atlas;
+    this.reachable = reachable;
+    this.detached = detached;
+    this.top = start;
+  }
+
+  /** Stops at the root or at one of {@code reachable}, and does not enter {@code detached}. */
+  static Ascent from(long id, Atlas atlas, IdSet reachable, IdSet detached) {
+    Ascent ascent = new Ascent(atlas, reachable, detached, id);
+    ascent.find(id, NONE);
+    ascent.run();
+    return ascent;
+  }
+
+  Fate fate() {
+    return fate;
+  }
+
+  /** Where the walk succeeded, or else the object that lost a reference last. */
+  long top() {
+    return top;
+  }
+
+  long detachedBy() {
+    return detachedBy;
+  }
+
+  long lastUse() {
+    return lastUse;
+  }
+
+  /** How many objects were read. */
+  long objects() {
+    return objects;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** From {@link #top} down to the start. */
+  long[] path() {
+    return LongStream.iterate(top, id -> id != NONE, below::get).toArray();
+  }
+
+  /** The start and all that was found above it. */
+  IdSet found() {
+    return IdSet.of(below.keySet().toLongArray());
+  }
+
+  private void run() {
+    for (int round = 1, width = 1; fate == Fate.UNDECIDED; round++) {
+      if (unread.isEmpty() || round % WIDEN_EVERY == 0) {
+        width = Math.min(4 * width, MOST_AT_ONCE);
+        widen(width);
+      }
+      if (fate == Fate.UNDECIDED && unread.isEmpty() && untried.isEmpty()) {
+        fate = Fate.DETACHED;
+      }
+      if (fate != Fate.UNDECIDED || atlas.isOutOfTime() || below.size() > MOST_OBJECTS) {
+        return;
+      }
+      IdSet reading = unread;
+      unread = new IdSet();
+      atlas.load(reading).forEach(this::visit);
+    }
+  }
+
+  private void visit(Facts row) {
+    if (fate != Fate.UNDECIDED || !row.isPresent()) {
+      return;
+    }
+    objects++;
+    bytes += row.size();
+    lastUse = Math.max(lastUse, row.used());
+    if (row.lost() > detachedBy || (row.lost() == detachedBy && row.referrers().length == 0)) {
+      detachedBy = row.lost();
+      top = row.id();
+    }
+    if (row.lead() >= 0) {
+      find(row.lead(), row.id());
+    }
+    if (row.referrers().length > (row.lead() >= 0 ? 1 : 0)) {
+      untried.add(new Untried(row.id(), row.referrers()));
+    }
+  }
+
+  private void widen(int referrers) {
+    for (int tried = 0; tried < referrers && fate == Fate.UNDECIDED && !untried.isEmpty(); ) {
+      Untried next = untried.remove();
+      Arrays.stream(next.page()).forEach(referrer -> find(referrer, next.id()));
+      tried += next.page().length;
+      long[] more = atlas.pageAfter(next.id(), true, next.page());
+      if (more.length > 0) {
+        untried.add(new Untried(next.id(), more));
+      }
+    }
+  }
+
+  private void find(long id, long from) {
+    if (fate != Fate.UNDECIDED || below.containsKey(id) || detached.contains(id)) {
+      return;
+    }
+    below.put(id, from);
+    if (id == Ids.ROOT || reachable.contains(id)) {
+      fate = Fate.REACHABLE;
+      top = id;
+    } else {
+      unread.add(id);
+    }
+  }
+}

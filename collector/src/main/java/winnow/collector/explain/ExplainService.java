@@ -1,0 +1,118 @@
+package winnow.collector.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.Index;
+import winnow.collector.index.LinkChunks;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
+import winnow.model.IdSet;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.StoreCalls;
+import winnow.replica.Replica;
+import winnow.runtime.Network;
+
+/** Serves explanations and previews from one copy of an index partition. It changes nothing. */
+public final class ExplainService {
+  private static final int ROWS_A_TURN = 512;
+
+  private final Replica replica;
+  private final Index index;
+  private final History history;
+
+  private ExplainService(Replica replica, Index index, History history) {
+    this.replica = replica;
+    this.index = index;
+    this.history = history;
+  }
+
+  public static void serve(Replica replica, Index index, History history) {
+    ExplainService service = new ExplainService(replica, index, history);
+    Network network = replica.network();
+    int partition = replica.partition();
+    network.serve(
+        ExplainCalls.Explain.class, partition, ask -> Explainer.explain(replica, history, ask));
+    network.serve(ExplainCalls.Preview.class, partition, ask -> Previewer.preview(replica, ask));
+    network.serve(Questions.Describe.class, partition, service::describe);
+    network.serve(Questions.More.class, partition, service::more);
+    network.serve(Questions.Queued.class, partition, service::queued);
+    network.serve(Questions.Recall.class, partition, service::recall);
+  }
+
+  private Questions.Described describe(Questions.Describe question) {
+    replica.awaitPosition(question.need());
+    List<Questions.Facts> rows = new ArrayList<>();
+    question
+        .ids()
+        .forEach(
+            id -> {
+              rows.add(facts(id));
+              if (rows.size() % ROWS_A_TURN == 0) {
+                replica.loop().giveWay();
+              }
+            });
+    return new Questions.Described(rows);
+  }
+
+  private Questions.Facts facts(long id) {
+    boolean reclaimed = replica.reclaimed().contains(id);
+    Row row = reclaimed ? null : index.row(id);
+    if (row == null) {
+      StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
+      return new Questions.Facts(id, state, 0, 0, 0, Row.NO_HINT, new long[0], new long[0]);
+    }
+    return new Questions.Facts(
+        id,
+        StoreCalls.State.PRESENT,
+        row.size(),
+        row.used(),
+        row.lost(),
+        row.lead(),
+        index.referrers().list(id, row.referrers(), 0, Questions.FIRST_PAGE),
+        index.referents().list(id, row.referents(), 0, Questions.FIRST_PAGE));
+  }
+
+  private Questions.Ids more(Questions.More question) {
+    replica.awaitPosition(question.need());
+    Row row = index.row(question.id());
+    if (row == null) {
+      return new Questions.Ids(new long[0]);
+    }
+    LinkChunks chunks = question.up() ? index.referrers() : index.referents();
+    Links links = question.up() ? row.referrers() : row.referents();
+    return new Questions.Ids(chunks.list(row.id(), links, question.from(), Questions.LATER_PAGE));
+  }
+
+  private Questions.Candidates queued(Questions.Queued question) {
+    replica.awaitPosition(question.need());
+    int enough = question.limit() + 1;
+    IdSet ids = index.queue().waitingAfter(question.since(), enough);
+    boolean all = ids.size() < enough;
+    long due = 0;
+    for (CandidateQueue.Due list : index.queue().dueAfter(question.since(), enough)) {
+      due += list.ids().size();
+      if (list.queuedAt() > question.since()) {
+        ids.addAll(list.ids());
+      }
+    }
+    return new Questions.Candidates(ids, all && due < enough);
+  }
+
+  private Questions.Recalled recall(Questions.Recall question) {
+    replica.awaitPosition(question.need());
+    // Rows first: one that is purged while the history is searched is then not missed.
+    List<Questions.Link> links = new ArrayList<>();
+    question
+        .ids()
+        .forEach(
+            id -> {
+              Row row = index.row(id);
+              if (row != null) {
+                links.add(new Questions.Link(id, row.lost(), row.lead()));
+              }
+            });
+    links.addAll(history.links(question.ids()));
+    return new Questions.Recalled(links);
+  }
+}

@@ -1,0 +1,72 @@
+package winnow.collector.explain;
+
+import winnow.model.IdSet;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.ExplainCalls.Fate;
+import winnow.replica.Replica;
+
+/** Finds out why one object is kept, or when and why it went. */
+final class Explainer {
+  /** Leaves the rest of a second for the last round trip and the reply. */
+  private static final long PATIENCE_MS = 700;
+
+  private Explainer() {}
+
+  static Explanation explain(Replica replica, History history, ExplainCalls.Explain question) {
+    long id = question.id();
+    replica.awaitPosition(question.need());
+    long deadlineMs = replica.loop().millis() + PATIENCE_MS;
+    while (true) {
+      long position = replica.position();
+      Atlas atlas = new Atlas(replica, position, deadlineMs);
+      Ascent ascent = Ascent.from(id, atlas, new IdSet(), new IdSet());
+      if (replica.reclaimed().contains(id)) {
+        long at = history.reclaimedAt(id);
+        return new Explanation(Fate.RECLAIMED, position, new long[0], detachedBy(atlas, id), 0, at);
+      }
+      if (ascent.fate() == Fate.REACHABLE) {
+        return new Explanation(Fate.REACHABLE, position, ascent.path(), 0, 0, 0);
+      }
+      if (ascent.fate() == Fate.DETACHED && ascent.objects() == 0) {
+        return new Explanation(Fate.ABSENT, position, new long[0], 0, 0, 0);
+      }
+      // Rows are read at different moments, so a move during the walk can hide a path.
+      boolean steady = ascent.lastUse() <= position;
+      if (steady || atlas.isOutOfTime()) {
+        long detachedBy = ascent.detachedBy();
+        if (ascent.fate() == Fate.DETACHED && detachedBy == 0) {
+          detachedBy = detachedBy(atlas, id);
+        }
+        Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
+        return new Explanation(fate, position, ascent.path(), detachedBy, ascent.lastUse(), 0);
+      }
+      replica.awaitPosition(ascent.lastUse());
+    }
+  }
+
+  /** The newest loss on the way up through reclaimed referrers; 0 if part of that is forgotten. */
+  private static long detachedBy(Atlas atlas, long id) {
+    long newest = 0;
+    IdSet seen = IdSet.of(id);
+    for (IdSet level = IdSet.of(id); !level.isEmpty(); ) {
+      if (atlas.isOutOfTime()) {
+        return 0;
+      }
+      IdSet forgotten = level.copy();
+      IdSet above = new IdSet();
+      for (Questions.Link link : atlas.recall(level)) {
+        forgotten.remove(link.id());
+        newest = Math.max(newest, link.lost());
+        if (link.parent() >= 0 && seen.add(link.parent())) {
+          above.add(link.parent());
+        }
+      }
+      if (!forgotten.isEmpty()) {
+        return 0;
+      }
+      level = above;
+    }
+    return newest;
+  }
+}

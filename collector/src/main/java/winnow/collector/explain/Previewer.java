@@ -1,0 +1,138 @@
+package winnow.collector.explain;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import winnow.collector.explain.Questions.Facts;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.ExplainCalls.Subtree;
+import winnow.replica.Replica;
+
+/**
+ * A dry run over the queued candidates, due or not. It takes no snapshot, so an object that moves
+ * meanwhile may be miscounted. One that several subtrees share counts for the first of them.
+ */
+final class Previewer {
+  private static final int CANDIDATES_AT_ONCE = 512;
+  private static final int ROWS_AT_ONCE = 8_192;
+
+  private final Replica replica;
+  private final Atlas atlas;
+  private final IdSet reachable = IdSet.of(Ids.ROOT);
+  private final IdSet detached = new IdSet();
+
+  /** Already part of a subtree. */
+  private final IdSet listed = new IdSet();
+
+  private final List<Subtree> subtrees = new ArrayList<>();
+
+  private Previewer(Replica replica, Atlas atlas) {
+    this.replica = replica;
+    this.atlas = atlas;
+  }
+
+  static ExplainCalls.Pending preview(Replica replica, ExplainCalls.Preview question) {
+    Atlas atlas =
+        new Atlas(replica, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
+    Previewer previewer = new Previewer(replica, atlas);
+    int limitEach = Math.ceilDiv(question.limit(), replica.partitions());
+    IdSet candidates = new IdSet();
+    boolean complete = true;
+    for (Questions.Candidates share : atlas.queued(question.since(), limitEach)) {
+      candidates.addAll(share.ids());
+      complete &= share.all();
+    }
+    while (!candidates.isEmpty() && !atlas.isOutOfTime()) {
+      previewer.examine(candidates.take(CANDIDATES_AT_ONCE).without(previewer.listed));
+    }
+    previewer.subtrees.removeIf(
+        subtree -> question.since() > 0 && subtree.detachedBy() <= question.since());
+    return new ExplainCalls.Pending(
+        question.need(), previewer.subtrees, complete && !atlas.isOutOfTime());
+  }
+
+  private void examine(IdSet candidates) {
+    atlas.forgetPrefetched();
+    atlas.prefetch(candidates, row -> new long[] {row.lead()});
+    List<Ascent> orphans = new ArrayList<>();
+    IdSet tops = new IdSet();
+    for (long candidate : candidates.toArray()) {
+      if (!detached.contains(candidate) && !listed.contains(candidate)) {
+        Ascent ascent = classify(candidate, new IdSet());
+        if (ascent.fate() == Fate.DETACHED && ascent.objects() > 0) {
+          orphans.add(ascent);
+          tops.add(ascent.top());
+          candidates.remove(ascent.top());
+        } else if (ascent.fate() == Fate.UNDECIDED && ascent.objects() > 0) {
+          listed.addAll(ascent.found());
+          subtrees.add(subtree(ascent, ascent.objects(), ascent.bytes(), false));
+        }
+      }
+    }
+    atlas.prefetch(tops, Facts::referents);
+    orphans.forEach(this::count);
+    // Those that were passed over as known to be detached, yet lie below no top that was counted.
+    for (long candidate : candidates.and(detached).toArray()) {
+      if (!listed.contains(candidate)) {
+        count(classify(candidate, new IdSet()));
+      }
+    }
+  }
+
+  /** Walks down from the top, and takes each referent that the root does not reach. */
+  private void count(Ascent ascent) {
+    long objects = 0;
+    long bytes = 0;
+    IdSet edge = IdSet.of(ascent.top()).without(listed);
+    while (ascent.fate() == Fate.DETACHED && !edge.isEmpty() && !atlas.isOutOfTime()) {
+      for (Facts row : orphansAmong(edge.take(ROWS_AT_ONCE).without(listed))) {
+        listed.add(row.id());
+        objects++;
+        bytes += row.size();
+        for (long[] page = row.referents();
+            page.length > 0;
+            page = atlas.pageAfter(row.id(), false, page)) {
+          Arrays.stream(page).filter(id -> !reachable.contains(id)).forEach(edge::add);
+        }
+      }
+    }
+    if (objects > 0) {
+      subtrees.add(subtree(ascent, objects, bytes, edge.isEmpty()));
+    }
+  }
+
+  private List<Facts> orphansAmong(IdSet ids) {
+    List<Facts> rows = atlas.load(ids).stream().filter(Facts::isPresent).toList();
+    IdSet shared = new IdSet();
+    for (Facts row : rows) {
+      boolean whole = row.referrers().length < Questions.FIRST_PAGE;
+      if (whole && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
+        detached.add(row.id());
+      } else if (!detached.contains(row.id())) {
+        shared.add(row.id());
+      }
+    }
+    atlas.prefetch(shared, row -> new long[] {row.lead()});
+    shared.forEach(id -> classify(id, detached));
+    return rows.stream().filter(row -> detached.contains(row.id())).toList();
+  }
+
+  private Ascent classify(long id, IdSet notToEnter) {
+    replica.loop().giveWay();
+    Ascent ascent = Ascent.from(id, atlas, reachable, notToEnter);
+    if (ascent.fate() == Fate.REACHABLE) {
+      Arrays.stream(ascent.path()).forEach(reachable::add);
+    } else if (ascent.fate() == Fate.DETACHED) {
+      detached.addAll(ascent.found());
+    }
+    return ascent;
+  }
+
+  private static Subtree subtree(Ascent ascent, long objects, long bytes, boolean counted) {
+    return new Subtree(
+        ascent.top(), objects, bytes, ascent.detachedBy(), ascent.lastUse(), counted);
+  }
+}

@@ -1,0 +1,54 @@
+package winnow.collector.explain;
+
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+import winnow.model.message.StoreCalls;
+
+/** What an explanation or a preview asks the index partitions. */
+final class Questions {
+  /** A page of references is full at this length, and then more may follow. */
+  static final int FIRST_PAGE = 64;
+
+  static final int LATER_PAGE = 4_096;
+
+  private Questions() {}
+
+  record Describe(int partition, long need, IdSet ids) implements Request<Described> {}
+
+  record Described(List<Facts> rows) {}
+
+  /** An index row, with the first page of its references each way. */
+  record Facts(
+      long id,
+      StoreCalls.State state,
+      int size,
+      long used,
+      long lost,
+      long lead,
+      long[] referrers,
+      long[] referents) {
+
+    boolean isPresent() {
+      return state == StoreCalls.State.PRESENT;
+    }
+  }
+
+  /** A later page of an object's referrers ({@code up}) or referents. */
+  record More(int partition, long need, long id, boolean up, long from) implements Request<Ids> {}
+
+  record Ids(long[] ids) {}
+
+  /** Up to about {@code limit} candidates that were queued after {@code since}. */
+  record Queued(int partition, long need, long since, int limit) implements Request<Candidates> {}
+
+  record Candidates(IdSet ids, boolean all) {}
+
+  /** Asks for the way up from objects that may be reclaimed, and even purged. */
+  record Recall(int partition, long need, IdSet ids) implements Request<Recalled> {}
+
+  record Recalled(List<Link> links) {}
+
+  /** {@code parent} is negative if the object had no referrer. */
+  record Link(long id, long lost, long parent) {}
+}

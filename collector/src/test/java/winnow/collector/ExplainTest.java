@@ -1,0 +1,186 @@
+package winnow.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static winnow.model.Ids.ROOT;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.ExplainCalls.Pending;
+import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.Request;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+class ExplainTest {
+  private final Scene scene = new Scene();
+  private final Host operator = scene.world.host("operator");
+  private final Loop loop = operator.newLoop("questions");
+  private final Network network = operator.network(loop);
+
+  @Test
+  void aLivingObjectHasItsPathFromTheRoot() {
+    long[] tree = scene.plant(ROOT, 2_000, 10, true);
+
+    assertThat(explain(tree[1_111]).path())
+        .containsExactly(ROOT, tree[0], tree[1], tree[11], tree[111], tree[1_111]);
+    assertThat(explain(ROOT).path()).containsExactly(ROOT);
+    assertThat(explain(scene.farId()).fate()).isEqualTo(Fate.ABSENT);
+  }
+
+  @Test
+  void aHubIsReachableThroughItsOneLivingReferrer() {
+    long hub = scene.farId();
+    long[] tree = scene.plant(ROOT, 6_000, 10, false);
+    Scene.Edit edit = scene.edit().link(hub);
+    Arrays.stream(tree).forEach(id -> edit.link(id, hub));
+    edit.commit();
+    long survivor = tree[5_999];
+    scene.edit().unlink(ROOT, tree[0]).link(ROOT, survivor).commit();
+
+    assertThat(explain(hub).path()).containsExactly(ROOT, survivor, hub);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDetachingCommitIsKnownBeforeAndAfterTheReclaim(boolean parentPointers) {
+    long[] tree = scene.plant(ROOT, 2_000, 10, parentPointers);
+    long leaf = tree[1_999];
+    scene.edit().unlink(tree[199], leaf).link(tree[150], leaf).commit();
+    long detach = detach(tree[0]);
+
+    Explanation waiting = explain(leaf);
+    assertThat(waiting.fate()).isEqualTo(Fate.DETACHED);
+    assertThat(waiting.detachedBy()).isEqualTo(detach);
+    assertThat(waiting.path()).startsWith(tree[0]).endsWith(leaf);
+
+    scene.settle();
+    Scene.NODES.forEach(scene::crash);
+    Scene.NODES.forEach(scene::restart);
+    scene.settle();
+
+    Explanation gone = explain(leaf);
+    assertThat(gone.fate()).isEqualTo(Fate.RECLAIMED);
+    assertThat(gone.detachedBy()).isEqualTo(detach);
+    assertThat(scene.ledger.log)
+        .filteredOn(entry -> entry.tid() == gone.reclaimedAt())
+        .singleElement()
+        .matches(entry -> entry.record() instanceof SweepRecord.Execute);
+  }
+
+  @Test
+  void aUseOfAnOrphanIsShownAsTheStartOfItsWindow() {
+    long[] tree = scene.plant(ROOT, 20, 2, false);
+    long detach = detach(tree[0]);
+    scene.edit().link(tree[1]).commit();
+
+    assertThat(explain(tree[3]).lastUse()).isGreaterThan(detach);
+    assertThat(explain(tree[2]).lastUse()).isEqualTo(detach);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPreviewCountsWhatWillGoEvenWhilePaused(boolean parentPointers) {
+    long[] doomed = scene.plant(ROOT, 3_000, 100, parentPointers);
+    long[] moved = scene.plant(ROOT, 50, 3, parentPointers);
+    long[] small = scene.plant(ROOT, 7, 3, parentPointers);
+    scene.edit().link(doomed[5], moved[4]).link(small[1], moved[0]).commit();
+    scene.edit().unlink(ROOT, moved[0]).commit();
+    scene.ledger.append(new Notice.Pause("a test"));
+    long detach = detach(doomed[0]);
+    scene.world.runFor(3 * SmallLedger.GRACE_MS);
+
+    Pending pending = preview(0, 1_000);
+
+    assertThat(pending.complete()).isTrue();
+    assertThat(pending.subtrees())
+        .extracting(Subtree::top, Subtree::objects, Subtree::detachedBy)
+        .containsExactly(tuple(doomed[0], 3_000L, detach));
+    assertThat(preview(detach, 1_000).subtrees()).isEmpty();
+  }
+
+  @Test
+  void aPreviewThatLeavesCandidatesOutSaysSo() {
+    for (int i = 0; i < 40; i++) {
+      scene.edit().link(scene.farId()).commit();
+    }
+
+    assertThat(preview(0, 4).complete()).isFalse();
+    assertThat(preview(0, 400).subtrees()).hasSize(40);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 40);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void onRandomGraphsBothAgreeWithBruteForce(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    scene.ledger.append(new Notice.Pause("a test"));
+    LongArrayList ids = LongArrayList.of(ROOT);
+    LongSupplier any = () -> ids.getLong(random.nextInt(ids.size()));
+    for (int step = 0; step < 120; step++) {
+      long from = any.getAsLong();
+      switch (random.nextInt(5)) {
+        case 0 -> scene.edit().unlink(from, scene.graph.refs(from)).commit();
+        case 1 -> scene.edit().link(from, any.getAsLong()).link(ROOT, any.getAsLong()).commit();
+        default -> {
+          long id = random.nextBoolean() ? scene.farId() : scene.nearId();
+          scene
+              .edit()
+              .link(id, any.getAsLong())
+              .link(random.nextInt(6) == 0 ? id : from, id)
+              .commit();
+          ids.add(id);
+        }
+      }
+    }
+    IdSet garbage = scene.graph.garbage();
+
+    assertThat(preview(0, 1_000).subtrees().stream().mapToLong(Subtree::objects).sum())
+        .isEqualTo(garbage.size());
+    for (long id : ids.toLongArray()) {
+      Explanation found = explain(id);
+      assertThat(found.fate()).isEqualTo(garbage.contains(id) ? Fate.DETACHED : Fate.REACHABLE);
+      for (int step = 1; step < found.path().length; step++) {
+        assertThat(scene.graph.refs(found.path()[step - 1])).contains(found.path()[step]);
+      }
+    }
+  }
+
+  private long detach(long top) {
+    scene.edit().unlink(ROOT, top).commit();
+    return scene.ledger.position();
+  }
+
+  private Explanation explain(long id) {
+    int partition = Ids.partition(id, Scene.PARTITIONS);
+    return ask(new ExplainCalls.Explain(partition, scene.ledger.position(), id));
+  }
+
+  private Pending preview(long since, int candidates) {
+    return ask(new ExplainCalls.Preview(0, scene.ledger.position(), since, candidates));
+  }
+
+  private <R> R ask(Request<R> question) {
+    return scene.world.call(
+        loop, () -> network.call(Scene.NODES.getFirst(), question, 60_000).await());
+  }
+}

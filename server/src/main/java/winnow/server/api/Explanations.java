@@ -1,0 +1,129 @@
+package winnow.server.api;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.Status;
+import winnow.v1.ExplainReply;
+import winnow.v1.PreviewReply;
+
+/** The index's explanations and previews as the API gives them, with what the ledger adds. */
+final class Explanations {
+  private static final int MAX_PATH = 1_000;
+  private static final int MAX_SUBTREES = 1_000;
+
+  private Explanations() {}
+
+  static ExplainReply explain(long id, Explanation found, Status status) {
+    ExplainReply.Builder reply =
+        ExplainReply.newBuilder()
+            .setId(id)
+            .setFate(ExplainReply.Fate.valueOf(found.fate().name()))
+            .setDetachedBy(found.detachedBy())
+            .setLastUse(found.lastUse())
+            .setReclaimedAt(found.reclaimedAt());
+    long[] path = found.path();
+    Arrays.stream(path, Math.max(0, path.length - MAX_PATH), path.length).forEach(reply::addPath);
+    if (found.lastUse() > 0) {
+      reply.setDueInMs(dueInMs(found.lastUse(), found.position(), status));
+    }
+    return reply.setSummary("Object " + id + " " + story(found, status)).build();
+  }
+
+  static PreviewReply preview(ExplainCalls.Pending pending, Status status) {
+    List<ExplainCalls.Subtree> all = pending.subtrees();
+    PreviewReply.Builder reply =
+        PreviewReply.newBuilder()
+            .setComplete(pending.complete())
+            .setTotalSubtrees(all.size())
+            .setTotalObjects(all.stream().mapToLong(ExplainCalls.Subtree::objects).sum())
+            .setTotalBytes(all.stream().mapToLong(ExplainCalls.Subtree::bytes).sum());
+    all.stream()
+        .sorted(Comparator.comparingLong(ExplainCalls.Subtree::objects).reversed())
+        .limit(MAX_SUBTREES)
+        .forEach(
+            subtree ->
+                reply
+                    .addSubtreesBuilder()
+                    .setTop(subtree.top())
+                    .setObjects(subtree.objects())
+                    .setBytes(subtree.bytes())
+                    .setDetachedBy(subtree.detachedBy())
+                    .setDueInMs(dueInMs(subtree.lastUse(), pending.position(), status))
+                    .setCounted(subtree.counted()));
+    return reply.build();
+  }
+
+  private static String story(Explanation found, Status status) {
+    return switch (found.fate()) {
+      case ABSENT -> "was never created.";
+      case REACHABLE -> found.path().length == 1 ? "is the root." : "is reachable from the root.";
+      case RECLAIMED ->
+          found.reclaimedAt() == 0
+              ? "was reclaimed, longer ago than the history goes back."
+              : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
+      case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, status);
+      case UNDECIDED ->
+          "exists, but there was no time to find a path from the root or to rule one out."
+              + (found.detachedBy() == 0
+                  ? ""
+                  : " Object %d, on the way up, lost a reference in commit %s. If that detached it: %s"
+                      .formatted(
+                          found.path()[0], moment(found.detachedBy()), keeper(found, status)));
+    };
+  }
+
+  private static String detachment(Explanation found) {
+    return found.detachedBy() == 0
+        ? "The history does not say which commit detached it."
+        : "Commit " + moment(found.detachedBy()) + " left it unreachable.";
+  }
+
+  private static String keeper(Explanation found, Status status) {
+    long windowMs = windowMs(found.lastUse(), found.position(), status);
+    Optional<Status.Hold> hold = longestHold(found.lastUse(), status);
+    String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
+    if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
+      return "The hold '%s' keeps it for another %s.%s"
+          .formatted(hold.get().name(), seconds(hold.get().remainingMs()), pause);
+    }
+    if (windowMs > 0) {
+      String use =
+          found.lastUse() > found.detachedBy()
+              ? ", counted from its last use in commit " + moment(found.lastUse())
+              : "";
+      return "The grace window keeps it for another " + seconds(windowMs) + use + "." + pause;
+    }
+    return pause.isEmpty()
+        ? "Its window is over, and the next sweep takes it."
+        : "Its window is over; only the pause keeps it.";
+  }
+
+  private static long dueInMs(long lastUse, long now, Status status) {
+    long heldMs = longestHold(lastUse, status).map(Status.Hold::remainingMs).orElse(0L);
+    return Math.max(windowMs(lastUse, now, status), heldMs);
+  }
+
+  /** An estimate: TIDs follow the time of day, but the window runs on the log's own clock. */
+  private static long windowMs(long lastUse, long now, Status status) {
+    return Math.clamp(status.graceMs() - (now - lastUse) / 1000, 0, status.graceMs());
+  }
+
+  private static Optional<Status.Hold> longestHold(long lastUse, Status status) {
+    return status.holds().stream()
+        .filter(hold -> hold.floor() < lastUse)
+        .max(Comparator.comparingLong(Status.Hold::remainingMs));
+  }
+
+  private static String moment(long tid) {
+    return tid + " (" + Instant.ofEpochSecond(tid / 1_000_000) + ")";
+  }
+
+  private static String seconds(long millis) {
+    return Math.ceilDiv(millis, 1000) + " s";
+  }
+}
