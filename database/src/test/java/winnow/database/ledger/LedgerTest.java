@@ -105,6 +105,19 @@ class LedgerTest {
   }
 
   @Test
+  void aForcedRecoverySkipsTidsAndIdsAndPausesOnce() {
+    long above = ledger.newest().position() + 3_600_000_000L;
+    ledger.forceRecovery(above);
+    assertThat(ledger.newest().position()).isGreaterThan(above);
+    assertThat(ledger.ask(new CommitCalls.Allocate(1)).first()).isGreaterThan(x + (1L << 40));
+    assertRefused(1, 0, new SweepStep.Condemn(1, IdSet.of(x)), Reason.PAUSED);
+
+    order(new Order.Resume());
+    ledger.crashAndRestart();
+    assertThat(ledger.ask(new Status.Get()).pauseReason()).isEmpty();
+  }
+
+  @Test
   void aSweepPastTheLimitWaitsForApproval() {
     order(new Order.SetSweepLimit(1));
     long held = condemn(1, x, x + 1);

@@ -26,6 +26,7 @@ final class LoneLedger {
   private final Network network;
   private final List<byte[]> log = new ArrayList<>();
   private long term;
+  private long epochAbove;
 
   LoneLedger() {
     Host client = world.host("client");
@@ -37,6 +38,11 @@ final class LoneLedger {
   void crashAndRestart() {
     world.machine(ADDRESS).crash();
     boot();
+  }
+
+  void forceRecovery(long aboveTid) {
+    epochAbove = aboveTid;
+    crashAndRestart();
   }
 
   void freeze(long millis) {
@@ -111,6 +117,11 @@ final class LoneLedger {
 
     @Override
     public void release(Place saved, long cut) {}
+
+    @Override
+    public long epochAbove() {
+      return epochAbove;
+    }
 
     @Override
     public boolean proven() {

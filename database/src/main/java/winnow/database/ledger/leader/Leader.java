@@ -84,9 +84,10 @@ public final class Leader {
     this.sequencer = sequencer;
     this.state = state;
     this.peers = peers;
+    boolean forced = sequencer.epochAbove() > state.epochAbove();
     if (state.position() == 0) {
       found(sequencer, founding);
-    } else if (sequencer.epochAbove() > state.epochAbove()) {
+    } else if (forced) {
       startEpoch(sequencer, state);
     }
     RecentChanges recent = new RecentChanges(sequencer.newest());
@@ -94,6 +95,9 @@ public final class Leader {
     Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent);
+    if (forced) {
+      sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
+    }
     admission = new Admission(loop, sequencer, state, recent, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
     orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
@@ -125,14 +129,12 @@ public final class Leader {
             new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
   }
 
-  /** The first records after a forced recovery, likewise in one batch. */
+  /** The first record after a forced recovery. It commits in one batch with the pause. */
   private static void startEpoch(Sequencer sequencer, LedgerState state) {
     long above = sequencer.epochAbove();
     // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
     long nextId = Math.max(state.nextId() + LOST_IDS, above);
     sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId));
-    sequencer.append(
-        new Notice.Pause("a forced recovery may have lost commits; check the data, then resume"));
   }
 
   private void every(long pauseMs, Runnable duty) {
