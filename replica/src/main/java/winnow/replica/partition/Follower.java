@@ -13,12 +13,14 @@ import winnow.runtime.Promise;
 /**
  * Pulls the log for several of a lane's copies at once.
  *
- * <p>With no reader waiting it lingers between pulls, and is woken only by its own records. Each
- * request for a recent position buys a few eager pulls, so a busy store has the newest position
- * before it is asked, while the messages still follow the requests and not the size of the fleet.
+ * <p>With no reader waiting it lingers between pulls, and is woken only by its own records. When
+ * requests for recent positions come close together, each buys a few eager pulls. So a busy store
+ * has the newest position before it is asked, while the messages still follow the requests and not
+ * the size of the fleet.
  */
 final class Follower<S> {
-  private static final long LINGER_MS = 10;
+  private static final long LINGER_MS = 25;
+  private static final long BUSY_GAP_NANOS = 3_000_000;
   private static final int PULLS_BOUGHT = 2;
   private static final int MOST_PULLS_IN_HAND = 8;
 
@@ -33,12 +35,15 @@ final class Follower<S> {
   private Promise<Boolean> roused = new Promise<>();
   private int eagerPulls;
   private long recent;
+  private long demandedAt;
+  private long demandGapNanos = BUSY_GAP_NANOS;
 
   Follower(Loop loop, Role role, Upstream upstream, Consumer<LocalReplica<S>> afterApply) {
     this.loop = loop;
     this.role = role;
     this.upstream = upstream;
     this.afterApply = afterApply;
+    this.demandedAt = loop.nanos();
     loop.spawn(this::run);
   }
 
@@ -58,7 +63,12 @@ final class Follower<S> {
   /** Someone asked for a position, and perhaps has to wait for it. */
   void noteDemand(long tid, boolean waits) {
     if (tid > recent) {
-      eagerPulls = Math.min(eagerPulls + PULLS_BOUGHT, MOST_PULLS_IN_HAND);
+      long now = loop.nanos();
+      demandGapNanos += (Math.min(now - demandedAt, 8 * BUSY_GAP_NANOS) - demandGapNanos) / 8;
+      demandedAt = now;
+      if (demandGapNanos < BUSY_GAP_NANOS) {
+        eagerPulls = Math.min(eagerPulls + PULLS_BOUGHT, MOST_PULLS_IN_HAND);
+      }
     }
     if (waits) {
       rouse();

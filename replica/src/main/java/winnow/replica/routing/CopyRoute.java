@@ -22,7 +22,8 @@ import winnow.runtime.Promise;
  *
  * <p>A call that takes a while is not sent again: its copy is probed. Only if the probe goes
  * unanswered too, or finds the copy behind, does the request go to a second copy. From then on the
- * first gets probes instead of requests, until it answers one well.
+ * first gets probes instead of requests, until it answers one well. When all are in doubt the cause
+ * is overload, and a second call would only add to it.
  */
 final class CopyRoute {
   private static final long FIRST_CHECK_MS = 10;
@@ -58,11 +59,12 @@ final class CopyRoute {
     long askedAt = start;
     for (long now = start; now < deadline; now = loop.millis()) {
       // A copy that answers probes may still have lost this one request.
-      if (asked == null || asked.isDoubted(now) || now - askedAt > timeoutMillis / 2) {
+      boolean mustAsk = asked == null || now - askedAt > timeoutMillis / 2;
+      if (mustAsk || (asked != null && asked.isDoubted(now))) {
         Copy next = choose(role, request.partition(), tried, now);
         if (next == null) {
           tried.removeIf(address -> !race.isRunning(address));
-        } else {
+        } else if (mustAsk || !next.isDoubted(now)) {
           hedges.add(race.isIdle() ? 0 : 1);
           tried.add(next.node.address);
           race.add(next.node.address, next.node.call(request, deadline - now));

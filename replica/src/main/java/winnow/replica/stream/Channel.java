@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ import winnow.runtime.Unavailable;
 final class Channel {
   private static final int ANSWER_BYTES = 1 << 20;
   private static final int ANSWER_BATCHES = 5_000;
+  private static final long MAIL_MS = 250;
 
   private static final class Held {
     final Pull pull;
@@ -52,6 +55,8 @@ final class Channel {
   private final Backlog backlog;
   private final LongAdder pulls;
   private final Set<Held> held = new LinkedHashSet<>();
+  private final Queue<Runnable> mail = new ConcurrentLinkedQueue<>();
+  private volatile boolean awaited;
   private @Nullable Tail tail;
   private boolean leading;
 
@@ -67,24 +72,53 @@ final class Channel {
           Network network = host.network(loop);
           network.serve(Pull.class, StreamCalls.channel(audience), this::pull);
           network.serve(StreamCalls.Hurry.class, StreamCalls.channel(audience), this::hurry);
+          loop.repeat(MAIL_MS, this::readMail);
         });
   }
 
-  /** The other methods must be called on this loop. */
   Loop loop() {
     return loop;
   }
 
+  /** For any thread. */
   void restart(long position) {
-    tail = new Tail(position);
-    held.forEach(each -> each.woken.complete(true));
+    post(
+        () -> {
+          tail = new Tail(position);
+          held.forEach(each -> each.woken.complete(true));
+        });
   }
 
+  /** For any thread. */
   void leading(boolean isLeading) {
-    leading = isLeading;
+    post(() -> leading = isLeading);
   }
 
+  /** For any thread. */
   void append(Batch batch) {
+    post(() -> extend(batch));
+  }
+
+  long head() {
+    readMail();
+    return tail().head();
+  }
+
+  /** Waking a thread costs more than all else done for a batch, so only a held pull is worth it. */
+  private void post(Runnable change) {
+    mail.add(change);
+    if (awaited) {
+      loop.execute(this::readMail);
+    }
+  }
+
+  private void readMail() {
+    for (Runnable change = mail.poll(); change != null; change = mail.poll()) {
+      change.run();
+    }
+  }
+
+  private void extend(Batch batch) {
     SplitBatch split = new SplitBatch(batch, splitter);
     tail().append(split);
     for (Held each : held) {
@@ -94,17 +128,12 @@ final class Channel {
     }
   }
 
-  long head() {
-    return tail().head();
-  }
-
   private Answer pull(Pull pull) {
     pulls.increment();
     Held waiter = new Held(pull);
+    readMail();
     if (waiter.after >= tail().start() && !wantsAny(waiter)) {
-      held.add(waiter);
-      waiter.woken.doneWithin(StreamCalls.HOLD_MS);
-      held.remove(waiter);
+      hold(waiter);
     }
     if (waiter.after >= tail().start()) {
       return answer(pull, tail().after(waiter.after));
@@ -113,6 +142,16 @@ final class Channel {
         .after(waiter.after)
         .map(batches -> answer(pull, batches))
         .orElse(new StreamCalls.Gone(waiter.after));
+  }
+
+  private void hold(Held waiter) {
+    held.add(waiter);
+    awaited = true;
+    // A batch may have been posted just before the flag was set.
+    readMail();
+    waiter.woken.doneWithin(StreamCalls.HOLD_MS);
+    held.remove(waiter);
+    awaited = !held.isEmpty();
   }
 
   private boolean wantsAny(Held waiter) {

@@ -2,7 +2,6 @@ package winnow.replica.stream;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -53,12 +52,12 @@ public final class Feed implements StreamSink {
 
   @Override
   public void restart(long position) {
-    tellChannels(channel -> channel.restart(position));
+    channels.forEach(channel -> channel.restart(position));
   }
 
   @Override
   public void append(Batch batch) {
-    tellChannels(channel -> channel.append(batch));
+    channels.forEach(channel -> channel.append(batch));
   }
 
   @Override
@@ -68,7 +67,7 @@ public final class Feed implements StreamSink {
 
   @Override
   public void leading(boolean leading) {
-    tellChannels(channel -> channel.leading(leading));
+    channels.forEach(channel -> channel.leading(leading));
     relays.loop().execute(() -> leads.set(leading));
   }
 
@@ -80,12 +79,6 @@ public final class Feed implements StreamSink {
           leads.await(leading -> leading);
           return new Request.Done();
         });
-  }
-
-  private void tellChannels(Consumer<Channel> action) {
-    for (Channel channel : channels) {
-      channel.loop().execute(() -> action.accept(channel));
-    }
   }
 
   private int partitions() {

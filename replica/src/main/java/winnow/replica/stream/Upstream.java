@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
+import winnow.model.message.Request;
 import winnow.replica.Membership;
 import winnow.replica.routing.LedgerRoute;
 import winnow.replica.routing.Race;
@@ -15,6 +16,7 @@ import winnow.replica.stream.StreamCalls.Pull;
 import winnow.replica.stream.StreamCalls.Records;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 
 /**
  * One puller's choice of feed: its relay, else the leader, which hears of commits first, else any
@@ -32,6 +34,7 @@ public final class Upstream {
   private static final long AVOID_STALLED_MS = 300;
   private static final long AVOID_SILENT_MS = 3_000;
   private static final long RETRY_PAUSE_MS = 50;
+  private static final long HURRY_AGAIN_MS = 5;
   private static final long BEHIND_MS = 1_000;
 
   private final Loop loop;
@@ -39,7 +42,7 @@ public final class Upstream {
   private final Membership membership;
   private final LedgerRoute ledger;
   private final Map<String, Long> avoidedUntil = new HashMap<>();
-  private @Nullable Pull unhurried;
+  private @Nullable Pull underWay;
   private String asked = "";
   private boolean hurried;
   private boolean behind;
@@ -58,12 +61,23 @@ public final class Upstream {
 
   /** Makes the pull that is under way end as soon as the log has moved. */
   public void hurry() {
-    hurried = true;
-    Pull pull = unhurried;
-    if (pull != null) {
-      unhurried = null;
-      // If this finds no pull being held, the answer is on its way, or else the hold will end it.
-      network.call(asked, new StreamCalls.Hurry(pull.audience(), pull.id()), PATIENCE_MS);
+    if (!hurried) {
+      hurried = true;
+      sendHurry(underWay);
+    }
+  }
+
+  /** A Hurry that finds no pull being held has crossed its answer, or else overtaken it. */
+  private void sendHurry(@Nullable Pull pull) {
+    if (pull != null && pull.equals(underWay)) {
+      Promise<Request.Done> heard =
+          network.call(asked, new StreamCalls.Hurry(pull.audience(), pull.id()), PATIENCE_MS);
+      heard.whenDone(
+          () -> {
+            if (!heard.succeeded()) {
+              loop.after(HURRY_AGAIN_MS, () -> sendHurry(pull));
+            }
+          });
     }
   }
 
@@ -85,7 +99,7 @@ public final class Upstream {
         tried.add(source);
         race.add(source, network.call(source, pull, timeout));
         asked = source;
-        unhurried = hurried ? null : pull;
+        underWay = pull;
       } else if (gone != null) {
         return gone;
       } else {
@@ -93,7 +107,7 @@ public final class Upstream {
       }
       long patience = behind ? PATIENCE_WHEN_BEHIND_MS : PATIENCE_MS;
       Race.Finished<Answer> finished = race.next(source == null ? RETRY_PAUSE_MS : patience);
-      unhurried = null;
+      underWay = null;
       if (finished == null) {
         if (source != null) {
           avoid(source, AVOID_SILENT_MS);
