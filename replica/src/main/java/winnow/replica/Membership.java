@@ -26,6 +26,9 @@ import winnow.runtime.Network;
 public final class Membership {
   private static final long POLL_PAUSE_MS = 20;
 
+  /** Only so many relays pull from the ledger. The others pull from these. */
+  private static final int ROOT_RELAYS = 2;
+
   /** A topology, and the addresses that this node draws from it. */
   private record View(@Nullable Topology topology, List<String> ledgers, List<String> relays) {}
 
@@ -79,7 +82,7 @@ public final class Membership {
     return view.ledgers();
   }
 
-  /** The relays that are up, this node's own first. None if this node serves the stream itself. */
+  /** The relays that this node may use, its own first. None if it is to use the ledger directly. */
   public List<String> relays() {
     return view.relays();
   }
@@ -161,9 +164,13 @@ public final class Membership {
   private List<String> relaysIn(Topology topology) {
     List<String> relays = new ArrayList<>();
     for (Topology.Node relay : topology.nodes(Role.RELAY)) {
-      if (relay.up() && !relay.draining() && !servesStream()) {
+      if (relay.up() && !relay.draining()) {
         relays.add(relay.member().address());
       }
+    }
+    if (servesStream()) {
+      boolean hasParent = relays.indexOf(peers.self().address()) >= ROOT_RELAYS;
+      relays = relays.subList(0, hasParent ? ROOT_RELAYS : 0);
     }
     // The nodes of one role take the relays in turn, which spreads them exactly.
     List<Member> alike =

@@ -34,6 +34,31 @@ class RelayTest {
   }
 
   @Test
+  void onlyTwoRelaysPullFromTheLedgerAndEitherMayDie() {
+    Scene scene = new Scene(7, 12, 16, 6);
+    scene.work(5_000);
+    Set<String> pullers = new TreeSet<>();
+    scene
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.to().startsWith("ledger")
+                  && message.request() instanceof StreamCalls.Pull) {
+                pullers.add(message.from());
+              }
+            });
+    scene.work(2_000);
+    assertThat(pullers).containsExactly("relay-0", "relay-1");
+
+    scene.world.machine("relay-0").kill();
+    scene.work(500);
+
+    assertThat(pullers).containsExactly("relay-0", "relay-1");
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
   void nodesLeaveARelayThatIsCutOff() {
     Scene scene = new Scene(5, 6, 8, 2);
     scene.world.wires().partition(List.of("relay-0"), ScriptedLedger.MEMBERS);

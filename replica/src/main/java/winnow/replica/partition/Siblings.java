@@ -13,7 +13,8 @@ import winnow.runtime.Unavailable;
 /** The other copies of one partition. */
 final class Siblings {
   private static final long PROBE_TIMEOUT_MS = 1_000;
-  private static final long LEAD_CHECK_MS = 500;
+  private static final long LEAD_CHECK_MS = 3_000;
+  private static final long LEAD_RECHECK_MS = 500;
   private static final long LEADER_MAY_LAG_MS = 10_000;
 
   /** A copy that is serving. */
@@ -65,7 +66,7 @@ final class Siblings {
         probe(before).stream()
             .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);
     checksWithoutLeader = led ? 0 : checksWithoutLeader + 1;
-    nextLeadCheckAt = lane.loop().millis() + LEAD_CHECK_MS;
+    nextLeadCheckAt = lane.loop().millis() + (led ? LEAD_CHECK_MS : LEAD_RECHECK_MS);
   }
 
   private List<Sibling> probe(List<Topology.Node> nodes) {

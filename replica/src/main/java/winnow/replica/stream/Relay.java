@@ -18,8 +18,9 @@ import winnow.runtime.Unavailable;
 
 /**
  * Stands between the ledger and a share of the fleet: the stream goes down through it, and
- * heartbeats go up, so the ledger's work follows the number of relays and not of nodes. It keeps
- * nothing on disk. A replica that is behind its tail asks a ledger member.
+ * heartbeats go up, so the ledger's work does not grow with the fleet. Two relays pull from the
+ * ledger, and any others from those two. It keeps nothing on disk. A replica that is behind its
+ * tail asks a ledger member.
  */
 public final class Relay {
   private static final long RETRY_PAUSE_MS = 100;
