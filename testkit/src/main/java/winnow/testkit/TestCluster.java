@@ -7,9 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
 import winnow.server.local.ClusterFile;
@@ -107,17 +105,6 @@ public final class TestCluster implements AutoCloseable {
 
   public List<Node> nodes(String role) {
     return nodes().stream().filter(node -> node.role().equals(role)).toList();
-  }
-
-  /** The processor time of each of them that is running. */
-  public Map<Node, Duration> cpu() {
-    var used = new HashMap<Node, Duration>();
-    for (Node node : nodes()) {
-      ProcessHandle.of(node.pid())
-          .flatMap(process -> process.info().totalCpuDuration())
-          .ifPresent(time -> used.put(node, time));
-    }
-    return used;
   }
 
   public void awaitHealthy() {

@@ -147,14 +147,14 @@ final class Bench {
   }
 
   void reportDisk(String name) {
-    if (cluster.isLocal()) {
-      report.add(name, "%s", Footprint.inMegabytes(Footprint.disk(cluster)));
-    }
+    report.add(name, "%s", Footprint.inMegabytes(Footprint.disk(cluster)));
   }
 
   void reportMemory(String name) {
     if (cluster.isLocal()) {
-      report.add(name, "%s", Footprint.inMegabytes(Footprint.memory(cluster)));
+      report.add(name, "resident %s", Footprint.inMegabytes(Footprint.memory(cluster)));
+    } else {
+      report.add(name, "heap %s", Footprint.inMegabytes(Footprint.heap(cluster)));
     }
   }
 

@@ -38,12 +38,7 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
               awaitPurged();
               bench.awaitCaughtUp();
             });
-    bench
-        .report()
-        .add(
-            "index rows read",
-            "%.2f an object reclaimed",
-            (double) phase.rowsRead() / archive.subject().size());
+    bench.report().add("index rows read", "%s", phase.rowsReadFor(archive.subject().size()));
   }
 
   /** Waits for the window's end, and checks that the first branch has not gone before it. */

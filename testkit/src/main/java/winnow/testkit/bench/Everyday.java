@@ -26,16 +26,14 @@ final class Everyday {
     var space = new SpaceWatch(bench, library.mark(), 0);
     try (Editors editors = bench.startEditors(library, Pace.everyday(bench.settings().rate()))) {
       long windowEnd = bench.session().windowEnd(library.detachProofs());
-      // The proofs are too few to show in the free space of a cluster elsewhere.
+      // The proofs are too few to show in the disk use of a cluster elsewhere.
       Optional<CompletableFuture<Void>> watch =
           bench.cluster().isLocal() ? Optional.of(space.start(windowEnd)) : Optional.empty();
       var disk = new ArrayList<Long>();
       Load load = bench.measure(editors, () -> sampleDisk(bench, editors, disk));
       load.report(bench.report(), "editorial");
       load.reportMix(bench.report());
-      if (bench.cluster().isLocal()) {
-        bench.report().add("disk over the run", "%s MB", disk);
-      }
+      bench.report().add("disk over the run", "%s MB", disk);
       bench.reportMemory("memory");
       watch.ifPresent(Parallel::join);
     }

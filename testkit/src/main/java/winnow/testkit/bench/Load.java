@@ -1,6 +1,7 @@
 package winnow.testkit.bench;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import winnow.testkit.editorial.Editors;
@@ -50,26 +51,26 @@ record Load(Phase phase, Meter.Reading reading, Editors editors) {
   void reportRows(Report report, String name) {
     report.add(
         name + " index rows read",
-        "%.2f a commit, %.2f an object reclaimed",
+        "%.2f a commit, %s",
         rowsReadACommit(),
-        (double) phase.rowsRead() / phase.growth(StatusReply::getObjectsReclaimed));
+        phase.rowsReadFor(phase.growth(StatusReply::getObjectsReclaimed)));
   }
 
   void reportCpu(Report report, String name) {
-    if (!phase.cpu().isEmpty()) {
-      report.add(
-          name + " cores busy",
-          "%s",
-          phase.cpu().entrySet().stream()
-              .map(
-                  role ->
-                      String.format(
-                          Locale.ROOT,
-                          "%s %.1f",
-                          role.getKey(),
-                          role.getValue().toMillis() / 1e3 / phase.seconds()))
-              .collect(Collectors.joining(", ")));
-    }
+    Map<String, Long> millis = phase.counted("process_cpu_ms");
+    millis.put("bench", phase.ownCpu().toMillis());
+    report.add(
+        name + " cores busy",
+        "%s",
+        millis.entrySet().stream()
+            .map(
+                role ->
+                    String.format(
+                        Locale.ROOT,
+                        "%s %.1f",
+                        role.getKey(),
+                        role.getValue() / 1e3 / phase.seconds()))
+            .collect(Collectors.joining(", ")));
   }
 
   /** All of it. Waits for the orphans whose windows ended in this phase. */

@@ -2,23 +2,20 @@ package winnow.testkit.bench;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.testkit.Parallel;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Archive;
 import winnow.testkit.measure.Cohort;
-import winnow.v1.StatusReply;
+import winnow.testkit.measure.Footprint;
 
 /**
  * Measures time to space. On this machine it follows a marked {@link Cohort}. Elsewhere it can see
- * only the stores' free space, which other writes also change.
+ * only the stores' disk use, which other writes also change.
  */
 final class SpaceWatch {
   private static final int COPIES = 3;
@@ -52,8 +49,9 @@ final class SpaceWatch {
           Duration patience = bench.settings().patience();
           long deadline = windowEnd + patience.toNanos();
           String name =
-              cohort == null ? "free space up by 90% of the bytes" : "90% of the bytes back";
-          OptionalLong back = cohort == null ? awaitFree(deadline) : cohort.awaitReturn(deadline);
+              cohort == null ? "stores' disk down by 90% of the bytes" : "90% of the bytes back";
+          OptionalLong back =
+              cohort == null ? awaitShrinking(deadline) : cohort.awaitReturn(deadline);
           if (back.isPresent()) {
             bench.report().add(name, Duration.ofNanos(back.getAsLong() - windowEnd));
           } else {
@@ -64,13 +62,10 @@ final class SpaceWatch {
         });
   }
 
-  private OptionalLong awaitFree(long deadline) {
-    Map<String, Long> before = free();
+  private OptionalLong awaitShrinking(long deadline) {
+    long goal = storesDisk() - (long) (0.9 * COPIES * bytes);
     while (deadline - System.nanoTime() > 0) {
-      Map<String, Long> now = free();
-      now.keySet().retainAll(before.keySet());
-      now.replaceAll((store, free) -> free - before.getOrDefault(store, free));
-      if (now.values().stream().mapToLong(Long::longValue).sum() >= 0.9 * COPIES * bytes) {
+      if (storesDisk() <= goal) {
         return OptionalLong.of(System.nanoTime());
       }
       Time.sleep(Duration.ofSeconds(1));
@@ -78,15 +73,8 @@ final class SpaceWatch {
     return OptionalLong.empty();
   }
 
-  private Map<String, Long> free() {
-    return bench.cluster().client().status().getNodesList().stream()
-        .filter(node -> node.getUp() && node.getRole().equals("store"))
-        .collect(
-            Collectors.toMap(
-                StatusReply.Node::getName,
-                StatusReply.Node::getFreeBytes,
-                Long::sum,
-                HashMap::new));
+  private long storesDisk() {
+    return Footprint.disk(bench.cluster()).getOrDefault("store", 0L);
   }
 
   private static List<Path> folders(List<TestCluster.Node> nodes) {

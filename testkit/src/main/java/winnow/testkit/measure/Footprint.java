@@ -4,16 +4,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import winnow.testkit.TestCluster;
 
-/** What a local cluster's nodes take, in bytes, by role. */
+/** What the nodes take, in bytes, by role. Those on other machines report it themselves. */
 public final class Footprint {
   private Footprint() {}
 
   /** Allocated blocks, summed over each role's nodes. */
   public static Map<String, Long> disk(TestCluster cluster) {
+    if (!cluster.isLocal()) {
+      return reported(cluster, "disk_used_bytes", Long::sum);
+    }
     var bytes = new TreeMap<String, Long>();
     for (TestCluster.Node node : cluster.nodes()) {
       bytes.merge(node.role(), kibibytes("du", "-sk", node.folder().toString()), Long::sum);
@@ -24,8 +29,22 @@ public final class Footprint {
   /** The resident memory of each role's largest node. */
   public static Map<String, Long> memory(TestCluster cluster) {
     var bytes = new TreeMap<String, Long>();
-    for (TestCluster.Node node : cluster.cpu().keySet()) {
+    for (TestCluster.Node node : cluster.nodes()) {
       bytes.merge(node.role(), kibibytes("ps", "-o", "rss=", "-p", "" + node.pid()), Math::max);
+    }
+    return bytes;
+  }
+
+  /** The heap in use on each role's fullest node, garbage included. */
+  public static Map<String, Long> heap(TestCluster cluster) {
+    return reported(cluster, "heap_bytes", Math::max);
+  }
+
+  private static Map<String, Long> reported(
+      TestCluster cluster, String counter, BinaryOperator<Long> merge) {
+    var bytes = new TreeMap<String, Long>();
+    for (var node : cluster.client().status().getNodesList()) {
+      bytes.merge(node.getRole(), node.getCountersOrDefault(counter, 0), merge);
     }
     return bytes;
   }
@@ -37,13 +56,13 @@ public final class Footprint {
         + " MB";
   }
 
-  /** The exit code is ignored: du fails whenever a file is deleted under it, and still counts. */
+  /** du fails whenever a file is deleted under it, and still counts. A dead node has no memory. */
   private static long kibibytes(String... command) {
     try {
       Process process =
           new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
-      try (var output = new java.util.Scanner(process.getInputStream(), StandardCharsets.UTF_8)) {
-        return output.nextLong() * 1_024;
+      try (var output = new Scanner(process.getInputStream(), StandardCharsets.UTF_8)) {
+        return output.hasNextLong() ? output.nextLong() * 1_024 : 0;
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot run " + command[0] + ": " + e, e);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,14 +20,14 @@ import winnow.v1.StatusReply;
  *
  * @param start an instant of {@link Time}, as is {@code end}
  * @param statuses as polled, from just before it to just after
- * @param cpu used by each role's processes, where they are on this machine
+ * @param ownCpu used by this process
  */
-public record Phase(long start, long end, List<StatusReply> statuses, Map<String, Duration> cpu) {
+public record Phase(long start, long end, List<StatusReply> statuses, Duration ownCpu) {
   private static final Duration POLL = Duration.ofMillis(250);
 
   /** Polls the cluster for as long as the work runs. */
   public static Phase of(TestCluster cluster, Runnable work) {
-    Map<TestCluster.Node, Duration> cpuBefore = cluster.cpu();
+    Duration cpuBefore = cpuSoFar();
     var statuses = new ArrayList<>(List.of(cluster.client().status()));
     long start = System.nanoTime();
     var ended = new AtomicLong();
@@ -40,16 +41,11 @@ public record Phase(long start, long end, List<StatusReply> statuses, Map<String
     } while (!running.isDone());
     Parallel.join(running);
     statuses.add(cluster.client().status());
-    var cpu = new TreeMap<String, Duration>();
-    cluster
-        .cpu()
-        .forEach(
-            (node, used) ->
-                cpu.merge(
-                    node.role(),
-                    used.minus(cpuBefore.getOrDefault(node, Duration.ZERO)),
-                    Duration::plus));
-    return new Phase(start, ended.get(), statuses, cpu);
+    return new Phase(start, ended.get(), statuses, cpuSoFar().minus(cpuBefore));
+  }
+
+  private static Duration cpuSoFar() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
   public double seconds() {
@@ -68,24 +64,33 @@ public record Phase(long start, long end, List<StatusReply> statuses, Map<String
     return figure.applyAsLong(statuses.getLast()) - figure.applyAsLong(statuses.getFirst());
   }
 
-  /** A counter's growth over all nodes. What a node counted before it restarted is lost. */
-  public long counted(String counter) {
+  /** A counter's growth, by role. What a node counted before it restarted is lost. */
+  public Map<String, Long> counted(String counter) {
     var before = new HashMap<String, Long>();
-    statuses
-        .getFirst()
-        .getNodesList()
-        .forEach(node -> before.put(node.getName(), node.getCountersOrDefault(counter, 0)));
-    long sum = 0;
+    for (StatusReply.Node node : statuses.getFirst().getNodesList()) {
+      before.put(node.getName(), node.getCountersOrDefault(counter, 0));
+    }
+    var sums = new TreeMap<String, Long>();
     for (StatusReply.Node node : statuses.getLast().getNodesList()) {
       long now = node.getCountersOrDefault(counter, 0);
       long then = before.getOrDefault(node.getName(), 0L);
-      sum += now < then ? now : now - then;
+      sums.merge(node.getRole(), now < then ? now : now - then, Long::sum);
     }
-    return sum;
+    return sums;
+  }
+
+  /** The index rows that sweeps and purges read, for each of so many objects, in words. */
+  public String rowsReadFor(long objects) {
+    long purging = counted("purge_rows_read").getOrDefault("collector", 0L);
+    return String.format(
+        Locale.ROOT,
+        "%.2f an object reclaimed, and %.2f to purge it",
+        (double) rowsRead() / objects,
+        (double) purging / objects);
   }
 
   /** The index rows that sweeps read. */
   public long rowsRead() {
-    return counted("index_rows_read");
+    return counted("index_rows_read").getOrDefault("collector", 0L);
   }
 }
