@@ -4,16 +4,20 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
+import ch.qos.logback.core.rolling.RollingPolicyBase;
+import ch.qos.logback.core.rolling.RolloverFailure;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.util.FileSize;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.platform.SetupFailure;
 
-/** Sends a node's log to a file, and keeps three older ones. */
+/** Sends a node's log to a file, and keeps the one before it. */
 final class NodeLog {
   /** Control characters are replaced, so that a client's text cannot forge a line. */
   private static final String LINE =
@@ -34,13 +38,7 @@ final class NodeLog {
     encoder.start();
     appender.setEncoder(encoder);
 
-    FixedWindowRollingPolicy older = new FixedWindowRollingPolicy();
-    older.setContext(context);
-    older.setParent(appender);
-    older.setFileNamePattern(file.toString().replaceAll("[%()]", "\\\\$0") + ".%i");
-    older.setMaxIndex(3);
-    older.start();
-    appender.setRollingPolicy(older);
+    appender.setRollingPolicy(new KeepOne(file));
 
     SizeBasedTriggeringPolicy<ILoggingEvent> limit = new SizeBasedTriggeringPolicy<>();
     limit.setContext(context);
@@ -59,5 +57,30 @@ final class NodeLog {
     // Ratis warns without end while a member is down.
     context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
     context.getLogger("winnow").setLevel(Level.INFO);
+  }
+
+  /**
+   * Logback's own policies read the path as a pattern, and fail on a folder with "%" in its name.
+   */
+  private static final class KeepOne extends RollingPolicyBase {
+    private final Path file;
+
+    KeepOne(Path file) {
+      this.file = file;
+    }
+
+    @Override
+    public String getActiveFileName() {
+      return file.toString();
+    }
+
+    @Override
+    public void rollover() {
+      try {
+        Files.move(file, Path.of(file + ".1"), StandardCopyOption.REPLACE_EXISTING);
+      } catch (IOException e) {
+        throw new RolloverFailure("cannot rotate " + file, e);
+      }
+    }
   }
 }
