@@ -1,0 +1,50 @@
+package winnow.cli;
+
+import java.util.ArrayList;
+import winnow.server.local.ClusterFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import winnow.model.Role;
+import winnow.platform.security.Secret;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+import winnow.platform.net.Address;
+
+/** The options of a command that calls a cluster's nodes themselves, and not a gateway. */
+final class Nodes {
+  @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster's folder.")
+  Path dir = Path.of("");
+
+  @ArgGroup(exclusive = false)
+  @Nullable Fleet fleet;
+
+  static final class Fleet {
+    @Option(
+        names = "--ledgers",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "Every ledger member's address.")
+    List<String> ledgers = new ArrayList<>();
+
+    @Option(
+        names = "--secret",
+        required = true,
+        paramLabel = "FILE",
+        description = "The file that 'winnow credentials' made.")
+    Path secret = Path.of("");
+  }
+
+  List<Address> ledgers() {
+    List<String> addresses =
+        fleet != null
+            ? fleet.ledgers
+            : ClusterFile.read(dir).nodes(Role.LEDGER).stream().map(ClusterFile.Node::address).toList();
+    return addresses.stream().map(Address::parse).toList();
+  }
+
+  Secret secret() {
+    return Secret.read(fleet != null ? fleet.secret : dir.resolve(Secret.FILE));
+  }
+}
