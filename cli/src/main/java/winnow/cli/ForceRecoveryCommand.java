@@ -1,23 +1,23 @@
 package winnow.cli;
 
-import java.util.concurrent.CompletableFuture;
-import winnow.consensus.restart.Condition;
-import winnow.consensus.restart.ForcedRecovery;
 import java.util.List;
-import winnow.runtime.Loop;
-import winnow.consensus.restart.Losses;
-import winnow.runtime.Network;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import winnow.database.ledger.Consensus.Place;
-import winnow.platform.RealHost;
-import winnow.consensus.restart.Standing;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import winnow.consensus.restart.Condition;
+import winnow.consensus.restart.ForcedRecovery;
+import winnow.consensus.restart.Losses;
+import winnow.consensus.restart.Standing;
+import winnow.database.ledger.Consensus.Place;
+import winnow.platform.RealHost;
 import winnow.platform.net.Address;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
 
 @Command(
     name = "force-recovery",

@@ -45,6 +45,7 @@ import winnow.server.node.Durations;
       GraceCommand.class,
       SweepCommand.class,
       DrainCommand.class,
+      ForceRecoveryCommand.class,
       CredentialsCommand.class,
       BenchCommand.class,
     })

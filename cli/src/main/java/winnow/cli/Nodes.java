@@ -1,15 +1,15 @@
 package winnow.cli;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
-import winnow.server.local.ClusterFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import winnow.model.Role;
-import winnow.platform.security.Secret;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
+import winnow.model.Role;
 import winnow.platform.net.Address;
+import winnow.platform.security.Secret;
+import winnow.server.local.ClusterFile;
 
 /** The options of a command that calls a cluster's nodes themselves, and not a gateway. */
 final class Nodes {
@@ -40,7 +40,9 @@ final class Nodes {
     List<String> addresses =
         fleet != null
             ? fleet.ledgers
-            : ClusterFile.read(dir).nodes(Role.LEDGER).stream().map(ClusterFile.Node::address).toList();
+            : ClusterFile.read(dir).nodes(Role.LEDGER).stream()
+                .map(ClusterFile.Node::address)
+                .toList();
     return addresses.stream().map(Address::parse).toList();
   }
 
