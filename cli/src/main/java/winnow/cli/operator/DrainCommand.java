@@ -2,6 +2,7 @@ package winnow.cli.operator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,14 +33,13 @@ public final class DrainCommand extends ClusterCommand {
   private StatusReply awaitEmpty(WinnowClient client, Screen screen) {
     for (int shown = 0; ; Uninterruptibles.sleepUninterruptibly(POLL)) {
       StatusReply status = client.status();
-      int left =
-          status.getNodesList().stream()
-              .filter(each -> each.getName().equals(node))
-              .mapToInt(Node::getCopies)
-              .sum();
-      if (left == 0) {
+      Optional<Node> listed =
+          status.getNodesList().stream().filter(each -> each.getName().equals(node)).findAny();
+      // A node that has not reported to a new leader shows no copies, but may well have some.
+      if (listed.isEmpty() || (listed.get().getUp() && listed.get().getCopies() == 0)) {
         return status;
       }
+      int left = listed.get().getCopies();
       if (left != shown) {
         screen.note("Partitions left on " + node + ": " + left);
         shown = left;

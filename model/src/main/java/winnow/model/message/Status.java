@@ -14,6 +14,7 @@ import winnow.model.Member;
  * @param pauseReason empty unless reclaiming is paused
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life
+ * @param auditFindings empty unless the last audit found a fault
  */
 public record Status(
     long tid,
@@ -33,7 +34,8 @@ public record Status(
     String leader,
     List<Node> nodes,
     List<Hold> holds,
-    List<Sweep> sweeps) {
+    List<Sweep> sweeps,
+    String auditFindings) {
 
   /** Asks the ledger's leader. */
   public record Get() implements Request<Status> {}

@@ -57,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
     EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(threads, "api");
     ServerBuilder builder = transport(settings).workerGroup(eventLoops, false);
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
+    WebPage.serveOn(builder);
     builder.serviceUnder("/", new Calls(calls, tokens, budget, bulk, metrics));
     ApiServer api = new ApiServer(builder.build(), eventLoops, bulk);
     try {

@@ -34,6 +34,7 @@ final class ClusterMetrics {
     flag("healthy", "Every ledger member and copy is up and caught up.", status.getHealthy());
     flag("promise_kept", "Orphans go within 10 minutes.", status.getPromiseKept());
     flag("paused", "Reclaiming is paused.", !status.getPauseReason().isEmpty());
+    flag("audit_findings", "The last audit found a fault.", !status.getAuditFindings().isEmpty());
     gauge("grace_seconds", "The grace window.", status.getGraceMs() / 1e3);
     gauge("analysis_lag_seconds", "How far the index is behind.", status.getAnalysisLagMs() / 1e3);
     gauge("reclaim_lag_seconds", "The oldest due work's wait.", status.getReclaimLagMs() / 1e3);

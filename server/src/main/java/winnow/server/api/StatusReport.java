@@ -29,6 +29,7 @@ final class StatusReport {
             .setCommits(status.commits())
             .setPartitions(status.partitions())
             .setSweepLimit(status.sweepLimit())
+            .setAuditFindings(status.auditFindings())
             .setLeader(status.leader());
     status.nodes().forEach(node -> reply.addNodes(node(node)));
     for (Status.Hold hold : status.holds()) {

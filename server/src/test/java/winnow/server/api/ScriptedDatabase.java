@@ -68,7 +68,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         "ledger-1",
         nodes,
         holds,
-        sweeps);
+        sweeps,
+        "");
   }
 
   /** Calls wait, until {@link #release}. */

@@ -75,7 +75,8 @@ final class StatusReport {
         peers.self().name(),
         topology.nodes().stream().map(this::describe).toList(),
         holds,
-        sweeps);
+        sweeps,
+        state.lastAudit().findings());
   }
 
   private long lag(long reportedAtMs, long settledMs) {

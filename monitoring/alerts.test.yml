@@ -1,0 +1,43 @@
+# promtool test rules monitoring/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a growing lag warns first, and pages when it breaks the promise
+    interval: 1m
+    input_series:
+      - { series: 'winnow_reclaim_lag_seconds{instance="a"}', values: 0+60x12 }
+      - { series: 'winnow_purge_lag_seconds{instance="a"}', values: 1x12 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x12 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="WinnowLagging"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="WinnowPromiseBroken"}', value: 1 }
+
+  - name: lost copies and audit findings alert once, however many gateways report them
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x8 }
+      - { series: 'winnow_ledger_reachable{instance="b"}', values: 0x8 }
+      - { series: 'winnow_healthy{instance="a"}', values: 0x8 }
+      - { series: 'winnow_healthy{instance="c"}', values: 0x8 }
+      - { series: 'winnow_audit_findings{instance="a"}', values: 1x8 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
+          - { labels: '{alertname="WinnowAuditFindings"}', value: 1 }
+
+  - name: silence is an alarm
+    interval: 1m
+    input_series: []
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="WinnowUnreachable"}', value: 1 }

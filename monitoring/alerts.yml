@@ -1,0 +1,59 @@
+# Prometheus alert rules. Every gateway reports the cluster's figures, hence max() and min().
+groups:
+  - name: winnow
+    rules:
+      - alert: WinnowUnreachable
+        expr: max(winnow_ledger_reachable) == 0 or absent(winnow_ledger_reachable)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No gateway reaches a ledger leader, so nothing commits.
+
+      - record: winnow:lag_seconds
+        expr: max({__name__=~"winnow_(analysis|reclaim|purge)_lag_seconds"})
+
+      - alert: WinnowLagging
+        expr: winnow:lag_seconds > 120
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Due work has waited over 2 minutes. 'winnow status' names the blocker.
+
+      - alert: WinnowPromiseBroken
+        expr: winnow:lag_seconds >= 600
+        labels: { severity: page }
+        annotations:
+          summary: Orphans are not going within 10 minutes. 'winnow status' names the blocker.
+
+      - alert: WinnowAuditFindings
+        expr: max(winnow_audit_findings) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The last audit found faults. 'winnow status' lists them.
+
+      - alert: WinnowCopiesLost
+        expr: min(winnow_healthy) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: A ledger member, or a copy of a partition, is down or behind.
+
+      - alert: WinnowNodeDown
+        expr: min by (node) (winnow_node_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} sends no heartbeats."
+
+      - alert: WinnowSweepAwaitsApproval
+        expr: max(winnow_sweeps_awaiting_approval) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A sweep is past the limit. See 'winnow preview', then approve it or relink.
+
+      - alert: WinnowLeftSuspended
+        expr: max(winnow_paused) > 0 or max(winnow_holds) > 0
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: A pause or a hold has kept garbage for 6 hours.

@@ -1,0 +1,42 @@
+// The two calls that the page makes. 64-bit numbers arrive as strings.
+
+/**
+ * @typedef {{name: string, address: string, up: boolean, draining: boolean, copies: number,
+ *   serving: number, freeBytes: string, counters: Record<string, string>}} ClusterNode
+ * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
+ *   awaitsApproval: boolean}} Sweep
+ * @typedef {{name: string, floor: string, remainingMs: string}} Hold
+ * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
+ *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
+ *   commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
+ *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[]}} Status
+ * @typedef {{fate: string, summary: string, path: string[]}} Explanation
+ */
+
+const PATIENCE_MS = 8000;
+
+export class WrongToken extends Error {}
+
+/** @param {string} token @returns {Promise<Status>} */
+export const status = (token) => call(token, "status", {});
+
+/** @param {string} token @param {string} id @returns {Promise<Explanation>} */
+export const explain = (token, id) => call(token, "explain", { id });
+
+/** @param {string} token @param {string} name @param {object} request */
+async function call(token, name, request) {
+  if (!/^[!-~]+$/.test(token)) {
+    throw new WrongToken("a token is printable ASCII without spaces");
+  }
+  const response = await fetch(`v1/${name}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  const reply = await response.json();
+  if (!response.ok) {
+    throw response.status === 401 ? new WrongToken(reply.message) : new Error(reply.message);
+  }
+  return reply;
+}
