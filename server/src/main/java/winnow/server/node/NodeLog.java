@@ -8,6 +8,7 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.RollingPolicyBase;
 import ch.qos.logback.core.rolling.RolloverFailure;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
+import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ final class NodeLog {
     SizeBasedTriggeringPolicy<ILoggingEvent> limit = new SizeBasedTriggeringPolicy<>();
     limit.setContext(context);
     limit.setMaxFileSize(FileSize.valueOf("8MB"));
+    limit.setCheckIncrement(Duration.buildByMilliseconds(0));
     limit.start();
     appender.setTriggeringPolicy(limit);
 
