@@ -1,6 +1,5 @@
 package winnow.consensus;
 
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
@@ -40,7 +39,6 @@ final class Appender extends GrpcLogAppender {
 
   private final KeptSignal signal = new KeptSignal();
   private final Events events;
-  private long toldCommitted = RaftLog.INVALID_LOG_INDEX;
 
   Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Events events) {
     super(server, leader, follower);
@@ -91,29 +89,11 @@ final class Appender extends GrpcLogAppender {
       }
       throw e;
     }
-    if (request == null) {
-      request = commitNotice(callId);
-    } else if (!request.hasPreviousLog()) {
-      // Without a previous entry, Ratis lets the follower commit one more than it was sent.
-      long sent = request.getEntriesCount() - 1L;
-      request =
-          request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), sent)).build();
+    if (request == null || request.hasPreviousLog()) {
+      return request;
     }
-    if (request != null) {
-      toldCommitted = Math.max(toldCommitted, request.getLeaderCommit());
-    }
-    return request;
-  }
-
-  /** Followers feed replicas too, and would hear of a commit only with the next append. */
-  private @Nullable AppendEntriesRequestProto commitNotice(long callId) {
-    long match = getFollower().getMatchIndex();
-    if (Math.min(match, getRaftLog().getLastCommittedIndex()) <= toldCommitted) {
-      return null;
-    }
-    TermIndex previous = getPrevious(match + 1);
-    return previous == null
-        ? null
-        : getLeaderState().newAppendEntriesRequestProto(getFollower(), List.of(), previous, callId);
+    // Without a previous entry, Ratis lets the follower commit one more than it was sent.
+    long sent = request.getEntriesCount() - 1L;
+    return request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), sent)).build();
   }
 }

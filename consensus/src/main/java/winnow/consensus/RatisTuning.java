@@ -62,7 +62,7 @@ final class RatisTuning {
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf("256MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("4MB"));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("4KB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     Log.setPurgeGap(properties, 1);
     Log.setLogMetadataEnabled(properties, false);
     // Composed appends reach the log after the call returns, where the gate cannot order them.

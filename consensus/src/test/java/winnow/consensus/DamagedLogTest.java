@@ -126,8 +126,8 @@ class DamagedLogTest {
 
       Node node = members.start(0);
 
-      Members.waitUntil("the refusal", () -> node.loop.failure != null);
-      assertThat(node.loop.failure).isInstanceOf(Damaged.class);
+      Members.waitUntil("the refusal", node.failure::isDone);
+      assertThat(node.failure.join()).isInstanceOf(Damaged.class);
       assertThat(members.segments(0)).isEqualTo(segments);
     }
   }
@@ -140,8 +140,8 @@ class DamagedLogTest {
 
       node.append(new byte[1]);
 
-      Members.waitUntil("the stop", () -> node.loop.failure != null);
-      assertThat(node.loop.failure).hasMessageContaining("the ledger's log cannot be written");
+      Members.waitUntil("the stop", node.failure::isDone);
+      assertThat(node.failure.join()).hasMessageContaining("the ledger's log cannot be written");
       assertThat(node.entries()).containsExactly("first");
     }
   }

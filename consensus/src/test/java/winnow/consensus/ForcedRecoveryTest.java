@@ -7,22 +7,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.consensus.restart.ForcedRecovery;
-import winnow.runtime.Network;
+import winnow.platform.RealHost;
+import winnow.platform.net.Address;
+import winnow.runtime.Loop;
 
 class ForcedRecoveryTest {
   private static final long ABOVE = 1_000_000;
 
   @TempDir Path root;
-  private final ThreadLoop operator = new ThreadLoop();
-
-  @AfterEach
-  void stopTheOperator() {
-    operator.stop();
-  }
 
   @Test
   void theOnlyLogLeftBecomesTheLedgersAndEveryMemberKnowsTheEpoch() throws IOException {
@@ -78,18 +73,18 @@ class ForcedRecoveryTest {
     }
   }
 
-  private void force(Members members) {
-    Network network = members.wires.network("operator", operator);
+  private static void force(Members members) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
-    operator.spawn(
-        () -> {
-          try {
-            ForcedRecovery.prepare(network, members.addresses).carryOut(ABOVE);
+    List<Address> ledgers = members.addresses.stream().map(Address::parse).toList();
+    try (RealHost operator =
+        RealHost.visitor(members.secret, ledgers, 1, (_, e) -> done.completeExceptionally(e))) {
+      Loop loop = operator.newLoop("operator");
+      loop.spawn(
+          () -> {
+            ForcedRecovery.prepare(operator.network(loop), members.addresses).carryOut(ABOVE);
             done.complete(true);
-          } catch (RuntimeException e) {
-            done.completeExceptionally(e);
-          }
-        });
-    done.join();
+          });
+      done.join();
+    }
   }
 }

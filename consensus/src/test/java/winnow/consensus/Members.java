@@ -21,17 +21,22 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import winnow.platform.security.Secret;
 import winnow.runtime.Unavailable;
 
 /** Ledger members in one process, on real files and sockets, and what they have acknowledged. */
 final class Members implements Closeable {
   record Backup(int member, Path copy, Node.State saved) {}
 
-  final Switchboard wires = new Switchboard();
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(12_000));
+
+  final Secret secret;
   final List<String> addresses = new ArrayList<>();
   final List<String> acknowledged = new ArrayList<>();
   IntFunction<RatisConsensus.Tls> tls = _ -> null;
@@ -42,6 +47,7 @@ final class Members implements Closeable {
 
   Members(Path root, int size) {
     this.root = root;
+    secret = Secret.create(root);
     while (addresses.size() < size) {
       addresses.add(freeAddress());
     }
@@ -56,14 +62,15 @@ final class Members implements Closeable {
     return members;
   }
 
-  /** Below the range of outgoing ports, where nothing takes it while its member is down. */
+  /** Below the range of outgoing ports, where nothing takes them while their member is down. */
   static String freeAddress() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      try (var _ = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
+      int port = 20_000 + Math.floorMod(NEXT_PORT.addAndGet(2), 12_000);
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+          var _ = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
         return InetAddress.getLoopbackAddress().getHostAddress() + ":" + port;
       } catch (IOException taken) {
-        // Try another.
+        // Try the next.
       }
     }
   }
@@ -86,7 +93,7 @@ final class Members implements Closeable {
             folder(member), "cluster", addresses.get(member), addresses, tls.apply(member));
     running.put(
         member,
-        new Node(settings, wires, saved.getOrDefault(member, Node.State.NEW), this::stateOf));
+        new Node(settings, secret, saved.getOrDefault(member, Node.State.NEW), this::stateOf));
     return node(member);
   }
 
@@ -99,7 +106,6 @@ final class Members implements Closeable {
   }
 
   void stop(int member) throws IOException {
-    wires.unplug(addresses.get(member));
     Node node = running.remove(member);
     node.close();
     saved.put(member, node.saved);
@@ -221,8 +227,8 @@ final class Members implements Closeable {
         what,
         () -> {
           for (Node node : running.values()) {
-            if (node.loop.failure != null) {
-              throw new AssertionError("a member stopped", node.loop.failure);
+            if (node.failure.isDone()) {
+              throw new AssertionError("a member stopped", node.failure.join());
             }
           }
           return condition.getAsBoolean();

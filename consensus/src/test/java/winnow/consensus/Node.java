@@ -6,13 +6,21 @@ import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
+import winnow.platform.RealHost;
+import winnow.platform.net.Address;
+import winnow.platform.net.Transport;
+import winnow.platform.security.Secret;
+import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
 /** One run of a member: real Ratis under a ledger that only lists what it is told. */
@@ -23,7 +31,9 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   final RatisConsensus consensus;
-  final ThreadLoop loop = new ThreadLoop();
+  final Loop loop;
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final RealHost host;
   private final Function<String, State> peers;
   private final List<String> entries;
   private final Map<String, Place> places = new ConcurrentHashMap<>();
@@ -34,15 +44,20 @@ final class Node implements Consensus.Listener, Closeable {
   volatile Runnable onCommit = () -> {};
 
   Node(
-      RatisConsensus.Settings settings,
-      Switchboard wires,
-      State saved,
-      Function<String, State> peers) {
+      RatisConsensus.Settings settings, Secret secret, State saved, Function<String, State> peers) {
     this.saved = saved;
     this.peers = peers;
     entries = new ArrayList<>(saved.entries());
     place = saved.place();
-    consensus = new RatisConsensus(loop, wires.network(settings.self(), loop), settings);
+    var network =
+        new Transport.Settings(
+            Address.parse(settings.self()), secret, Optional.empty(), Transport.TICK_MS);
+    Path unused = settings.folder().resolveSibling("host-" + settings.folder().getFileName());
+    host =
+        new RealHost(
+            new RealHost.Settings(unused, network, 1, 1 << 20, (_, e) -> failure.complete(e)));
+    loop = host.newLoop("ledger");
+    consensus = new RatisConsensus(loop, host.network(loop), settings);
     loop.execute(() -> consensus.start(saved.place(), this));
   }
 
@@ -52,8 +67,8 @@ final class Node implements Consensus.Listener, Closeable {
         : entry.length + " bytes, " + Hashing.crc32c().hashBytes(entry);
   }
 
-  State state() {
-    return loop.ask(() -> new State(List.copyOf(entries), place));
+  synchronized State state() {
+    return new State(List.copyOf(entries), place);
   }
 
   List<String> entries() {
@@ -65,7 +80,8 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   boolean proven() {
-    return loop.ask(consensus::proven);
+    var answer = CompletableFuture.supplyAsync(consensus::proven, loop);
+    return answer.applyToEither(failure.thenApply(_ -> false), Function.identity()).join();
   }
 
   void append(byte[] entry) {
@@ -79,7 +95,7 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   @Override
-  public void committed(Place at, byte[] entry) {
+  public synchronized void committed(Place at, byte[] entry) {
     assertThat(at.index()).isGreaterThan(place.index());
     entries.add(digest(entry));
     places.put(entries.getLast(), at);
@@ -102,18 +118,22 @@ final class Node implements Consensus.Listener, Closeable {
   public Promise<Place> copyState(String address) {
     return loop.fork(
         () -> {
-          saved = loop.offload(() -> peers.apply(address)).await();
-          entries.clear();
-          entries.addAll(saved.entries());
-          place = saved.place();
-          copied = true;
-          return place;
+          adopt(loop.offload(() -> peers.apply(address)).await());
+          return saved.place();
         });
+  }
+
+  private synchronized void adopt(State copy) {
+    saved = copy;
+    entries.clear();
+    entries.addAll(copy.entries());
+    place = copy.place();
+    copied = true;
   }
 
   @Override
   public void close() throws IOException {
-    loop.stop();
+    host.close();
     leadingTerm = 0;
     consensus.close();
   }

@@ -17,6 +17,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.database.ledger.Consensus;
+import winnow.platform.security.Identity;
+import winnow.platform.security.Secret;
 import winnow.runtime.Unavailable;
 
 class ReplicationTest {
@@ -135,14 +137,61 @@ class ReplicationTest {
   }
 
   @Test
+  void anEmptyMachineReplacesAMemberWhileTheLogGrowsAndIsCut() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int replaced = members.follower();
+      members.stop(replaced);
+      members.wipe(replaced);
+      members.commitMuch();
+      members.cutEverywhere();
+
+      Node fresh = members.start(replaced);
+      members.await(
+          "its proof",
+          () -> {
+            members.commitMuch();
+            members.node(members.leader()).saveAndCut(Long.MAX_VALUE);
+            return fresh.proven();
+          });
+
+      members.awaitAgreement();
+      assertThat(fresh.copied).isTrue();
+    }
+  }
+
+  @Test
+  void overTlsOnlyAMemberWithTheClustersCertificateGetsTheLog() throws IOException {
+    try (Members members = new Members(root, 3)) {
+      Identity own = members.secret.identity(List.of("127.0.0.1"));
+      Secret foreign = Secret.create(Files.createDirectories(root.resolve("foreign")));
+      Identity stranger = foreign.identity(List.of("127.0.0.1"));
+      members.tls = member -> tls(member == 2 ? stranger : own, own);
+      members.startAll();
+      members.commit("secret");
+      members.commitMuch();
+      assertThat(members.node(2).entries()).isEmpty();
+
+      members.stop(2);
+      members.tls = _ -> tls(own, own);
+      members.start(2);
+      members.awaitAgreement();
+    }
+  }
+
+  private static RatisConsensus.Tls tls(Identity shown, Identity trusting) {
+    return new RatisConsensus.Tls(
+        shown.keys().getKeyManagers()[0], trusting.trust().getTrustManagers()[0]);
+  }
+
+  @Test
   void aTakenPortIsNamed() throws IOException {
     try (Members members = new Members(root, 1)) {
       int port = RatisConsensus.Settings.raftAddress(members.addresses.getFirst()).getPort();
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         Node node = members.start(0);
-        Members.waitUntil("the failure", () -> node.loop.failure != null);
-        assertThat(node.loop.failure).hasMessageContaining(":" + port);
-        assertThat(Throwables.getCausalChain(node.loop.failure))
+        Members.waitUntil("the failure", node.failure::isDone);
+        assertThat(node.failure.join()).hasMessageContaining(":" + port);
+        assertThat(Throwables.getCausalChain(node.failure.join()))
             .anyMatch(BindException.class::isInstance);
       }
     }
