@@ -9,6 +9,8 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import winnow.cli.backup.ExportCommand;
+import winnow.cli.backup.ImportCommand;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
@@ -46,6 +48,8 @@ import winnow.server.node.Durations;
       SweepCommand.class,
       DrainCommand.class,
       ForceRecoveryCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       CredentialsCommand.class,
       BenchCommand.class,
     })

@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.util.function.BooleanSupplier;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -22,25 +23,33 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final Replica replica;
   private final Contents contents;
   private final Purge purge;
+  private final Intake intake;
 
   Store(Replica replica) {
     this.replica = replica;
     contents = Contents.open(replica);
     purge = new Purge(replica, contents);
+    intake = new Intake(replica, contents);
   }
 
   void start() {
     Bodies bodies = new Bodies(replica, contents);
     Reads reads = new Reads(replica, contents, bodies);
+    Outlet outlet = new Outlet(replica, bodies);
     Network network = replica.network();
     network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
+    network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
+    network.serve(BulkCalls.Pin.class, replica.partition(), outlet::pin);
+    network.serve(BulkCalls.GetItems.class, replica.partition(), outlet::items);
+    network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
+    BooleanSupplier pinned = () -> replica.filesPinned() || outlet.isPinned();
     purge.start();
     contents.oldVersions().start();
-    new Puncher(replica, contents, replica::filesPinned).start();
-    new Rewriter(replica, contents, () -> replica.filesPinned() || freeingIsBehind()).start();
+    new Puncher(replica, contents, pinned).start();
+    new Rewriter(replica, contents, () -> pinned.getAsBoolean() || freeingIsBehind()).start();
     new Compaction(replica, contents).start();
     new Scrub(replica, contents, bodies).start();
   }
@@ -54,7 +63,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void notice(long tid, Notice notice) {
-    // The window's edge is all that a store needs of notices, and Replica.time has it.
+    if (notice instanceof Notice.Loading) {
+      intake.begin(tid);
+    } else if (notice instanceof Notice.Base base) {
+      intake.end(base);
+    }
   }
 
   @Override

@@ -34,6 +34,9 @@ final class Totals {
   /** The id that the scrub checks next. */
   long scrubFrom;
 
+  /** The TID at which the import that is under way began, or 0. */
+  long loading;
+
   private final Rows rows;
   private final List<LongAdder> gauges;
   private final long[] shown = new long[3];
@@ -60,13 +63,14 @@ final class Totals {
       fileBytes = in.number();
       churn = in.number();
       scrubFrom = in.number();
+      loading = in.number();
     }
     show(objects, liveBytes, fileBytes);
   }
 
   void flush() {
     Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
-    byte[] row = out.number(fileBytes).number(churn).number(scrubFrom).toArray();
+    byte[] row = out.number(fileBytes).number(churn).number(scrubFrom).number(loading).toArray();
     if (!Arrays.equals(row, written)) {
       rows.put(KEY, row);
       written = row;

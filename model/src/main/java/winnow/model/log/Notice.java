@@ -35,4 +35,18 @@ public sealed interface Notice extends LogRecord {
   /** Every replica keeps a checkpoint at exactly this TID, for as long as someone reads it. */
   @Tag(15)
   record Marker() implements Notice {}
+
+  /** An import, named by a random number, begins. No commit is taken until its {@link Base}. */
+  @Tag(18)
+  record Loading(long load) implements Notice {}
+
+  /**
+   * An import has put objects in the stores that the log never held. It counts as a commit. A
+   * replica cannot get past it by replay: a store must have been loaded or copied, and the index
+   * must be built from the stores.
+   *
+   * @param objects how many each partition got
+   */
+  @Tag(19)
+  record Base(long nextId, long[] objects) implements Notice {}
 }

@@ -97,7 +97,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
         paused = true;
       }
       case Notice.Resume _ -> paused = false;
-      case Notice.Genesis _, Notice.Marker _ -> {}
+      case Notice.Genesis _, Notice.Marker _, Notice.Loading _, Notice.Base _ -> {}
     }
     state().notice(tid, notice);
     if (notice instanceof Notice.Marker) {

@@ -23,6 +23,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
+import winnow.model.log.Write;
 import winnow.world.World;
 
 /**
@@ -42,6 +43,8 @@ public final class Oracle {
   private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
   private final List<Consumer<Entry>> watchers = new ArrayList<>();
   private @Nullable Topology topology;
+  private List<Write> imported = List.of();
+  private boolean importing;
   private int partitions;
   private long position;
 
@@ -53,6 +56,11 @@ public final class Oracle {
   /** Shows the watcher each entry, just before it is judged. */
   public void watch(Consumer<Entry> watcher) {
     watchers.add(watcher);
+  }
+
+  /** Says what the next import loads, which the log will not show. */
+  public void expectImport(List<Write> writes) {
+    imported = writes;
   }
 
   public void committed(byte[] bytes) {
@@ -121,6 +129,7 @@ public final class Oracle {
     switch (record) {
       case Commit commit -> judgeCommit(commit);
       case Notice notice -> judgeNotice(notice);
+      case SweepRecord _ when importing -> {} // Ids that were reclaimed in another database.
       case SweepRecord step -> judgeSweep(step);
       case CollectorRecord work -> judgeCollector(work);
       case LedgerRecord.Placement placement -> topology = placement.topology();
@@ -147,6 +156,14 @@ public final class Oracle {
         window.setGrace(genesis.graceMs());
       }
       case Notice.Tick tick -> window.tick(position, tick);
+      case Notice.Loading _ -> {
+        importing = true;
+        graph.commit(position, imported).forEach(id -> coverage.queue(id, position, position));
+      }
+      case Notice.Base _ -> {
+        importing = false;
+        window.commit(position);
+      }
       case Notice.NewLeader _, Notice.Pause _ -> openSweeps.clear();
       default -> {}
     }

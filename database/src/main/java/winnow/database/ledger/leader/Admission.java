@@ -12,6 +12,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
 
 /**
  * Admits commits to the log. Nothing waits between the last check and the append: whatever had to
@@ -34,7 +35,10 @@ final class Admission {
   private long nextId;
   private long storeLagMs;
   private String fullNode = "";
-  private long refusedForSpaceAt;
+  private boolean importing;
+
+  /** Whatever was validated at or before this TID must be validated again. */
+  private long staleThrough;
 
   Admission(
       Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, OpenSweeps sweeps) {
@@ -43,18 +47,40 @@ final class Admission {
     this.state = state;
     this.recent = recent;
     this.sweeps = sweeps;
+    importing = state.lastImport().open();
+  }
+
+  /** Stops taking commits for an import, unless the root's is not the only one so far. */
+  boolean closeIfNew() {
+    importing = state.totals().commits() == 1 && inFlight.isEmpty();
+    return importing;
+  }
+
+  void reopen(long baseTid, long nextImportedId) {
+    importing = false;
+    staleThrough = baseTid - 1;
+    nextId = Math.max(nextId, nextImportedId);
+  }
+
+  /** Until an import is whole, nothing may build on the stores' state or look at it. */
+  void refuseWhileImporting() {
+    if (importing) {
+      throw new Unavailable(
+          "an import is under way; if it has failed, delete this cluster and start a new one");
+    }
   }
 
   /** {@code fullNode} names a node whose disk is full, or is empty. */
   void observe(long storeLagMs, String fullNode) {
     this.storeLagMs = storeLagMs;
     if (fullNode.isEmpty() && !this.fullNode.isEmpty()) {
-      refusedForSpaceAt = sequencer.newest();
+      staleThrough = sequencer.newest();
     }
     this.fullNode = fullNode;
   }
 
   CommitCalls.Allocated allocate(CommitCalls.Allocate request) {
+    refuseWhileImporting();
     long first = Math.max(nextId, state.nextId());
     nextId = first + request.count();
     sequencer.append(new LedgerRecord.Allocate(nextId)).await();
@@ -71,6 +97,7 @@ final class Admission {
     while (sweeps.sealsAny(proposal)) {
       sweeps.awaitSealChange();
     }
+    refuseWhileImporting();
     RequestKey key = proposal.commit().request();
     if (inFlight.containsKey(idOf(key))
         || state.requests().find(key) != null
@@ -112,7 +139,7 @@ final class Admission {
       }
     }
     // A late copy of a proposal that was refused for space must not slip in afterwards.
-    return proposal.validatedAt() > refusedForSpaceAt && recent.stillValid(proposal);
+    return proposal.validatedAt() > staleThrough && recent.stillValid(proposal);
   }
 
   private Verdict admit(Commit commit) {

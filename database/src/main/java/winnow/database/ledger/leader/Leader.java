@@ -5,6 +5,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.Founding;
+import winnow.database.ledger.ImportCalls;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
 import winnow.model.Ids;
@@ -41,6 +42,7 @@ public final class Leader {
   private final Admission admission;
   private final Steward steward;
   private final Orders orders;
+  private final Imports imports;
   private final Sequencer.Appended firstRecord;
 
   /** Passes each request to whichever leader the member has at the time. */
@@ -62,6 +64,14 @@ public final class Leader {
         (leader, request) -> leader.admission.allocate(request));
     route(network, current, SweepStep.class, (leader, step) -> leader.sweeps.step(step));
     route(network, current, Order.Give.class, (leader, order) -> leader.orders.carryOut(order));
+    route(network, current, ImportCalls.Begin.class, (leader, step) -> leader.imports.begin(step));
+    route(
+        network,
+        current,
+        ImportCalls.Reclaim.class,
+        (leader, step) -> leader.imports.reclaim(step));
+    route(
+        network, current, ImportCalls.Finish.class, (leader, step) -> leader.imports.finish(step));
     route(network, current, LedgerCalls.Submit.class, Leader::submit);
     route(network, current, LedgerCalls.Heartbeats.class, Leader::hear);
     route(network, current, LedgerCalls.GetNewest.class, (leader, _) -> leader.newest());
@@ -99,6 +109,7 @@ public final class Leader {
       sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
     }
     admission = new Admission(loop, sequencer, state, recent, sweeps);
+    imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
     orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
 
@@ -159,6 +170,9 @@ public final class Leader {
   }
 
   private Outcome submit(LedgerCalls.Submit request) {
+    if (request.record() instanceof Notice.Marker) {
+      admission.refuseWhileImporting();
+    }
     Sequencer.Appended appended =
         switch (request.record()) {
           case Notice.Pause pause -> sweeps.pause(pause);

@@ -27,6 +27,9 @@ public final class LedgerState {
   /** The last audit's end, and its findings if it had any. */
   public record LastAudit(long clockMs, String findings) {}
 
+  /** The import that began at {@code tid}, which is 0 if none ever did. */
+  public record Import(long load, long tid, boolean open) {}
+
   record Saved(
       long position,
       long lastCommit,
@@ -37,6 +40,7 @@ public final class LedgerState {
       String pauseReason,
       long sweepLimit,
       Totals totals,
+      Import lastImport,
       Topology topology,
       Cut cut,
       Analysed analysed,
@@ -52,6 +56,7 @@ public final class LedgerState {
             "",
             DEFAULT_SWEEP_LIMIT,
             new Totals(0, 0, 0),
+            new Import(0, 0, false),
             Topology.unplaced(0, 0),
             new Cut(0, 0),
             new Analysed(0, 0, 0),
@@ -68,6 +73,7 @@ public final class LedgerState {
   private String pauseReason;
   private long sweepLimit;
   private Totals totals;
+  private Import lastImport;
   private Topology topology;
   private Cut cut;
   private Analysed analysed;
@@ -84,6 +90,7 @@ public final class LedgerState {
     pauseReason = saved.pauseReason();
     sweepLimit = saved.sweepLimit();
     totals = saved.totals();
+    lastImport = saved.lastImport();
     topology = saved.topology();
     cut = saved.cut();
     analysed = saved.analysed();
@@ -101,6 +108,7 @@ public final class LedgerState {
         pauseReason,
         sweepLimit,
         totals,
+        lastImport,
         topology,
         cut,
         analysed,
@@ -147,6 +155,12 @@ public final class LedgerState {
       }
       case Notice.Pause pause -> pauseReason = pause.reason();
       case Notice.Resume _ -> pauseReason = "";
+      case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
+      case Notice.Base base -> {
+        lastImport = new Import(lastImport.load(), lastImport.tid(), false);
+        lastCommit = position;
+        nextId = Math.max(nextId, base.nextId());
+      }
       case Notice.NewLeader _, Notice.Marker _ -> {}
     }
   }
@@ -224,6 +238,10 @@ public final class LedgerState {
 
   public Totals totals() {
     return totals;
+  }
+
+  public Import lastImport() {
+    return lastImport;
   }
 
   public Topology topology() {

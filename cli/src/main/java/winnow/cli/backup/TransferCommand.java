@@ -1,0 +1,68 @@
+package winnow.cli.backup;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import winnow.platform.net.Address;
+import winnow.server.backup.Progress;
+import winnow.server.backup.Visit;
+
+/** A command that moves objects between a file and a running cluster's stores. */
+abstract class TransferCommand implements Runnable, Progress {
+  private static final long NOTE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "The folder that 'up' was given.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--ledgers",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "The ledger's members, instead of --dir.")
+  List<String> ledgers = new ArrayList<>();
+
+  @Option(
+      names = "--secret",
+      paramLabel = "FILE",
+      description = "The cluster's secret.json; goes with --ledgers.")
+  @Nullable Path secret;
+
+  private long notedAt = System.nanoTime();
+
+  /** Progress goes to standard error, to leave the result alone on standard output. */
+  @Override
+  public synchronized void at(String stage, long done, long total) {
+    if (System.nanoTime() - notedAt >= NOTE_EVERY_NANOS) {
+      notedAt = System.nanoTime();
+      PrintWriter err = spec.commandLine().getErr();
+      err.printf(
+          "%s: %,d MiB%s%n", stage, done >> 20, total == 0 ? "" : " (" + done * 100 / total + "%)");
+      err.flush();
+    }
+  }
+
+  Visit visit() {
+    if (dir != null && ledgers.isEmpty() && secret == null) {
+      return Visit.local(dir);
+    }
+    if (dir != null || ledgers.isEmpty() || secret == null) {
+      throw new ParameterException(
+          spec.commandLine(), "give either --dir, or --ledgers and --secret");
+    }
+    return new Visit(ledgers.stream().map(Address::parse).toList(), secret);
+  }
+
+  void say(String sentence) {
+    spec.commandLine().getOut().println(sentence);
+    spec.commandLine().getOut().flush();
+  }
+}

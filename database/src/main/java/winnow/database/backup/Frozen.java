@@ -1,0 +1,62 @@
+package winnow.database.backup;
+
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
+
+/**
+ * The database at one marker, to be read while commits and reclaiming go on. Every copy keeps it,
+ * so one may fail meanwhile. The stores give no space back until {@link #keep} is no longer called.
+ *
+ * @param tid the marker's
+ * @param nextId no id at the marker is this high
+ */
+public record Frozen(long tid, long nextId) {
+  /** How often to call {@link #keep}. */
+  public static final long KEEP_EVERY_MS = BulkCalls.PIN_MS / 5;
+
+  public static Frozen take(Calls calls) {
+    pin(calls, 0);
+    Outcome marked = calls.askLedger(new LedgerCalls.Submit(new Notice.Marker()));
+    if (!(marked instanceof Outcome.Accepted(long tid))) {
+      throw new TransferFailure("the ledger refused to mark a snapshot: " + marked);
+    }
+    return new Frozen(tid, calls.askLedger(new LedgerCalls.GetNewest()).nextId());
+  }
+
+  public void keep(Calls calls) {
+    pin(calls, tid);
+  }
+
+  /** Hands over a partition's objects in ascending batches. The receiver may wait. */
+  public void readObjects(Calls calls, int partition, Consumer<List<BulkCalls.Item>> receiver) {
+    for (long from = 0; from >= 0; ) {
+      BulkCalls.Items page = calls.askAnyCopy(new BulkCalls.GetItems(partition, tid, from));
+      receiver.accept(page.items());
+      from = page.next();
+    }
+  }
+
+  /** Likewise for its reclaimed ids. */
+  public void readReclaimed(Calls calls, int partition, Consumer<IdSet> receiver) {
+    long[] from = {0};
+    while (true) {
+      IdSet ids = calls.askAnyCopy(new BulkCalls.GetReclaimed(partition, tid, from[0])).ids();
+      if (ids.isEmpty()) {
+        return;
+      }
+      ids.forEachBlock(id -> from[0] = (Ids.block(id) + 1) << Ids.BLOCK_BITS);
+      receiver.accept(ids);
+    }
+  }
+
+  /** A copy that misses its pin says so when it is read, and another is asked. */
+  private static void pin(Calls calls, long marker) {
+    calls.forEachPartition(p -> calls.askEveryCopy(new BulkCalls.Pin(p, marker), KEEP_EVERY_MS));
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.database.backup;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import winnow.database.ledger.ImportCalls;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.message.Request;
+import winnow.runtime.Unavailable;
+
+/**
+ * An import that is under way. Any number of loops and processes may send objects for it. Failures
+ * are {@link TransferFailure} or {@link Unavailable}.
+ *
+ * @param tid where it began in the log, which is also the version of all that it loads
+ */
+public record Loading(long tid) {
+  private static final int RECLAIMED_A_RECORD = 1 << 20;
+
+  /** Closes the database to commits, if it is new. All later TIDs are above {@code aboveTid}. */
+  public static Loading begin(Calls calls, long aboveTid) {
+    calls.partitions();
+    return new Loading(
+        order(calls, new ImportCalls.Begin(calls.loop().random().nextLong(), aboveTid)));
+  }
+
+  /** Makes objects of one partition durable on its copies. */
+  public void send(Calls calls, int partition, List<BulkCalls.Item> items) {
+    if (load(calls, partition, items).size() < enough(calls, partition)) {
+      throw new Unavailable("too few stores of partition " + partition + " answer");
+    }
+  }
+
+  /**
+   * Opens the database, once every {@link #send} has returned.
+   *
+   * @param objects how many were sent, the root included
+   * @param reclaimed ids that must stay dead; the set is used up
+   */
+  public void finish(Calls calls, long objects, long nextId, IdSet reclaimed, boolean paused) {
+    List<List<BulkCalls.Loaded>> held = calls.forEachPartition(p -> load(calls, p, List.of()));
+    long[] counts = new long[held.size()];
+    Arrays.setAll(counts, partition -> agreedCount(calls, partition, held.get(partition)));
+    long total = LongStream.of(counts).sum();
+    if (total != objects) {
+      throw new TransferFailure(
+          "%d objects were sent but the stores hold %d: an id came twice, or disks were lost"
+              .formatted(objects, total));
+    }
+    for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
+      order(calls, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
+    }
+    order(calls, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), paused));
+  }
+
+  /**
+   * A copy with fewer objects than this finds out at the Base, and is copied from one that has all.
+   */
+  private static long agreedCount(Calls calls, int partition, List<BulkCalls.Loaded> copies) {
+    long most = copies.stream().mapToLong(BulkCalls.Loaded::objects).max().orElse(0);
+    if (copies.stream().filter(copy -> copy.objects() == most).count() < enough(calls, partition)) {
+      throw new TransferFailure("too few stores hold all of partition " + partition);
+    }
+    return most;
+  }
+
+  private List<BulkCalls.Loaded> load(Calls calls, int partition, List<BulkCalls.Item> items) {
+    return calls.askEveryCopy(new BulkCalls.Load(partition, tid, items), Calls.PATIENCE_MS);
+  }
+
+  private static int enough(Calls calls, int partition) {
+    return Math.min(2, calls.copies(partition).size());
+  }
+
+  private static long order(Calls calls, Request<ImportCalls.Answer> request) {
+    ImportCalls.Answer answer = calls.askLedger(request);
+    if (!answer.refusal().isEmpty()) {
+      throw new TransferFailure(answer.refusal());
+    }
+    return answer.tid();
+  }
+}

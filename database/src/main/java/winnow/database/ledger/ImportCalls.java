@@ -1,0 +1,27 @@
+package winnow.database.ledger;
+
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.message.Request;
+
+/** What an import asks the ledger's leader. Each may be repeated without effect. */
+public final class ImportCalls {
+  private ImportCalls() {}
+
+  /**
+   * Closes a new database to commits.
+   *
+   * @param load a random number that names the import
+   * @param aboveTid all TIDs from here on are higher
+   */
+  public record Begin(long load, long aboveTid) implements Request<Answer> {}
+
+  /** Marks ids that were never loaded as reclaimed, after {@code before} others. */
+  public record Reclaim(long tid, long before, IdSet ids) implements Request<Answer> {}
+
+  /** Opens the database to commits again. */
+  public record Finish(long tid, Notice.Base base, boolean paused) implements Request<Answer> {}
+
+  /** The TID at which the import began, unless there is a refusal. */
+  public record Answer(long tid, String refusal) {}
+}

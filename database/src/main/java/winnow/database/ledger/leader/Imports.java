@@ -1,0 +1,88 @@
+package winnow.database.ledger.leader;
+
+import java.util.BitSet;
+import winnow.database.ledger.ImportCalls;
+import winnow.database.ledger.ImportCalls.Answer;
+import winnow.database.ledger.state.LedgerState;
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+
+/** Brackets an import with Loading and Base. The objects themselves never pass through the log. */
+final class Imports {
+  private static final String RESTORED = "the database was restored from an export";
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Admission admission;
+  private final OpenSweeps sweeps;
+
+  // As they will be once all that is appended has committed.
+  private LedgerState.Import current;
+  private long reclaimed;
+
+  Imports(Sequencer sequencer, LedgerState state, Admission admission, OpenSweeps sweeps) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.admission = admission;
+    this.sweeps = sweeps;
+    current = state.lastImport();
+    reclaimed = state.totals().objectsReclaimed();
+  }
+
+  Answer begin(ImportCalls.Begin request) {
+    if (current.tid() == 0 && admission.closeIfNew()) {
+      long tid =
+          sequencer.appendAbove(request.aboveTid(), _ -> new Notice.Loading(request.load())).tid();
+      current = new LedgerState.Import(request.load(), tid, true);
+    }
+    if (current.tid() != 0 && current.load() == request.load()) {
+      return accept();
+    }
+    return refuse(
+        current.open()
+            ? "another import has begun here; if it failed, delete this cluster and start a new one"
+            : "this database has data already; import into a new cluster");
+  }
+
+  Answer reclaim(ImportCalls.Reclaim request) {
+    if (!current.open() || request.tid() != current.tid() || request.before() > reclaimed) {
+      return refuse("this is not the next step of an import that is under way");
+    }
+    if (request.before() == reclaimed) {
+      IdSet ids = request.ids();
+      BitSet partitions = new BitSet();
+      ids.forEachBlock(id -> partitions.set(state.topology().partitionOf(id)));
+      // If the term ends between the two, the next leader's first record forgets the set.
+      long sweep = sequencer.append(tid -> new SweepRecord.Condemn(tid, ids)).tid();
+      sequencer.append(
+          new SweepRecord.Execute(sweep, ids.size(), 0, partitions.stream().toArray()));
+      reclaimed += ids.size();
+    }
+    return accept();
+  }
+
+  Answer finish(ImportCalls.Finish request) {
+    if (request.tid() != current.tid()) {
+      return refuse("no import began at " + request.tid());
+    }
+    if (current.open()) {
+      if (request.paused()) {
+        sweeps.pause(new Notice.Pause(RESTORED));
+      }
+      admission.reopen(sequencer.append(request.base()).tid(), request.base().nextId());
+      current = new LedgerState.Import(current.load(), current.tid(), false);
+    }
+    return accept();
+  }
+
+  private Answer accept() {
+    sequencer.confirm();
+    return new Answer(current.tid(), "");
+  }
+
+  private Answer refuse(String reason) {
+    sequencer.confirm();
+    return new Answer(0, reason);
+  }
+}

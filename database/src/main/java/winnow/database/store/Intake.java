@@ -1,0 +1,64 @@
+package winnow.database.store;
+
+import winnow.model.Ids;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.replica.Replica;
+import winnow.runtime.Damaged;
+import winnow.runtime.Unavailable;
+
+/**
+ * Takes imported objects, which do not come through the log. The log's Base says how many each
+ * partition got, so a copy that missed any, or that replays the log from its start, knows it.
+ */
+final class Intake {
+  private final Replica replica;
+  private final Contents contents;
+
+  Intake(Replica replica, Contents contents) {
+    this.replica = replica;
+    this.contents = contents;
+  }
+
+  void begin(long tid) {
+    contents.totals().loading = tid;
+  }
+
+  BulkCalls.Loaded load(BulkCalls.Load request) {
+    long tid = request.tid();
+    replica.awaitPosition(tid);
+    replica.pace(0);
+    if (contents.totals().loading != tid) {
+      throw new Unavailable("the import that began at " + tid + " is not under way");
+    }
+    for (BulkCalls.Item item : request.items()) {
+      Header present = contents.headers().get(item.id());
+      if (present == null) {
+        contents.write(tid, Write.creating(item.id(), item.refs(), item.body()));
+      } else if (present.version() != tid) {
+        long[] before = present.refs(replica.rows());
+        contents.write(tid, Write.replacing(item.id(), before, item.refs(), item.body()));
+      }
+    }
+    long objects = loaded();
+    replica.awaitSaved();
+    return new BulkCalls.Loaded(objects);
+  }
+
+  void end(Notice.Base base) {
+    long expected = base.objects()[replica.partition()];
+    long held = loaded();
+    if (held != expected) {
+      throw new Damaged(
+          "this copy lacks imported objects: it holds %d of %d".formatted(held, expected));
+    }
+    contents.totals().loading = 0;
+  }
+
+  /** The root is there from the start, and counts only once it has been replaced. */
+  private long loaded() {
+    Totals totals = contents.totals();
+    Header root = contents.headers().get(Ids.ROOT);
+    return totals.objects - (root != null && root.version() != totals.loading ? 1 : 0);
+  }
+}

@@ -1,0 +1,83 @@
+package winnow.database.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.model.log.Write;
+import winnow.model.message.Request;
+import winnow.replica.Reclaimed;
+import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
+
+/**
+ * Serves exports: headers from a checkpoint, and bodies from segments that are pinned meanwhile.
+ */
+final class Outlet {
+  private static final int MAX_OBJECTS = 4_096;
+  private static final long MAX_BYTES = 2 << 20;
+  private static final int MAX_BLOCKS = 256;
+
+  private final Replica replica;
+  private final Bodies bodies;
+  private long pinnedSince;
+  private long pinnedUntilMs = Long.MIN_VALUE;
+
+  Outlet(Replica replica, Bodies bodies) {
+    this.replica = replica;
+    this.bodies = bodies;
+  }
+
+  boolean isPinned() {
+    return replica.loop().millis() < pinnedUntilMs;
+  }
+
+  Request.Done pin(BulkCalls.Pin request) {
+    if (request.marker() != 0) {
+      pinnedCheckpoint(request.marker());
+    } else if (!isPinned()) {
+      pinnedSince = replica.position();
+    }
+    pinnedUntilMs = replica.loop().millis() + BulkCalls.PIN_MS;
+    return new Request.Done();
+  }
+
+  BulkCalls.Items items(BulkCalls.GetItems request) {
+    replica.pace(0);
+    Replica.Checkpoint checkpoint = pinnedCheckpoint(request.marker());
+    Reclaimed reclaimed = checkpoint.reclaimed();
+    List<Header> listed =
+        HeaderPage.scan(checkpoint.rows(), _ -> true, request.from(), MAX_OBJECTS);
+    List<Header> headers = new ArrayList<>();
+    List<long[]> refs = new ArrayList<>();
+    long next = -1;
+    long size = 0;
+    for (int i = 0; i < listed.size() && size < MAX_BYTES; i++) {
+      Header header = listed.get(i);
+      next = header.id() + 1;
+      if (!reclaimed.contains(header.id())) {
+        headers.add(header);
+        refs.add(header.refs(checkpoint.rows()));
+        size += Write.bytes(refs.getLast(), header.body().size());
+      }
+    }
+    byte[][] bytes = bodies.read(headers);
+    return new BulkCalls.Items(
+        IntStream.range(0, bytes.length)
+            .mapToObj(i -> new BulkCalls.Item(headers.get(i).id(), refs.get(i), bytes[i]))
+            .toList(),
+        next);
+  }
+
+  BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
+    Reclaimed reclaimed = replica.checkpoint(request.marker()).reclaimed();
+    return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
+  }
+
+  private Replica.Checkpoint pinnedCheckpoint(long marker) {
+    Replica.Checkpoint checkpoint = replica.checkpoint(marker);
+    if (!isPinned() || pinnedSince >= marker) {
+      throw new Unavailable("this copy has not kept the bodies of snapshot " + marker);
+    }
+    return checkpoint;
+  }
+}

@@ -1,0 +1,136 @@
+package winnow.server.backup;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import winnow.database.backup.Calls;
+import winnow.database.backup.Loading;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+
+/**
+ * Loads objects straight into the stores of a new database, from any number of threads and
+ * machines.
+ *
+ * <p>One process calls {@link #begin}, and others {@link #join} with its {@link #tid}. Each thread
+ * takes a {@link #writer}, adds its share and flushes. Then one process calls {@link #finish}. The
+ * caller vouches that the root is among the objects, and that every reference names one of them.
+ * Failures are {@link TransferFailure}s, after which the cluster must be replaced.
+ */
+public final class Import {
+  private static final long BATCH_BYTES = 2 << 20;
+  private static final long WRITER_BYTES = 32 << 20;
+  private static final int IN_FLIGHT_BYTES = 192 << 20;
+
+  private final Visit cluster;
+  private final Loading loading;
+  private final int partitions;
+  private final Semaphore room = new Semaphore(IN_FLIGHT_BYTES, true);
+
+  private Import(Visit cluster, Loading loading) {
+    this.cluster = cluster;
+    this.loading = loading;
+    this.partitions = cluster.call(Calls::partitions);
+  }
+
+  /** Refused unless the database has had no commit. Its TIDs will be above {@code aboveTid}. */
+  public static Import begin(Visit cluster, long aboveTid) {
+    return new Import(cluster, cluster.call(calls -> Loading.begin(calls, aboveTid)));
+  }
+
+  public static Import join(Visit cluster, long tid) {
+    return new Import(cluster, new Loading(tid));
+  }
+
+  /** The version of every imported object. */
+  public long tid() {
+    return loading.tid();
+  }
+
+  public Writer writer() {
+    return new Writer();
+  }
+
+  /**
+   * Opens the database to commits.
+   *
+   * @param objects how many were added by all writers
+   * @param nextId above every id
+   * @param reclaimed ids that were not added and must never be used; the set is used up
+   * @param paused whether reclaiming waits for an operator
+   */
+  public void finish(long objects, long nextId, IdSet reclaimed, boolean paused) {
+    cluster.call(
+        calls -> {
+          loading.finish(calls, objects, nextId, reclaimed, paused);
+          return true;
+        });
+  }
+
+  /** For one thread. Objects that are added one after another lie together on disk. */
+  public final class Writer {
+    private final List<Batch> batches = Stream.generate(Batch::new).limit(partitions).toList();
+    private final ArrayDeque<CompletableFuture<?>> sent = new ArrayDeque<>();
+    private long heldBytes;
+
+    private Writer() {}
+
+    /** Keeps the arrays. Waits while the stores are behind. */
+    public void add(long id, long[] refs, byte[] body) {
+      int partition = Ids.partition(id, partitions);
+      Batch batch = batches.get(partition);
+      BulkCalls.Item item = new BulkCalls.Item(id, refs, body);
+      batch.items.add(item);
+      batch.bytes += item.bytes();
+      heldBytes += item.bytes();
+      if (batch.bytes >= BATCH_BYTES) {
+        send(partition);
+      } else if (heldBytes >= WRITER_BYTES) {
+        sendAll();
+      }
+    }
+
+    /** Waits until all that this writer has added is durable. */
+    public void flush() {
+      sendAll();
+      while (!sent.isEmpty()) {
+        Visit.await(sent.remove());
+      }
+    }
+
+    private void sendAll() {
+      IntStream.range(0, partitions).filter(p -> batches.get(p).bytes > 0).forEach(this::send);
+    }
+
+    private void send(int partition) {
+      Batch batch = batches.get(partition);
+      List<BulkCalls.Item> items = batch.items;
+      int permits = (int) Math.min(batch.bytes, IN_FLIGHT_BYTES);
+      heldBytes -= batch.bytes;
+      batch.items = new ArrayList<>();
+      batch.bytes = 0;
+      room.acquireUninterruptibly(permits);
+      sent.add(
+          cluster
+              .start(
+                  calls -> {
+                    loading.send(calls, partition, items);
+                    return true;
+                  })
+              .whenComplete((_, _) -> room.release(permits)));
+      while (!sent.isEmpty() && sent.getFirst().isDone()) {
+        Visit.await(sent.remove());
+      }
+    }
+  }
+
+  private static final class Batch {
+    List<BulkCalls.Item> items = new ArrayList<>();
+    long bytes;
+  }
+}

@@ -1,0 +1,198 @@
+package winnow.server.backup;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.database.gateway.Api;
+import winnow.database.store.BulkCalls;
+
+/** The fields of one line. */
+final class JsonLine {
+  static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Format.MAX_RECORD_BYTES).build())
+          .build();
+
+  private static final int VERSION = 1;
+  private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
+  private final long line;
+  private final JsonParser json;
+  private final Map<String, Long> numbers = new LinkedHashMap<>();
+  private long @Nullable [] refs;
+  private byte @Nullable [] data;
+
+  private JsonLine(long line, JsonParser json) {
+    this.line = line;
+    this.json = json;
+  }
+
+  /** Null for a blank line. */
+  static @Nullable Part parse(long line, byte[] bytes, int from, int to) {
+    int mark = Math.min(to, from + BYTE_ORDER_MARK.length);
+    int start =
+        Arrays.equals(bytes, from, mark, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? mark : from;
+    try (JsonParser json = JSON.createParser(bytes, start, to - start)) {
+      return json.nextToken() == null ? null : new JsonLine(line, json).read();
+    } catch (IOException e) {
+      String problem =
+          e instanceof JsonProcessingException bad ? bad.getOriginalMessage() : e.toString();
+      throw new Format.Flaw(
+          line,
+          "each line must be one JSON object in UTF-8, like %s (%s)"
+              .formatted(EXAMPLE, Ascii.truncate(problem, 80, "...")));
+    }
+  }
+
+  static void write(JsonGenerator json, Part part) throws IOException {
+    json.writeStartObject();
+    switch (part) {
+      case Part.Start start -> {
+        json.writeNumberField("export", VERSION);
+        json.writeStringField("tid", Long.toString(start.tid()));
+        json.writeStringField("nextId", Long.toString(start.nextId()));
+      }
+      case Part.Stored(BulkCalls.Item item) -> {
+        json.writeStringField("id", Long.toString(item.id()));
+        json.writeArrayFieldStart("refs");
+        for (long ref : item.refs()) {
+          json.writeString(Long.toString(ref));
+        }
+        json.writeEndArray();
+        json.writeBinaryField("data", item.body());
+      }
+      case Part.Gone gone -> {
+        json.writeStringField("reclaimed", Long.toString(gone.first()));
+        json.writeNumberField("count", gone.count());
+      }
+      case Part.End end -> json.writeStringField("objects", Long.toString(end.objects()));
+    }
+    json.writeEndObject();
+  }
+
+  private Part read() throws IOException {
+    if (!json.isExpectedStartObjectToken()) {
+      throw flaw("each line must be one JSON object, like " + EXAMPLE);
+    }
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      if (json.nextToken() != JsonToken.VALUE_NULL) {
+        readField(name);
+      }
+    }
+    if (json.nextToken() != null) {
+      throw flaw("more follows the object; put one on each line");
+    }
+    Part part = toPart();
+    if (!numbers.isEmpty() || (!(part instanceof Part.Stored) && (refs != null || data != null))) {
+      throw flaw("fields of different kinds of line are mixed; an object is like " + EXAMPLE);
+    }
+    return part;
+  }
+
+  private void readField(String name) throws IOException {
+    boolean repeated;
+    switch (name) {
+      case "refs" -> {
+        repeated = refs != null;
+        refs = references();
+      }
+      case "data" -> {
+        repeated = data != null;
+        data = base64();
+      }
+      case "id", "version", "export", "tid", "nextId", "reclaimed", "count", "objects" ->
+          repeated = numbers.put(name, number(name)) != null;
+      default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
+    }
+    if (repeated) {
+      throw flaw("the field " + quote(name) + " comes twice");
+    }
+  }
+
+  private Part toPart() {
+    if (numbers.containsKey("export")) {
+      long version = take("export");
+      if (version != VERSION) {
+        throw flaw(
+            "the file has format %d, and this version reads format %d".formatted(version, VERSION));
+      }
+      return new Part.Start(take("tid"), take("nextId"));
+    }
+    if (numbers.containsKey("reclaimed")) {
+      return new Part.Gone(take("reclaimed"), take("count"));
+    }
+    if (numbers.containsKey("objects")) {
+      return new Part.End(take("objects"));
+    }
+    numbers.remove("version");
+    return new Part.Stored(
+        new BulkCalls.Item(
+            take("id"), refs == null ? new long[0] : refs, data == null ? new byte[0] : data));
+  }
+
+  private long take(String name) {
+    Long value = numbers.remove(name);
+    if (value == null) {
+      throw flaw("the field " + quote(name) + " is missing");
+    }
+    return value;
+  }
+
+  private long[] references() throws IOException {
+    if (!json.isExpectedStartArrayToken()) {
+      throw flaw("\"refs\" must be a list of ids, not " + quote(json.getText()));
+    }
+    LongArrayList ids = new LongArrayList();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      if (ids.size() == Api.MAX_REFS) {
+        throw flaw("an object may have at most " + Api.MAX_REFS + " references");
+      }
+      ids.add(number("refs"));
+    }
+    return ids.toLongArray();
+  }
+
+  private byte[] base64() throws IOException {
+    try {
+      if (json.hasToken(JsonToken.VALUE_STRING)) {
+        return Base64.getDecoder().decode(json.getText().replace('-', '+').replace('_', '/'));
+      }
+    } catch (IllegalArgumentException e) {
+      // Refused below, like any other value.
+    }
+    throw flaw("\"data\" must be the body in base64, not " + quote(json.getText()));
+  }
+
+  private long number(String name) throws IOException {
+    Long value = Longs.tryParse(json.getText());
+    if (value == null || value < 0) {
+      throw flaw(
+          quote(name) + " takes whole numbers from 0 up, in digits, not " + quote(json.getText()));
+    }
+    return value;
+  }
+
+  private Format.Flaw flaw(String problem) {
+    return new Format.Flaw(line, problem);
+  }
+
+  private static String quote(String text) {
+    return '"' + Ascii.truncate(text, 40, "...") + '"';
+  }
+}

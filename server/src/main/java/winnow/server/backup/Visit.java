@@ -1,0 +1,92 @@
+package winnow.server.backup;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import winnow.database.backup.Calls;
+import winnow.database.backup.TransferFailure;
+import winnow.model.Role;
+import winnow.platform.RealHost;
+import winnow.platform.net.Address;
+import winnow.platform.security.Secret;
+import winnow.replica.Membership;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+import winnow.server.local.ClusterFile;
+
+/**
+ * A process that calls a cluster's nodes directly, with its secret, without joining. Thread-safe.
+ */
+public final class Visit implements AutoCloseable {
+  private static final int LANES = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  private final RealHost host;
+  private final List<Calls> lanes = new ArrayList<>();
+  private final AtomicInteger turn = new AtomicInteger();
+
+  /** Fails if a loop dies, so that nothing is left waiting for it. */
+  private final CompletableFuture<?> alive = new CompletableFuture<>();
+
+  public Visit(List<Address> ledgers, Path secret) {
+    host =
+        RealHost.visitor(
+            Secret.read(secret), ledgers, LANES, (_, cause) -> alive.completeExceptionally(cause));
+    Membership membership =
+        Membership.visitor(host, ledgers.stream().map(Address::toString).toList());
+    for (int i = 0; i < LANES; i++) {
+      Loop loop = host.newLoop("visit-" + i);
+      lanes.add(new Calls(loop, host.network(loop), membership.cluster(loop)));
+    }
+  }
+
+  /** The cluster that {@code winnow up} started in this folder. */
+  public static Visit local(Path dir) {
+    return new Visit(
+        ClusterFile.read(dir).nodes(Role.LEDGER).stream()
+            .map(node -> Address.parse(node.address()))
+            .toList(),
+        dir.resolve(Secret.FILE));
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+
+  /** Runs the work in a fiber, on each loop in turn. */
+  <T> CompletableFuture<T> start(Function<Calls, T> work) {
+    Calls calls = lanes.get(Math.floorMod(turn.getAndIncrement(), LANES));
+    CompletableFuture<T> result = new CompletableFuture<>();
+
+    calls
+        .loop()
+        .spawn(
+            () -> {
+              try {
+                result.complete(work.apply(calls));
+              } catch (Unavailable | TransferFailure e) {
+                result.completeExceptionally(e);
+              }
+            });
+    return CompletableFuture.anyOf(result, alive).thenApply(_ -> result.join());
+  }
+
+  <T> T call(Function<Calls, T> work) {
+    return await(start(work));
+  }
+
+  static <T> T await(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Unavailable || e.getCause() instanceof TransferFailure) {
+        throw new TransferFailure(String.valueOf(e.getCause().getMessage()));
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package winnow.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.database.backup.TransferFailure;
+import winnow.database.store.BulkCalls;
+
+class ImportFileTest {
+  private static final List<Part> EXPORT =
+      List.of(
+          new Part.Start(99, 70_000),
+          new Part.Stored(new BulkCalls.Item(0, new long[] {7, 7, 0}, new byte[0])),
+          new Part.Stored(new BulkCalls.Item(7, new long[0], new byte[] {-1, -2, 0, 1})),
+          new Part.Gone(4_090, 10),
+          new Part.End(2));
+
+  @TempDir Path folder;
+
+  @Test
+  void eitherFormGivesBackWhatWasWritten() {
+    for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
+      byte[] bytes = format.encode(EXPORT);
+      int head = format instanceof BinaryFrames ? 8 : 0;
+      var chunk = new Format.Chunk(1, Arrays.copyOfRange(bytes, head, bytes.length));
+
+      assertThat(format.parse(chunk).stream().map(Format.Placed::part).toList())
+          .usingRecursiveComparison()
+          .isEqualTo(EXPORT);
+    }
+  }
+
+  @Test
+  void aFileMadeByHandMayHaveBlankLinesPlainNumbersAndWindowsHabits() throws IOException {
+    ImportFile file =
+        check(
+            "\uFEFF{\"id\": 0, \"refs\": [7]}\r\n\r\n{\"id\": \"7\", \"version\": \"5\", \"data\": null}");
+
+    assertThat(file.objects()).isEqualTo(2);
+    assertThat(file.restores()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id": "7", "refs": ["8"]}             | object 7 refers to 8, which is not an object
+          {"id": "0"}                            | id 0 has come before
+          {"reclaimed": "0", "count": 1}         | id 0 has come before
+          {"id": "7", "ref": []}                 | unknown field "ref"
+          {"id": "7", "id": "8"}                 | "id" comes twice
+          {"refs": []}                           | "id" is missing
+          {"id": 7.5}                            | whole numbers
+          {"id": "-7"}                           | whole numbers
+          {"id": "281474976710656"}              | out of range
+          {"id": "7", "refs": "0"}               | must be a list
+          {"id": "7", "refs": [[0]]}             | whole numbers
+          {"id": "7", "data": "not base64!"}     | base64
+          {"id": "7", "count": 1}                | mixed
+          {"id": "7"} {"id": "8"}                | one on each line
+          {"id": "7"                             | one JSON object
+          [7]                                    | one JSON object
+          {"export": 1, "tid": 1, "nextId": 1}   | must come first
+          {"export": 2}                          | format 2
+          {"objects": "5"}                       | made with 5 objects, but 1
+          """)
+  void aBadLineIsRefusedWithItsNumber(String line, String problem) {
+    assertThatThrownBy(() -> check("{\"id\": \"0\"}\n" + line + "\n"))
+        .isInstanceOf(TransferFailure.class)
+        .hasMessageContainingAll("line 2: ", problem);
+  }
+
+  @Test
+  void lineNumbersHoldAcrossChunks() {
+    String lines =
+        IntStream.range(0, 300_000)
+            .mapToObj(id -> "{\"id\":" + id + "}\n")
+            .collect(Collectors.joining());
+
+    assertThatThrownBy(() -> check(lines + "oops\n")).hasMessageContaining("line 300001: ");
+  }
+
+  @Test
+  void aFileWithoutARootIsRefused() {
+    assertThatThrownBy(() -> check("{\"id\": 7}")).hasMessageContaining("without a root");
+    assertThatThrownBy(() -> check("")).hasMessageContaining("without a root");
+  }
+
+  @Test
+  void anExportThatIsCutShortAnywhereIsRefused() throws IOException {
+    for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
+      byte[] whole = export(format);
+      assertThat(check(whole).restores()).isTrue();
+      for (int length = 0; length < whole.length - 1; length++) {
+        byte[] cut = Arrays.copyOf(whole, length);
+        assertThatThrownBy(() -> check(cut)).isInstanceOf(TransferFailure.class);
+      }
+    }
+  }
+
+  @Test
+  void aBinaryExportWithAnyByteChangedIsRefused() throws IOException {
+    byte[] whole = export(new BinaryFrames());
+    for (int at = 0; at < whole.length; at++) {
+      byte[] changed = whole.clone();
+      changed[at] ^= 0x10;
+      assertThatThrownBy(() -> check(changed)).isInstanceOf(TransferFailure.class);
+    }
+  }
+
+  @Test
+  void garbledRecordsAreParsedOrRefusedAndNothingElse() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
+      byte[] sound = format.encode(EXPORT);
+      int refused = 0;
+      for (int round = 0; round < 20_000; round++) {
+        byte[] bytes =
+            Arrays.copyOfRange(sound, format instanceof BinaryFrames ? 8 : 0, sound.length);
+        random.ints(2, 0, bytes.length).forEach(at -> bytes[at] = (byte) random.nextInt());
+        try {
+          format.parse(new Format.Chunk(1, bytes)).forEach(new Inventory()::add);
+        } catch (Format.Flaw flaw) {
+          refused++;
+        }
+      }
+      assertThat(refused).isPositive();
+    }
+  }
+
+  private static byte[] export(Format format) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    format.writePreamble(file);
+    EXPORT.forEach(part -> file.writeBytes(format.encode(List.of(part))));
+    return file.toByteArray();
+  }
+
+  private ImportFile check(String text) throws IOException {
+    return check(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private ImportFile check(byte[] bytes) throws IOException {
+    return ImportFile.check(Files.write(folder.resolve("file"), bytes), (_, _, _) -> {});
+  }
+}

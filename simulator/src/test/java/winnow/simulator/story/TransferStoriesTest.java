@@ -1,0 +1,205 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.database.backup.Calls;
+import winnow.database.backup.Frozen;
+import winnow.database.backup.Loading;
+import winnow.database.ledger.CommitCalls;
+import winnow.database.store.BulkCalls.Item;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.log.Write;
+import winnow.model.message.Status;
+import winnow.replica.Membership;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+
+/** Objects go in and out past the log, while nodes fail. */
+class TransferStoriesTest {
+  private static final long FAR_TID = 1L << 60;
+  private static final long NEXT_ID = 1_000_000;
+
+  private final Story story = new Story();
+  private final Calls calls = visitor();
+  private final List<Item> items = chain(40);
+
+  @Test
+  void anImportKeepsItsIdsAndSurvivesCrashesOfEveryStoreAndLedger() {
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    story.restart(story.fleet.nodes(Role.STORE));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    send(loading, items.subList(10, 40));
+    run(() -> loading.finish(calls, 40, NEXT_ID, IdSet.of(5, 6, 70_000), true));
+
+    assertThat(story.present(ids())).hasSize(40);
+    assertThat(story.ask(() -> story.client.allocate(1))).isEqualTo(NEXT_ID);
+    assertThat(story.child(items.getLast().id())).isPositive();
+    assertThat(story.oracle.lastCommit()).isGreaterThan(FAR_TID);
+    IdSet reclaimed = new IdSet();
+    Frozen snapshot = call(() -> Frozen.take(calls));
+    forEachPartition(partition -> snapshot.readReclaimed(calls, partition, reclaimed::addAll));
+    assertThat(reclaimed).isEqualTo(IdSet.of(5, 6, 70_000));
+    assertThat(call(() -> calls.cluster().askLedger(new Status.Get())).pauseReason())
+        .contains("restored");
+  }
+
+  @Test
+  void aStoreThatMissedTheImportCopiesItAndNeverServesWithoutIt() {
+    Node absent = story.fleet.node("store-1");
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    absent.wipe();
+    send(loading, items.subList(20, 40));
+    run(() -> loading.finish(calls, 40, NEXT_ID, new IdSet(), true));
+
+    absent.start();
+    for (Item item : items) {
+      story.ask(
+          () -> {
+            story.client.readCopy(absent.name(), partitionOf(item), new long[] {item.id()});
+            return true;
+          });
+    }
+    story.fleet.node("store-2").retire();
+    story.fleet.node("store-3").retire();
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void anImportWithObjectsMissingIsNotFinishedAndTakesNoCommits() {
+    Loading loading = begin();
+    send(loading, items.subList(0, 39));
+
+    assertThatThrownBy(() -> run(() -> loading.finish(calls, 40, NEXT_ID, new IdSet(), false)))
+        .hasMessageContaining("the stores hold 39");
+    assertThatThrownBy(() -> call(() -> calls.cluster().askLedger(new CommitCalls.Allocate(1))))
+        .hasMessageContaining("an import is under way");
+    assertThatThrownBy(this::begin).hasMessageContaining("another import has begun");
+  }
+
+  @Test
+  void aDatabaseWithDataRefusesAnImport() {
+    story.child(Story.ROOT);
+
+    assertThatThrownBy(this::begin).hasMessageContaining("has data already");
+    assertThat(story.present(story.child(Story.ROOT))).hasSize(1);
+  }
+
+  @Test
+  void anExportShowsOneMomentThoughItsObjectsAreReclaimedAndAStoreDiesMeanwhile() {
+    long[] folder = story.folder(50, 10_000);
+    Map<Long, String> expected = new TreeMap<>();
+    for (Life life : story.oracle.graph().present()) {
+      expected.put(life.id(), life.newest().refs() + Arrays.toString(life.newest().body()));
+    }
+    Frozen snapshot = call(() -> Frozen.take(calls));
+    long[] keepUntil = {Long.MAX_VALUE};
+    calls
+        .loop()
+        .repeat(
+            Frozen.KEEP_EVERY_MS,
+            () -> {
+              if (story.world.millis() < keepUntil[0]) {
+                snapshot.keep(calls);
+              }
+            });
+    story.unlink(Story.ROOT, folder[0]);
+    story.world.runFor(90_000);
+    assertThat(story.present(folder)).isEmpty();
+    story.restart(List.of(story.fleet.node("store-1")));
+
+    Map<Long, String> exported = new TreeMap<>();
+    forEachPartition(
+        partition ->
+            snapshot.readObjects(
+                calls,
+                partition,
+                page ->
+                    page.forEach(
+                        item ->
+                            exported.put(
+                                item.id(),
+                                Arrays.toString(item.refs()) + Arrays.toString(item.body())))));
+    assertThat(exported).isEqualTo(expected);
+
+    keepUntil[0] = 0;
+    story.settle();
+    story.rest.checkSpace();
+  }
+
+  private Calls visitor() {
+    Host host = story.world.host("visitor");
+    Loop loop = host.newLoop("visitor");
+    List<String> ledgers = story.fleet.nodes(Role.LEDGER).stream().map(Node::name).toList();
+    return new Calls(loop, host.network(loop), Membership.visitor(host, ledgers).cluster(loop));
+  }
+
+  /** From the root through one object in each block. */
+  private static List<Item> chain(int length) {
+    return LongStream.range(0, length)
+        .mapToObj(
+            i ->
+                new Item(
+                    i << Ids.BLOCK_BITS,
+                    i + 1 < length ? new long[] {(i + 1) << Ids.BLOCK_BITS} : new long[0],
+                    ("body " + i).getBytes(StandardCharsets.UTF_8)))
+        .toList();
+  }
+
+  private Loading begin() {
+    story.oracle.expectImport(
+        items.stream()
+            .map(
+                item ->
+                    item.id() == Story.ROOT
+                        ? Write.replacing(item.id(), new long[0], item.refs(), item.body())
+                        : Write.creating(item.id(), item.refs(), item.body()))
+            .toList());
+    return call(() -> Loading.begin(calls, FAR_TID));
+  }
+
+  private void send(Loading loading, List<Item> some) {
+    forEachPartition(
+        partition ->
+            loading.send(
+                calls,
+                partition,
+                some.stream().filter(item -> partitionOf(item) == partition).toList()));
+  }
+
+  private long[] ids() {
+    return items.stream().mapToLong(Item::id).toArray();
+  }
+
+  private static int partitionOf(Item item) {
+    return Ids.partition(item.id(), Story.PARTITIONS);
+  }
+
+  private void forEachPartition(IntConsumer work) {
+    run(() -> IntStream.range(0, Story.PARTITIONS).forEach(work));
+  }
+
+  private <T> T call(Supplier<T> work) {
+    return story.world.call(calls.loop(), work);
+  }
+
+  private void run(Runnable work) {
+    story.world.run(calls.loop(), work);
+  }
+}
