@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.platform.net.Address;
+import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.bench.Scenario;
@@ -93,6 +96,12 @@ final class BenchCommand implements Runnable {
   Duration patience = Duration.ofMinutes(5);
 
   @Option(
+      names = "--import",
+      description =
+          "Imports the large graph, into a new database. With --url it needs --ledgers and --secret.")
+  boolean imports;
+
+  @Option(
       names = "--no-audit",
       description = "Leaves the cluster's own audit out of the final check.")
   boolean noAudit;
@@ -142,6 +151,9 @@ final class BenchCommand implements Runnable {
       description = "The PEM file of its authority, for https.")
   @Nullable Path authority;
 
+  @ArgGroup(exclusive = false)
+  Nodes.@Nullable Fleet fleet;
+
   @Override
   public void run() {
     Scenario scenario = Scenario.named(name);
@@ -166,6 +178,7 @@ final class BenchCommand implements Runnable {
         warmUp,
         duration.orElse(scenario.duration()),
         patience,
+        imports,
         !noAudit);
   }
 
@@ -179,7 +192,15 @@ final class BenchCommand implements Runnable {
           "give only one of --dir, --url and --window: an existing cluster keeps its own window");
     }
     return dir.map(TestCluster::in)
-        .orElseGet(() -> TestCluster.at(new TestCluster.Access(urls, token, authority)));
+        .orElseGet(
+            () -> TestCluster.at(new TestCluster.Access(urls, token, authority), this::visit));
+  }
+
+  private Visit visit() {
+    if (fleet == null) {
+      throw new IllegalArgumentException("--import with --url also needs --ledgers and --secret");
+    }
+    return new Visit(fleet.ledgers.stream().map(Address::parse).toList(), fleet.secret);
   }
 
   static final class Names implements Iterable<String> {

@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
+import winnow.server.backup.Visit;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 
@@ -33,8 +35,14 @@ public final class TestCluster implements AutoCloseable {
   private final @Nullable LocalCluster local;
   private final @Nullable Thread disposal;
   private final WinnowClient client;
+  private final Supplier<Visit> visits;
 
-  private TestCluster(Access access, @Nullable LocalCluster local, @Nullable Thread disposal) {
+  private TestCluster(
+      Access access,
+      @Nullable LocalCluster local,
+      @Nullable Thread disposal,
+      Supplier<Visit> visits) {
+    this.visits = visits;
     this.access = access;
     this.local = local;
     this.disposal = disposal;
@@ -48,7 +56,7 @@ public final class TestCluster implements AutoCloseable {
       LocalCluster local = LocalCluster.up(dir, options);
       var disposal = new Thread(() -> dispose(local));
       Runtime.getRuntime().addShutdownHook(disposal);
-      return new TestCluster(Access.of(local.file()), local, disposal);
+      return new TestCluster(Access.of(local.file()), local, disposal, () -> Visit.local(dir));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
     }
@@ -56,11 +64,16 @@ public final class TestCluster implements AutoCloseable {
 
   public static TestCluster in(Path dir) {
     LocalCluster local = LocalCluster.open(dir);
-    return new TestCluster(Access.of(local.file()), local, null);
+    return new TestCluster(Access.of(local.file()), local, null, () -> Visit.local(dir));
   }
 
-  public static TestCluster at(Access access) {
-    return new TestCluster(access, null, null);
+  public static TestCluster at(Access access, Supplier<Visit> visits) {
+    return new TestCluster(access, null, null, visits);
+  }
+
+  /** A way to the nodes themselves, for an import. The caller closes it. */
+  public Visit visit() {
+    return visits.get();
   }
 
   public Access access() {

@@ -6,7 +6,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
+import winnow.server.backup.Visit;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.editorial.Editors;
@@ -15,6 +17,7 @@ import winnow.testkit.editorial.Pace;
 import winnow.testkit.graph.Archive;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Census;
+import winnow.testkit.graph.Imported;
 import winnow.testkit.graph.Region;
 import winnow.testkit.graph.Session;
 import winnow.testkit.graph.Shape;
@@ -31,7 +34,7 @@ final class Bench {
   private final Settings settings;
   private final Report report;
   private final Session session;
-  private final Site site;
+  private @Nullable Site site;
   private final RandomGenerator random;
 
   Bench(TestCluster cluster, WinnowClient client, Settings settings, Report report) {
@@ -39,7 +42,6 @@ final class Bench {
     this.settings = settings;
     this.report = report;
     session = Session.of(client, new Bodies(settings.seed(), settings.bodies()));
-    site = new Site(session);
     random = new SplittableRandom(settings.seed());
   }
 
@@ -59,7 +61,11 @@ final class Bench {
     return session;
   }
 
+  /** Made on first use, since an import needs a database that has had no commit. */
   Site site() {
+    if (site == null) {
+      site = new Site(session);
+    }
     return site;
   }
 
@@ -69,22 +75,33 @@ final class Bench {
 
   Library loadLibrary() {
     long start = System.nanoTime();
-    Library library = Library.load(session, site, settings.objects());
+    Library library = Library.load(session, site(), settings.objects());
     loaded("library", library.census().live(), start);
     return library;
   }
 
   Archive loadArchive(Shape shape, long size) {
-    return loadArchive(shape, size, settings.gap(), site.id());
+    return loadArchive(shape, size, settings.gap(), 0);
   }
 
   Archive loadArchive(Shape shape, long size, int gap, long hub) {
     long start = System.nanoTime();
     var plan = new Region.Plan(shape, size, gap, new Bodies(settings.seed(), Bodies.Sizes.SMALL));
-    Archive archive = Archive.load(session, site, plan, hub);
+    Archive archive =
+        site == null && settings.imports()
+            ? importArchive(plan)
+            : Archive.load(session, site(), plan, hub);
     loaded(
         shape.name().toLowerCase(Locale.ROOT) + " and neighbours", archive.region().size(), start);
     return archive;
+  }
+
+  private Archive importArchive(Region.Plan plan) {
+    try (Visit nodes = cluster.visit()) {
+      Imported imported = Imported.load(nodes, session, plan);
+      site = imported.site();
+      return imported.archive();
+    }
   }
 
   /** Starts the editorial load, and lets it warm up. */
@@ -160,10 +177,10 @@ final class Bench {
 
   void finish() {
     report.progress("waiting for the last orphans, then reading every object");
-    Census census = site.check();
+    Census census = site().check();
     if (settings.audit()) {
       long start = System.nanoTime();
-      site.audit(census);
+      site().audit(census);
       report.add("clean audit", Time.since(start));
     }
     reportDisk("disk at the end");

@@ -10,6 +10,7 @@ import winnow.testkit.graph.Bodies;
  * @param size of the scenario's own graph, such as the subtree of a burst
  * @param gap live objects after each run of that graph's ids
  * @param duration of each measured phase
+ * @param imports whether a scenario that opens with a large graph imports it, and commits no part
  * @param patience how long after a window's end the run waits for space
  */
 public record Settings(
@@ -24,6 +25,7 @@ public record Settings(
     Duration warmUp,
     Duration duration,
     Duration patience,
+    boolean imports,
     boolean audit) {
   public Settings {
     require("objects", objects, 1_000, 20_000_000);

@@ -56,7 +56,9 @@ final class SpaceWatch {
             bench.report().add(name, Duration.ofNanos(back.getAsLong() - windowEnd));
           } else {
             String share =
-                cohort == null ? "" : ", only %.0f%%".formatted(100 * cohort.searchAndCount());
+                cohort == null
+                    ? ""
+                    : "; %.0f%% just after".formatted(100 * cohort.searchAndCount());
             bench.report().add(name, "not within %d s%s", patience.toSeconds(), share);
           }
         });

@@ -26,7 +26,7 @@ public final class Archive implements Part {
   private boolean detached;
 
   /** A region that is in the database, and whose subject's top hangs from {@code holder} alone. */
-  public Archive(Session session, Region region, Known holder) {
+  Archive(Session session, Region region, Known holder) {
     this.session = session;
     this.region = region;
     this.holder = holder;

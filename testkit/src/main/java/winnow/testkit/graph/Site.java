@@ -17,10 +17,18 @@ public final class Site {
   private final List<Part> parts = new ArrayList<>();
 
   public Site(Session session) {
+    this(session, List.of());
+  }
+
+  /** A site that takes over the holders of what was just imported. */
+  Site(Session session, List<Known> imported) {
     this.session = session;
     this.before = session.client().status();
     // The commit that creates the root is a new database's only one.
-    this.alone = before.getCommits() <= 1 && session.client().read(0).getRefsCount() == 0;
+    this.alone =
+        !imported.isEmpty()
+            || (before.getCommits() <= 1 && session.client().read(0).getRefsCount() == 0);
+    holders.addAll(imported);
     this.top = session.attach();
   }
 

@@ -39,6 +39,7 @@ class ScenarioTest {
           Duration.ZERO,
           SECOND,
           SECOND,
+          false,
           true);
 
   private static TestCluster cluster;

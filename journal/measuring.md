@@ -1,0 +1,57 @@
+# Measuring without flattering
+
+The figure that matters is time to space, under load, on graphs too large to hold. Each part of that has an easy way to
+measure that gives a better number than the truth. This entry records which way was taken, and what it still leaves out.
+
+## Space under load
+
+| option | outcome |
+| --- | --- |
+| `du` before and after | Drowned. At 4,000 commits/s on 2M objects, the total moved between 3,324 and 3,469 MB within 30 s, while a 2% cohort is about 52 MB over three copies |
+| The stores' own count of punched bytes | Not built. It would be the collector marking its own work, and it misses the ledger's log and whatever the rewriter moves |
+| Marked bodies, found in the files | Chosen. It needs no knowledge of any file format |
+
+A cohort's bodies open with a mark and their length. One pass over the stores' files finds every copy. A page counts as
+back when it reads as a hole or its file is gone. That alone would flatter: a rewriter that copies a body and deletes the
+old segment looks like freed space. So a second pass, over every node's folder, must agree before the time is accepted.
+It reads all of the data once while the load runs, which costs the measured latency something.
+
+The demo has few writes and large bodies, so it uses plain `du`. A cluster on other machines offers no files to search,
+so a burst there is followed by the stores' disk use, and that figure has a name of its own.
+
+## Latency
+
+The first run on a busy machine showed why latency counts from when a commit was due: the commit call alone had a p99 of
+369 ms, while commits were 2,910 ms late at p99. A closed loop would have reported the first. The headline figure also
+includes the read before each commit; the call alone is printed beside it.
+
+Editors take turns from one schedule, and not each from its own, so that one slow call delays no later commit while
+another editor is free.
+
+## An exact model under concurrency
+
+Real editors would conflict on popular folders and retry. Then a read could only be checked loosely, after the fact. Here
+an editor claims a folder inside the generator, and draws again if it is taken. Every read has one right answer, and any
+`CONFLICT` is a fault. The price is that the benchmark measures no conflicts, and flattens the top of the Zipf curve.
+
+Two requirements pull against each other: a tenth of the commits detach runs of 10 to 50 ids, creation matches that, and
+a commit has about 3 writes. With run lengths uniform, creation alone would be 3 writes a commit. Lengths are therefore
+skewed to a mean of 17, which measures 3.25 writes and 1.6 KB a commit. Shorter runs are the harder case for punching.
+
+## Graphs that are not held
+
+Loading bottom-up leaves finished subtrees unreachable until their parent exists, so a short window reclaims them during
+the load. The generator makes a trunk first and hangs each branch on it in the commit that creates the branch. Branches
+then load in parallel, and nothing is ever a candidate.
+
+Run lengths come in pairs that add up to 60, so an object's id follows from its number in constant time, and the check
+recomputes each object as it reads it.
+
+"All reclaimed" is timed on three objects from each branch together with the cluster's count, because reading 50M ids
+takes about as long as reclaiming them. The final check then reads them all, but without a clock.
+
+## What the shapes found
+
+They were written to catch a sweep that wanders, and on the first untuned build two did. A dead B-tree with sibling chains
+cost 66.6 index rows for each object, against 2.0 to 2.7 for the other shapes. In a live chain of 30,000 that changes
+partition at every link, 4,612 candidates read the chain 15 times over, and waited up to 44 s.
