@@ -59,6 +59,24 @@ class ShapeCostTest {
   }
 
   @Test
+  void aFolderThatLostItsHintIsSearchedOnlyOnce() {
+    long folder = scene.plant(ROOT, SIZE, SIZE, true)[0];
+    long[] children = scene.graph.refs(folder);
+    scene.edit().link(scene.plant(ROOT, 5, 1, false)[4], folder).commit();
+    Scene.Edit moveIn = scene.edit();
+    Arrays.stream(scene.plant(folder, 100, 100, false)).forEach(id -> moveIn.link(id, folder));
+    moveIn.commit();
+    detach(folder);
+    scene.settle();
+    long searched = scene.counter("index_rows_read");
+    assertThat(searched).isGreaterThan(1_000);
+
+    scene.edit().link(ROOT, children[7]).commit();
+    detach(children[7]);
+    assertCost(0, searched + 20.0);
+  }
+
+  @Test
   void aDeepLiveChainIsWalkedAboutOnceForAllItsCandidates() {
     long[] chain = scene.plant(ROOT, SIZE, 1, false);
     for (int i = 1; i <= 20; i++) {

@@ -3,6 +3,7 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
@@ -50,7 +51,20 @@ public final class CandidateQueue {
   /** No waiting entry is below this key. Scans start here, past the tombstones. */
   private byte[] lowestWaiting = Keys.of(WAITING);
 
+  /** No waiting entry is due before this TID. */
+  private long nextDue;
+
+  /** No due list lies after this position. */
+  private long lastDuePosition = Long.MAX_VALUE;
+
   private long behindSinceMs = NOT_BEHIND;
+
+  /**
+   * The first due list after {@code peekedAfter}. Lag is asked for far more often than it changes.
+   */
+  private @Nullable Due peeked;
+
+  private long peekedAfter;
 
   CandidateQueue(Replica replica) {
     this.replica = replica;
@@ -61,18 +75,24 @@ public final class CandidateQueue {
 
   /** Whether a cursor at this position would settle anything. */
   public boolean hasDueThrough(long position) {
-    return position > cursor
-        && dueAfter(cursor, 1).stream().anyMatch(first -> first.position() <= position);
+    Due first = position > cursor ? firstAfter(cursor) : null;
+    return first != null && first.position() <= position;
   }
 
   /** The first due lists after a position, until they hold {@code enough} ids. */
   public List<Due> dueAfter(long position, int enough) {
     List<Due> found = new ArrayList<>();
-    byte[] from = Keys.of(DUE, Math.max(position, cursor) + 1);
-    try (KeyValueReader.Scan scan = stored.scan(from, Keys.after(DUE))) {
+    long after = Math.max(position, cursor);
+    if (after >= lastDuePosition) {
+      return found;
+    }
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, after + 1), Keys.after(DUE))) {
       for (long ids = 0; ids < enough && scan.next(); ids += found.getLast().ids().size()) {
         found.add(DUES.decode(scan.value()));
       }
+    }
+    if (found.isEmpty()) {
+      lastDuePosition = after;
     }
     return found;
   }
@@ -92,8 +112,8 @@ public final class CandidateQueue {
 
   /** When the oldest candidate after a position fell due; the present if there is none. */
   public long oldestDueMs(long position) {
-    List<Due> first = dueAfter(position, 1);
-    return first.isEmpty() ? replica.time().clockMs() : first.getFirst().clockMs();
+    Due first = firstAfter(Math.max(position, cursor));
+    return first == null ? replica.time().clockMs() : first.clockMs();
   }
 
   /** A record may add once for each due TID above the floor, and once for all the others. */
@@ -103,28 +123,37 @@ public final class CandidateQueue {
     }
     if (due > replica.time().floor()) {
       stored.put(Keys.of(WAITING, due, tid), IDS.encode(ids));
+      nextDue = Math.min(nextDue, due);
     } else {
       fallDue(new Due(tid, replica.time().clockMs(), tid, ids));
     }
   }
 
   void tick(long tid, Notice.Tick tick) {
-    byte[] end = Keys.of(WAITING, tick.floor() + 1);
+    if (tick.floor() < nextDue) {
+      return;
+    }
+    nextDue = Long.MAX_VALUE;
     List<byte[]> moved = new ArrayList<>();
     IdSet ids = new IdSet();
     long queuedAt = 0;
-    try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, end)) {
-      while (moved.size() < MOST_MOVED && scan.next()) {
-        moved.add(scan.key());
-        queuedAt = Math.max(queuedAt, Keys.number(moved.getLast(), 1));
+    try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
+      while (scan.next()) {
+        byte[] key = scan.key();
+        if (Keys.number(key, 0) > tick.floor() || moved.size() == MOST_MOVED) {
+          nextDue = Keys.number(key, 0);
+          break;
+        }
+        moved.add(key);
+        queuedAt = Math.max(queuedAt, Keys.number(key, 1));
         ids.addAll(IDS.decode(scan.value()));
       }
     }
     moved.forEach(stored::delete);
     long dueMs = Math.min(behindSinceMs, tick.clockMs());
-    boolean behind = moved.size() == MOST_MOVED;
+    boolean behind = nextDue <= tick.floor();
     behindSinceMs = behind ? dueMs : NOT_BEHIND;
-    lowestWaiting = behind ? moved.getLast() : end;
+    lowestWaiting = behind ? moved.getLast() : Keys.of(WAITING, tick.floor() + 1);
     if (!moved.isEmpty()) {
       fallDue(new Due(tid, dueMs, queuedAt, ids));
     }
@@ -161,7 +190,16 @@ public final class CandidateQueue {
     return ids;
   }
 
+  private @Nullable Due firstAfter(long position) {
+    if (peeked == null || peekedAfter != position) {
+      peeked = dueAfter(position, 1).stream().findFirst().orElse(null);
+      peekedAfter = position;
+    }
+    return peeked;
+  }
+
   private void fallDue(Due due) {
+    lastDuePosition = due.position();
     stored.put(Keys.of(DUE, due.position()), DUES.encode(due));
   }
 }

@@ -31,8 +31,6 @@ public final class Purger {
 
   record ReclaimedIds(IdSet ids) {}
 
-  private static final long GATHER_MS = 250;
-
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
 
@@ -49,7 +47,7 @@ public final class Purger {
     this.copies = copies;
     batchSize = limits.purgeIds();
     replica.network().serve(GetReclaimed.class, replica.partition(), this::reclaimedAmong);
-    replica.loop().repeat(GATHER_MS, this::purge);
+    replica.loop().repeat(2 * Records.gatherMs(replica), this::purge);
   }
 
   /** The log's clock when the oldest object with unreleased references was reclaimed. */

@@ -74,6 +74,8 @@ final class Climb {
       if (flood.run(IdSet.of(candidate), course)) {
         findings.members.addAll(flood.visited());
         findings.edge.addAll(referents);
+      } else if (halt == Halt.ROOT) {
+        HintRepairs.fromTheRoot(scout, flood.visited());
       }
     } finally {
       claimedIn.addAll(flood.partitionsAsked());

@@ -1,18 +1,14 @@
 package winnow.collector.search;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 
 /**
  * Walks from many candidates toward the root at once, holding the rows that it reads.
@@ -52,12 +48,13 @@ final class Confirm {
   private final Findings findings;
   private final Long2ObjectOpenHashMap<Node> nodes = new Long2ObjectOpenHashMap<>();
   private final List<Node> starts = new ArrayList<>();
-  private final Map<Integer, Long2LongOpenHashMap> repairs = new TreeMap<>();
+  private final HintRepairs repairs;
   private int pass;
 
   private Confirm(Scout scout, Findings findings) {
     this.scout = scout;
     this.findings = findings;
+    repairs = new HintRepairs(scout);
   }
 
   /** Adds the dead to the findings, and returns the candidates that are neither dead nor kept. */
@@ -65,7 +62,7 @@ final class Confirm {
     Confirm confirm = new Confirm(scout, findings);
     candidates.without(findings.members).forEach(id -> confirm.starts.add(confirm.node(id)));
     confirm.explore();
-    confirm.sendRepairs();
+    confirm.repairs.send();
     return confirm.conclude();
   }
 
@@ -190,18 +187,8 @@ final class Confirm {
 
   private void noteWayUp(Node from, Node to) {
     if (to.stamp != Stamps.NONE && from.row != null && from.row.referrers()[0] != to.id) {
-      int partition = Ids.partition(from.id, scout.replica().partitions());
-      repairs.computeIfAbsent(partition, _ -> new Long2LongOpenHashMap()).put(from.id, to.id);
+      repairs.add(from.id, to.id);
     }
-  }
-
-  private void sendRepairs() {
-    repairs.forEach(
-        (partition, hints) -> {
-          long[] ids = hints.keySet().toLongArray();
-          var repair = new SearchCalls.RepairHints(partition, ids, hints.values().toLongArray());
-          scout.copies().ask(repair, scout.view());
-        });
   }
 
   private IdSet conclude() {

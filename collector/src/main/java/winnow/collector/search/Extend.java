@@ -48,13 +48,7 @@ final class Extend {
 
   private boolean descend() {
     IdSet edge = findings.edge;
-    new Flood(scout, SearchCalls.Along.CONDEMNED)
-        .run(
-            findings.wide,
-            reply -> {
-              edge.addAll(reply.next());
-              return new IdSet();
-            });
+    edge.addAll(Flood.referentsOf(scout, findings.wide));
     findings.edge = new IdSet();
     findings.wide = new IdSet();
     IdSet from = edge.without(findings.members);

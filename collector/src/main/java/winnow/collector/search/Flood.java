@@ -70,6 +70,19 @@ final class Flood {
     return lanes.keySet();
   }
 
+  /** In a fiber: all that these objects refer to. For use before the sweep condemns anything. */
+  static IdSet referentsOf(Scout scout, IdSet ids) {
+    IdSet referents = new IdSet();
+    new Flood(scout, SearchCalls.Along.CONDEMNED)
+        .run(
+            ids,
+            reply -> {
+              referents.addAll(reply.next());
+              return new IdSet();
+            });
+    return referents;
+  }
+
   /** In a fiber. Returns whether the flood ran out by itself, after which it may be run again. */
   boolean run(IdSet from, Course course) {
     enqueue(from);

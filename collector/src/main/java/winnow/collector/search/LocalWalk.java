@@ -94,6 +94,8 @@ final class LocalWalk {
       halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
       if (anchor == Anchor.USED) {
         suspects.add(id);
+      } else if (anchor == Anchor.ROOT) {
+        mark(id);
       }
       return;
     }

@@ -18,10 +18,7 @@ import winnow.replica.Replica;
  * <p>Quick and thorough sweeps have separate lanes, so that a long one holds up no small one.
  */
 public final class Sweeper {
-  /** Candidates gather this long, so that sweeps cost the ledger a few records a second. */
-  private static final long GATHER_MS = 200;
-
-  private static final long CURSOR_MS = 1_000;
+  private static final int GATHERINGS_A_CURSOR = 8;
   private static final int SWEEPS_A_LANE = 4;
 
   /** With this many jobs unsettled, further candidates stay on disk. */
@@ -36,6 +33,7 @@ public final class Sweeper {
   private final CandidateQueue queue;
   private final Copies copies;
   private final Limits limits;
+  private final long gatherMs;
   private final Stamps stamps = new Stamps();
   private final Backlog backlog;
   private final Lane quick = new Lane();
@@ -48,8 +46,9 @@ public final class Sweeper {
     this.copies = copies;
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
-    replica.loop().repeat(GATHER_MS, this::gather);
-    replica.loop().repeat(CURSOR_MS, this::saveCursor);
+    gatherMs = Records.gatherMs(replica);
+    replica.loop().repeat(gatherMs, this::gather);
+    replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
   /** The log's clock when the oldest unsettled candidate fell due. */
@@ -103,7 +102,7 @@ public final class Sweeper {
     tasks--;
     backlog.finish(task, leftOver).forEach(this::schedule);
     startSweeps(lane);
-    if (backlog.isBehind(replica.time().clockMs() - GATHER_MS)) {
+    if (backlog.isBehind(replica.time().clockMs() - gatherMs)) {
       gather();
     }
   }
