@@ -2,6 +2,7 @@ package winnow.consensus;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -151,6 +152,10 @@ final class Gate {
   private void syncTerm() throws IOException {
     try {
       folder.syncNames();
+    } catch (ClosedByInterruptException e) {
+      // Ratis interrupts the requests of an election that is over. This one fails; the disk is
+      // fine.
+      throw e;
     } catch (IOException e) {
       events.diskFailed(e);
       throw e;
