@@ -44,7 +44,7 @@ final class NodeCommand implements Callable<Integer> {
         text.put(key, value);
       }
     }
-    Libc.exec(NodeJvm.command(text));
+    Libc.exec(NodeJvm.command(text, 1));
     return 1;
   }
 

@@ -51,7 +51,7 @@ final class Processes {
   ProcessHandle start(Layout layout, Layout.Slot slot) {
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(slot.wrapper());
-    command.addAll(NodeJvm.command(layout.settings(dir, slot)));
+    command.addAll(NodeJvm.command(layout.settings(dir, slot), layout.slots().size()));
     try {
       Files.createDirectories(output(slot).getParent());
       return new ProcessBuilder(command)

@@ -11,15 +11,25 @@ import java.util.stream.Collectors;
 
 /** The command line of a node's JVM, and how to find the process again. */
 public final class NodeJvm {
+  private static final int CROWDED_NODES_A_CORE = 3;
+
   private NodeJvm() {}
 
-  /** Runs a node on this JVM's own JDK and class path. */
-  public static List<String> command(Map<String, String> text) {
+  /**
+   * Runs a node on this JVM's own JDK and class path.
+   *
+   * @param neighbours how many nodes share the machine, as far as is known
+   */
+  public static List<String> command(Map<String, String> text, int neighbours) {
     NodeSettings settings = NodeSettings.parse(text);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker(settings.dir()));
     command.addAll(tuning(settings));
+    if (neighbours > CROWDED_NODES_A_CORE * Share.machine().cores()) {
+      // Otherwise the cores go to compiling the same code, once for each node.
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     command.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()

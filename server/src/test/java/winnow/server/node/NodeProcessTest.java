@@ -109,7 +109,7 @@ class NodeProcessTest {
   }
 
   private Process start() throws IOException {
-    started.add(new ProcessBuilder(NodeJvm.command(settings)).redirectErrorStream(true).start());
+    started.add(new ProcessBuilder(NodeJvm.command(settings, 1)).redirectErrorStream(true).start());
     return started.getLast();
   }
 
