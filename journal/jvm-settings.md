@@ -1,0 +1,53 @@
+# The JVM's settings
+
+**Problem.** The same launcher must start eleven JVMs on 2 cores and on 32, and a store beside a collector on one core with
+4 GiB. A commit passes through a gateway, stores and ledger members, so a pause in any of them is in its latency.
+
+Each node is given a share of cores and memory (`Share`), from which follow its heap, RocksDB's cache, its lanes and its
+collector. `winnow node` works these out and then replaces itself, by `execv`, with a JVM that has them. Choosing flags in the
+shell script would have put the rule in two places, and a child process would have survived `kill -9` of its parent.
+
+All figures are from a **shared** 32-core machine with a load average of 60 to 130. They rank the options and no more.
+
+## Which collector
+
+Two default clusters side by side, so that both met the same noise; one run of
+`bench editorial --rate 1000 --objects 200000 --connections 64 --window 5s --warm-up 25s --duration 25s`, with the flags in
+`WINNOW_NODE_OPTS` and `-Xlog:safepoint`.
+
+| | ZGC | G1, huge pages, compact headers, a 10 ms pause goal |
+| --- | --- | --- |
+| safepoints, all nodes: p50, p99, worst | 0.3, 16, 33 ms | 31, 168, 238 ms |
+| their sum | 0.4 s | 16.5 s |
+| cores busy, at the commits/s reached | 7.2 at 943 | 6.7 at 1,053 |
+| largest resident memory: store, ledger | 1.4, 2.4 GB | 0.7, 1.8 GB |
+| the commit call, p99 | 90 ms | 94 ms |
+
+G1 was cheaper in CPU and memory, and the starved machine hid its pauses from the commit's p99. But those pauses alone are
+above the 25 ms target, so nodes with at least four cores use ZGC. Smaller ones use G1, since a concurrent collector with no
+core to spare stalls allocation in place of pausing; that threshold is reasoned, not measured. ZGC grows into whatever heap it is allowed,
+so resident memory shows the limit and not the live data.
+
+## Starting on two cores
+
+`taskset -c 30,31 ./winnow up`, a new default cluster each time, alternately. Other programs used the same two cores.
+
+| | time until healthy | the nodes' CPU time | resident, all nodes |
+| --- | --- | --- | --- |
+| the JVM's defaults | 51 s, 61 s | 94 s, 115 s | 2.2 GB |
+| a class-data archive of the 9,938 classes that nodes load | 40 s, 31 s | 73 s, 57 s | 2.4 GB |
+| the quick compiler only (`-XX:TieredStopAtLevel=1`) | 38 s, 27 s | 64 s, 48 s | 1.8 GB |
+
+We expected class loading to be the cost, and the archive to be the cure. Compiling costs at least as much: every JVM
+profiles and optimises the same code. A local cluster with more than three nodes to a core therefore uses the quick compiler alone.
+What that costs a long run on such a machine was not measured.
+
+The archive was left out. It is 86 MB, took 17 s to write, and needs a list of classes from a training run, which is either a
+generated file to keep current or a whole cluster started during the build. It is the next thing to add if restarts must be
+quicker. The JDK's ahead-of-time cache needs the same training, and was not tried.
+
+## A surprise
+
+Logback, left unconfigured, prints every library's debug lines, and gRPC's include the bearer token. Its rotation reads a path as
+a pattern, so a node in a folder with `%` in its name did not start, and it checks a file's size only once a minute. Hence
+`logback.xml` and `NodeLog`.
