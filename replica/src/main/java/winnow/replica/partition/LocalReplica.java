@@ -79,7 +79,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
           applier.attach(lane.kind().open(this));
           scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
           copies.serve();
-          scope.repeat(CHORES_MS, this::doChores);
+          doChores();
           lane.follow(this);
         });
     Stop reason = stopped.await();
@@ -133,6 +133,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   private void doChores() {
+    // All copies keep the same beat, so an idle lane wakes once for them all.
+    scope.after(CHORES_MS - Math.floorMod(scope.millis(), CHORES_MS), this::doChores);
     saver.saveIfDue();
     waiters.expire();
     checkpoints.expire();

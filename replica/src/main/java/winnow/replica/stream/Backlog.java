@@ -36,19 +36,27 @@ final class Backlog {
 
   /** In a fiber: some batches from the one after {@code position}; absent if the log is cut. */
   Optional<List<SplitBatch>> after(long position) {
+    Optional<List<SplitBatch>> batches = stretchAfter(position).await();
+    List<SplitBatch> found = batches.orElse(List.of());
+    if (!found.isEmpty()) {
+      // Read ahead, while the puller applies these.
+      stretchAfter(found.getLast().last());
+    }
+    return batches;
+  }
+
+  private Promise<Optional<List<SplitBatch>>> stretchAfter(long position) {
     for (Promise<Optional<List<SplitBatch>>> stretch : stretches.values()) {
       List<SplitBatch> kept = stretch.succeeded() ? stretch.await().orElse(List.of()) : List.of();
       if (!kept.isEmpty()
           && kept.getFirst().previous() <= position
           && position < kept.getLast().last()) {
-        return Optional.of(kept.stream().filter(batch -> batch.last() > position).toList());
+        return Promise.of(
+            Optional.of(kept.stream().filter(batch -> batch.last() > position).toList()));
       }
     }
     Promise<Optional<List<SplitBatch>>> stretch = stretches.get(position);
-    if (stretch == null || stretch.isDone()) {
-      stretch = load(position);
-    }
-    return stretch.await();
+    return stretch == null || stretch.isDone() ? load(position) : stretch;
   }
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
