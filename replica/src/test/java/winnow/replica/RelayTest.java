@@ -5,49 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
 
 class RelayTest {
   @Test
-  void theLedgerHearsOnlyFromRelays() {
+  void theLedgerHearsFromNoStore() {
     Scene scene = new Scene(4, 12, 16, 2);
-    scene.work(5_000);
-    Set<String> pullers = new TreeSet<>();
-    scene
-        .world
-        .wires()
-        .watch(
-            message -> {
-              if (message.to().startsWith("ledger")
-                  && !(message.request() instanceof RoutingCalls.AwaitTopology)) {
-                pullers.add(message.from());
-              }
-            });
+    Set<String> callers =
+        ledgersCallers(scene, call -> !(call instanceof RoutingCalls.AwaitTopology));
     long beats = scene.ledger.heartbeatOf("store-7").sequence();
     scene.work(3_000);
 
     scene.assertAllCopiesRight();
-    assertThat(pullers).contains("relay-0", "relay-1").noneMatch(node -> node.startsWith("store"));
+    assertThat(callers).contains("relay-0", "relay-1").noneMatch(node -> node.startsWith("store"));
     assertThat(scene.ledger.heartbeatOf("store-7").sequence()).isGreaterThan(beats + 8);
   }
 
   @Test
   void onlyTwoRelaysPullFromTheLedgerAndEitherMayDie() {
     Scene scene = new Scene(7, 12, 16, 6);
-    scene.work(5_000);
-    Set<String> pullers = new TreeSet<>();
-    scene
-        .world
-        .wires()
-        .watch(
-            message -> {
-              if (message.to().startsWith("ledger")
-                  && message.request() instanceof StreamCalls.Pull) {
-                pullers.add(message.from());
-              }
-            });
+    Set<String> pullers = ledgersCallers(scene, call -> call instanceof StreamCalls.Pull);
     scene.work(2_000);
     assertThat(pullers).containsExactly("relay-0", "relay-1");
 
@@ -102,5 +82,21 @@ class RelayTest {
       scene.world.runFor(5);
     }
     return (pulls[0] - 2.0 * idle) / commits;
+  }
+
+  /** Lets the nodes settle, and from then on collects those that make such calls to the ledger. */
+  private static Set<String> ledgersCallers(Scene scene, Predicate<Object> counted) {
+    scene.work(5_000);
+    Set<String> callers = new TreeSet<>();
+    scene
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.to().startsWith("ledger") && counted.test(message.request())) {
+                callers.add(message.from());
+              }
+            });
+    return callers;
   }
 }

@@ -1,30 +1,44 @@
 package winnow.replica.partition;
 
+import java.util.ArrayDeque;
 import winnow.model.log.Notice;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 
 /**
  * A lane's part of the node's budget for background work: the share of its time that slices of
- * purging, pruning, copying and auditing may take together.
+ * purging, pruning, copying and auditing may take together. They run one at a time, in turn, and
+ * each is followed by a rest in proportion to how long it really took.
  *
- * <p>The share falls by a fifth at each tick that finds commits slower than usual, or the lane
- * behind the log, and climbs back by steps. Work near the 10-minute promise, or on a disk that is
- * filling, gets a higher share whatever that costs.
+ * <p>The share falls by a fifth at each tick that finds commits slower than usual, the lane behind
+ * the log, or its timers late, which is how it notices a crowded machine. It climbs back by steps.
+ * Work that nears the 10-minute promise, or a disk that is filling, gets more whatever that costs.
  */
 final class Pacer {
+  /** A slice is charged at least this, because its work may be on another thread. */
   private static final long SLICE_NANOS = 1_500_000;
-  private static final long BURST_NANOS = 5_000_000;
+
+  /** Rests are whole milliseconds, so one that ran over is made up for, within this. */
+  private static final long SLACK_NANOS = 2_000_000;
+
+  /** So that a pause of the whole process is not paid for ten times over. */
+  private static final long LONGEST_REST_NANOS = 250_000_000;
+
+  private static final long CROWDED_LATENESS_NANOS = 3_000_000;
   private static final double LEAST_SHARE = 0.1;
   private static final double USUAL_SHARE = 0.6;
   private static final double STEP = 0.02;
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
-  private static final long HURRY_FROM_MS = 120_000;
-  private static final long FLAT_OUT_AT_MS = 480_000;
+  private static final double FLAT_OUT_AT_MS = 480_000;
+
+  private record Turn(long overdueMs, Promise<Boolean> granted) {}
 
   private final Loop loop;
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
   private double share = USUAL_SHARE;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
+  private long latenessNanos;
   private long clockMs;
   private long nextTurnNanos;
   private boolean diskFilling;
@@ -40,27 +54,54 @@ final class Pacer {
     }
     clockMs = tick.clockMs();
     long micros = tick.commitMicros();
-    boolean slow = micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
-    share = Math.clamp(slow || behind ? share * 0.8 : share + STEP, LEAST_SHARE, USUAL_SHARE);
+    boolean strained =
+        behind
+            || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros)
+            || latenessNanos > CROWDED_LATENESS_NANOS;
+    share = Math.clamp(strained ? share * 0.8 : share + STEP, LEAST_SHARE, USUAL_SHARE);
     // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
     usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
+    if (turns.isEmpty()) {
+      latenessNanos /= 2;
+    }
   }
 
   void observe(Disk disk) {
     diskFilling = disk.freeBytes() < Math.min(disk.totalBytes() / 10, 8L << 30);
   }
 
-  /** In a fiber: waits for the caller's turn. */
+  /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
   void pace(long overdueMs) {
-    double urgency = (double) (overdueMs - HURRY_FROM_MS) / (FLAT_OUT_AT_MS - HURRY_FROM_MS);
-    double granted = diskFilling ? 1 : Math.clamp(urgency, share, 1);
-    long now = loop.nanos();
-    long turn = Math.max(nextTurnNanos, now - BURST_NANOS);
-    nextTurnNanos = turn + (long) (SLICE_NANOS / granted);
-    if (turn > now) {
-      loop.sleep(Math.ceilDiv(turn - now, 1_000_000));
-    } else {
+    Turn turn = new Turn(overdueMs, new Promise<>());
+    turns.add(turn);
+    if (turns.size() == 1) {
+      loop.spawn(this::grantTurns);
+    }
+    turn.granted().await();
+  }
+
+  /** A turn stays first in the queue until its slice has ended. */
+  private void grantTurns() {
+    for (Turn turn = turns.peek(); turn != null; turn = turns.peek()) {
+      rest();
+      long start = loop.nanos();
+      turn.granted().complete(true);
       loop.giveWay();
+      long took = Math.max(SLICE_NANOS, loop.nanos() - start);
+      double granted = diskFilling ? 1 : Math.clamp(turn.overdueMs() / FLAT_OUT_AT_MS, share, 1);
+      long rest = Math.min((long) (took / granted) - took, LONGEST_REST_NANOS);
+      nextTurnNanos = Math.max(nextTurnNanos, start - SLACK_NANOS) + took + rest;
+      turns.remove();
+    }
+  }
+
+  private void rest() {
+    long start = loop.nanos();
+    long millis = Math.ceilDiv(nextTurnNanos - start, 1_000_000);
+    if (millis > 0) {
+      loop.sleep(millis);
+      long late = Math.min(loop.nanos() - start - millis * 1_000_000, LONGEST_REST_NANOS);
+      latenessNanos += (late - latenessNanos) / 8;
     }
   }
 }

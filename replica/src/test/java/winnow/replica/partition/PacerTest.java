@@ -2,9 +2,12 @@ package winnow.replica.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import winnow.model.log.Notice;
 import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.world.World;
 
 class PacerTest {
@@ -12,7 +15,7 @@ class PacerTest {
   private static final long SLOW_MICROS = 50_000;
 
   private final World world = new World(1);
-  private final Loop loop = world.host("a").newLoop("lane");
+  private final SlowLoop loop = new SlowLoop(world.host("a").newLoop("lane"));
   private final Pacer pacer = new Pacer(loop);
   private long clockMs;
 
@@ -48,6 +51,36 @@ class PacerTest {
     assertThat(slicesInASecond(0)).isGreaterThan(usual);
   }
 
+  @Test
+  void lateTimersShrinkIt() {
+    long usual = slicesInASecond(0);
+
+    loop.timersLateByMs = 5;
+    for (int i = 0; i < 20; i++) {
+      slicesInASecond(0);
+      tick(1, HEALTHY_MICROS, false);
+    }
+    loop.timersLateByMs = 0;
+
+    assertThat(slicesInASecond(0)).isLessThan(usual / 4);
+  }
+
+  @Test
+  void longSlicesGetNoMoreOfTheLoopThanShortOnes() {
+    long start = loop.nanos();
+    for (int fiber = 0; fiber < 10; fiber++) {
+      loop.repeat(
+          0,
+          () -> {
+            pacer.pace(0);
+            loop.busyNanos += 30_000_000;
+          });
+    }
+    world.runFor(2_000);
+
+    assertThat((double) loop.busyNanos / (loop.nanos() - start)).isBetween(0.55, 0.65);
+  }
+
   private void tick(int times, long commitMicros, boolean behind) {
     for (int i = 0; i < times; i++) {
       clockMs += 100;
@@ -65,5 +98,46 @@ class PacerTest {
           }
           return slices;
         });
+  }
+
+  /** A loop on which work takes time, and timers can be late. */
+  private static final class SlowLoop implements Loop {
+    final Loop inner;
+    long busyNanos;
+    long timersLateByMs;
+
+    SlowLoop(Loop inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public long nanos() {
+      return inner.nanos() + busyNanos;
+    }
+
+    @Override
+    public long wallMicros() {
+      return inner.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return inner.random();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      inner.execute(task);
+    }
+
+    @Override
+    public Timer after(long millis, Runnable task) {
+      return inner.after(millis + timersLateByMs, task);
+    }
+
+    @Override
+    public <T> Promise<T> offload(Supplier<T> work) {
+      return inner.offload(work);
+    }
   }
 }
