@@ -71,10 +71,12 @@ public final class Gateway implements Database {
                       id,
                       from,
                       (int) limit));
-          // Clients know only the TIDs of commits.
-          long lastCommit =
-              (page.analysedTid() > newest.position() ? newestPosition.ask() : newest).lastCommit();
-          return new IndexCalls.Referrers(Math.min(page.analysedTid(), lastCommit), page.ids());
+          // Clients know only the TIDs of commits. A copy can be ahead of the leader's own state.
+          while (newest.position() < page.analysedTid()) {
+            newest = newestPosition.ask();
+          }
+          return new IndexCalls.Referrers(
+              Math.min(page.analysedTid(), newest.lastCommit()), page.ids());
         });
   }
 

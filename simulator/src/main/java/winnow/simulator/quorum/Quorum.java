@@ -163,8 +163,9 @@ public final class Quorum {
     } else if (session.known() < end()) {
       long end = end();
       seat.last = end;
-      world.after(
-          dice.spread(seat.equals(source) ? 1 : slowestFollowerMs), () -> session.learn(end));
+      // Even the leader may apply an entry after its followers have.
+      boolean prompt = seat.equals(source) && dice.chance(0.7);
+      world.after(dice.spread(prompt ? 1 : slowestFollowerMs), () -> session.learn(end));
     }
   }
 

@@ -3,9 +3,14 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 
 /** A commit lands inside a walk. Each story is told once for every moment of the walk. */
 class RaceStoriesTest {
@@ -42,6 +47,37 @@ class RaceStoriesTest {
     story.settle();
 
     assertThat(story.present(x)).isEmpty();
+  }
+
+  @Test
+  void referrersNameTheCommitThatTheyShowWhenTheIndexIsAheadOfTheLeader() {
+    story.fleet.quorum().setDelays(0, 100);
+    String leader = story.fleet.quorum().leader().orElseThrow();
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.to().equals(leader)
+                    && message.from().startsWith("collector")
+                    && !(message.request() instanceof LedgerCalls.Heartbeats));
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request() instanceof IndexCalls.GetReferrers && message.reply() == null
+                    ? 50
+                    : 0);
+    Set<Integer> counts = new TreeSet<>();
+    story.client.loop().repeat(1, () -> counts.add(story.client.referrers(x, 0, 10).ids().length));
+
+    for (int i = 0; i < 200; i++) {
+      story.link(b, x);
+      story.unlink(b, x);
+    }
+
+    assertThat(counts).contains(1, 2);
   }
 
   private void walkFromX(long forMs) {
