@@ -1,5 +1,6 @@
 package winnow.simulator;
 
+import winnow.collector.index.Limits;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
 import winnow.simulator.workload.Habits;
@@ -20,12 +21,26 @@ record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, bool
             dice.oneOf(1, 2, 3, 3, 4),
             dice.oneOf(1, 2, 2),
             dice.oneOf(1, 2, 2, 3, 3, 4),
-            dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L));
+            dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
+            dice.chance(0.3) ? Limits.STANDARD : tinyLimits(dice));
     return new Recipe(
         layout,
         Habits.draw(dice),
         Mischief.draw(dice),
         dice.oneOf(3_000L, 6_000L, 6_000L, 15_000L),
         dice.chance(0.03));
+  }
+
+  /** So that a graph of ten objects takes the paths that are meant for millions. */
+  private static Limits tinyLimits(Dice dice) {
+    return new Limits(
+        1 + dice.below(3),
+        2 + dice.below(3),
+        1 + dice.below(8),
+        dice.below(9),
+        1 + dice.below(8),
+        1 + dice.below(4),
+        1 + dice.below(4),
+        1 + dice.below(4));
   }
 }

@@ -29,6 +29,7 @@ public final class Rest {
   private static final long PATIENCE_MS = 600_000;
 
   private static final long POLL_MS = 200;
+  private static final String STANDSTILL = "standstill";
 
   private final Fleet fleet;
   private final World world;
@@ -48,6 +49,20 @@ public final class Rest {
     await("every orphan to go and the status to be clean", this::isAtRest);
     within("every copy to answer", () -> client.insist(this::checkCopies));
     within("an audit", () -> client.insist(client::audit));
+  }
+
+  /**
+   * With the floor held still, every orphan whose window is over goes all the same. {@link #check}
+   * releases the hold.
+   */
+  public void checkNothingIsLate() {
+    order(new Order.Hold(STANDSTILL, 2 * PATIENCE_MS));
+    await(
+        "all that is due to be settled under a hold",
+        () -> {
+          resumeIfPaused();
+          return oracle.isSettledThrough(oracle.window().time().floor());
+        });
   }
 
   /** The stores' files shrink to about what the living objects need. */
@@ -92,12 +107,29 @@ public final class Rest {
     return result.await();
   }
 
-  private boolean isAtRest() {
+  private void order(Order order) {
+    await(
+        order.toString(),
+        () -> {
+          client.order(order);
+          return true;
+        });
+  }
+
+  /** A late copy of a Pause can overtake its Resume. */
+  private Status resumeIfPaused() {
     Status now = client.status();
     status = now;
     if (!now.pauseReason().isEmpty()) {
-      // A late copy of a Pause can overtake its Resume.
       client.order(new Order.Resume());
+    }
+    return now;
+  }
+
+  private boolean isAtRest() {
+    Status now = resumeIfPaused();
+    if (now.holds().stream().anyMatch(hold -> hold.name().equals(STANDSTILL))) {
+      client.order(new Order.ReleaseHold(STANDSTILL));
     }
     return oracle.isSettled()
         && now.healthy()

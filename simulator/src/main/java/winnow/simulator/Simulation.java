@@ -51,7 +51,7 @@ public final class Simulation {
     fleet
         .oracle()
         .watch(entry -> records.merge(entry.record().getClass().getSimpleName(), 1L, Long::sum));
-    Alarms.forbid(fleet.oracle());
+    Alarms.forbid(fleet);
     Client client = new Client(fleet);
     Rest rest = new Rest(fleet, client);
 
@@ -66,6 +66,9 @@ public final class Simulation {
     nemesis.stop();
 
     rest.await("the operator's answers", nemesis::isOver);
+    if (fleet.dice().chance(0.5)) {
+      rest.checkNothingIsLate();
+    }
     rest.check();
     if (recipe.thorough()) {
       rest.checkSpace();

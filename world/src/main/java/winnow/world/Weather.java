@@ -4,7 +4,7 @@ package winnow.world;
  * How the network treats each message between two machines. Unequal delays reorder messages.
  *
  * @param loss the chance that it is lost
- * @param repeat the chance that a request arrives twice
+ * @param repeat the chance that a request arrives again, up to {@code straggleMillis} later
  * @param straggle the chance that it is held back, for up to {@code straggleMillis}
  * @param latencyMicros the longest ordinary delay
  */

@@ -113,7 +113,8 @@ public final class Wires {
     } else if (!isCut(message.from(), message.to()) && !happens(weather.loss())) {
       scheduler.after(held + travelNanos(), arrival);
       if (message.reply() == null && happens(weather.repeat())) {
-        scheduler.after(held + travelNanos(), arrival);
+        double echoMillis = Math.pow(weather.straggleMillis() + 1.0, random.nextDouble()) - 1;
+        scheduler.after(held + travelNanos() + (long) (echoMillis * Scheduler.MILLI), arrival);
       }
     }
   }

@@ -3,7 +3,6 @@ package winnow.simulator.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import winnow.database.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.replica.Peers;
@@ -23,6 +22,7 @@ public final class Fleet {
   private final Oracle oracle;
   private final Quorum quorum;
   private final List<Node> nodes = new ArrayList<>();
+  private boolean judged = true;
 
   public Fleet(World world, Layout layout, Trace trace) {
     this.world = world;
@@ -31,7 +31,16 @@ public final class Fleet {
     dice = new Dice(world.random());
     oracle = new Oracle(world);
     oracle.watch(entry -> trace.note(() -> entry.tid() + " " + Trace.describe(entry.record())));
-    quorum = new Quorum(world, dice, trace, oracle::committed);
+    quorum =
+        new Quorum(
+            world,
+            dice,
+            trace,
+            entry -> {
+              if (judged) {
+                oracle.committed(entry);
+              }
+            });
     for (Role role : Role.values()) {
       for (int i = 0; i < layout.count(role); i++) {
         add(role);
@@ -53,12 +62,16 @@ public final class Fleet {
                 IntStream.rangeClosed(1, layout.ledgers())
                     .mapToObj(n -> name(Role.LEDGER, n))
                     .toList()),
-            new Founding(
-                layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors()),
+            layout,
             role == Role.LEDGER ? quorum.addSeat(machine) : null);
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  /** From now on the oracle reads no more of the log, so that a test can plant a fault in it. */
+  public void dismissOracle() {
+    judged = false;
   }
 
   public List<Node> nodes() {

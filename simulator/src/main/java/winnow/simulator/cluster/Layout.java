@@ -1,5 +1,6 @@
 package winnow.simulator.cluster;
 
+import winnow.collector.index.Limits;
 import winnow.model.Role;
 
 /** The shape of a cluster when it is founded. */
@@ -10,7 +11,8 @@ public record Layout(
     int collectors,
     int gateways,
     int partitions,
-    long graceMs) {
+    long graceMs,
+    Limits limits) {
   int count(Role role) {
     return switch (role) {
       case LEDGER -> ledgers;

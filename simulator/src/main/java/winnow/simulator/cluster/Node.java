@@ -18,16 +18,16 @@ import winnow.world.World;
 public final class Node {
   private final World world;
   private final Peers peers;
-  private final Founding founding;
+  private final Layout layout;
   private final Machine machine;
   private final @Nullable Seat seat;
   private List<Database> lanes = List.of();
   private boolean retired;
 
-  Node(World world, Peers peers, Founding founding, @Nullable Seat seat) {
+  Node(World world, Peers peers, Layout layout, @Nullable Seat seat) {
     this.world = world;
     this.peers = peers;
-    this.founding = founding;
+    this.layout = layout;
     this.seat = seat;
     machine = world.machine(peers.self().address());
   }
@@ -55,11 +55,14 @@ public final class Node {
       case LEDGER -> {
         Seat own = Objects.requireNonNull(seat);
         own.vacate();
+        Founding founding =
+            new Founding(
+                layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors());
         Roles.startLedger(host, peers, founding, (loop, _) -> own.join(loop));
       }
       case RELAY -> Roles.startRelay(host, peers);
       case STORE -> Roles.startStore(host, peers);
-      case COLLECTOR -> Roles.startCollector(host, peers);
+      case COLLECTOR -> Roles.startCollector(host, peers, layout.limits());
       case GATEWAY -> lanes = Roles.startGateway(host, peers);
     }
   }
@@ -90,6 +93,11 @@ public final class Node {
     if (seat != null) {
       seat.wipe();
     }
+  }
+
+  /** A counter of the node's present life; 0 while it is down. */
+  public long counter(String name) {
+    return machine.isUp() ? world.host(machine.address()).counters().get(name).sum() : 0;
   }
 
   List<Database> lanes() {

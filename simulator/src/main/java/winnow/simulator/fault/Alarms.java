@@ -1,21 +1,41 @@
 package winnow.simulator.fault;
 
+import java.util.List;
+import winnow.model.Role;
 import winnow.model.log.Notice;
-import winnow.simulator.oracle.Oracle;
+import winnow.simulator.cluster.Fleet;
+import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Violation;
 
-/** The system pauses itself when it finds its own state wrong. No fault here may cause that. */
+/** The system raises an alarm when it finds its own state wrong. No fault here may cause that. */
 public final class Alarms {
   static final String OPERATOR = "the operator's own pause";
 
+  private static final List<String> COUNTERS = List.of("safety_alarms", "index_rows_missing");
+
   private Alarms() {}
 
-  public static void forbid(Oracle oracle) {
-    oracle.watch(
-        entry -> {
-          if (entry.record() instanceof Notice.Pause pause && !pause.reason().contains(OPERATOR)) {
-            throw new Violation(Violation.Kind.FALSE_ALARM, pause.reason());
-          }
-        });
+  public static void forbid(Fleet fleet) {
+    fleet
+        .oracle()
+        .watch(
+            entry -> {
+              if (entry.record() instanceof Notice.Pause pause
+                  && !pause.reason().contains(OPERATOR)) {
+                throw new Violation(
+                    Violation.Kind.ALARM, "reclaiming paused itself: " + pause.reason());
+              }
+              if (entry.record() instanceof Notice.Tick) {
+                fleet.nodes(Role.COLLECTOR).forEach(Alarms::checkCounters);
+              }
+            });
+  }
+
+  private static void checkCounters(Node node) {
+    for (String counter : COUNTERS) {
+      if (node.counter(counter) > 0) {
+        throw new Violation(Violation.Kind.ALARM, node + " counts " + counter);
+      }
+    }
   }
 }

@@ -19,6 +19,7 @@ public enum Fault {
   STORM,
   SLOW_NODE,
   SLOW_MESSAGES,
+  STALLED_STEPS,
   WIPE,
   ROLL_BACK,
   DAMAGE,

@@ -7,16 +7,26 @@ import winnow.simulator.Dice;
 /**
  * The faults of one run. Each run has only some kinds, so that none drowns out the others.
  *
+ * @param climate faults that last for the whole run, so that every race is run under them
  * @param meanGapMs between faults that strike at random
  * @param ambush the chance that a step of a sweep sets off a fault at once
  * @param longestMs the longest that a fault lasts
  */
-public record Mischief(List<Fault> faults, long meanGapMs, double ambush, long longestMs) {
+public record Mischief(
+    List<Fault> faults, List<Fault> climate, long meanGapMs, double ambush, long longestMs) {
   public static Mischief draw(Dice dice) {
     double share = dice.oneOf(0.1, 0.2, 0.4, 0.8);
     return new Mischief(
         Stream.of(Fault.values())
             .filter(fault -> dice.chance(fault == Fault.DEAD_NODE ? share / 20 : share))
+            .toList(),
+        Stream.of(
+                Fault.STORM,
+                Fault.SLOW_NODE,
+                Fault.SLOW_NODE,
+                Fault.SLOW_MESSAGES,
+                Fault.SLOW_QUORUM)
+            .filter(_ -> dice.chance(0.25))
             .toList(),
         dice.oneOf(200L, 600L, 2_000L),
         dice.oneOf(0.0, 0.05, 0.3),

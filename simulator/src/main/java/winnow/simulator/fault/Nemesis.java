@@ -35,6 +35,11 @@ public final class Nemesis {
   }
 
   public void start() {
+    for (Fault fault : mischief.climate()) {
+      Node node = target();
+      fleet.trace().note(() -> fault + " near " + node + " from now on");
+      remedies.add(inflict(fault, node, mischief.longestMs()));
+    }
     if (!mischief.faults().isEmpty()) {
       strikeLater();
       fleet
@@ -143,6 +148,7 @@ public final class Nemesis {
       case STORM -> network.storm();
       case SLOW_NODE -> network.slowNode(node);
       case SLOW_MESSAGES -> network.slowMessages();
+      case STALLED_STEPS -> network.stalledSteps();
       case WIPE -> losses.wipe(node.role());
       case ROLL_BACK -> losses.rollBack(node.role());
       case DAMAGE -> losses.damage(node.role());

@@ -54,9 +54,9 @@ final class NetworkFaults {
   Runnable storm() {
     wires.setWeather(
         new Weather(
-            dice.oneOf(0.0, 0.02, 0.2),
+            dice.oneOf(0.0, 0.0, 0.02, 0.2),
             dice.oneOf(0.0, 0.1, 0.5),
-            dice.oneOf(0.0, 0.05, 0.3),
+            dice.oneOf(0.0, 0.0, 0.05, 0.3),
             dice.oneOf(30L, 500L, 5_000L),
             dice.oneOf(500L, 20_000L)));
     return () -> wires.setWeather(Weather.CALM);
@@ -76,6 +76,16 @@ final class NetworkFaults {
         delays,
         message ->
             (kind(message).hashCode() * salt) >>> 62 == 0 ? dice.random().nextLong(longestMs) : 0);
+  }
+
+  /** Some steps of sweeps take about as long as a seal lasts. */
+  Runnable stalledSteps() {
+    return during(
+        delays,
+        message ->
+            message.request() instanceof SweepStep && dice.chance(0.2)
+                ? dice.random().nextLong(2 * SweepStep.SEAL_MS)
+                : 0);
   }
 
   private static String kind(Wires.Message message) {

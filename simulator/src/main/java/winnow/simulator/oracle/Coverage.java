@@ -49,14 +49,14 @@ final class Coverage {
                 && candidate.due() <= floor);
   }
 
-  /** Whether nothing is left for the collector to do. */
-  boolean isIdle() {
-    return starts().stream().allMatch(id -> id == Ids.ROOT || graph.get(id).isReclaimed());
+  /** Whether the collector has nothing left to do until the floor passes this TID. */
+  boolean isIdleThrough(long floor) {
+    return starts(floor).stream().allMatch(id -> id == Ids.ROOT || graph.get(id).isReclaimed());
   }
 
   void check(long tid) {
     List<Life> orphans = graph.orphans();
-    Set<Long> covered = orphans.isEmpty() ? Set.of() : graph.reach(starts());
+    Set<Long> covered = orphans.isEmpty() ? Set.of() : graph.reach(starts(tid));
     for (Life orphan : orphans) {
       if (!covered.contains(orphan.id())) {
         throw new Violation(
@@ -66,10 +66,12 @@ final class Coverage {
     }
   }
 
-  private List<Long> starts() {
+  private List<Long> starts(long dueBy) {
     unreleased.removeIf(dead -> dead.unreleased.isEmpty());
     List<Long> starts = new ArrayList<>();
-    queue.forEach(candidate -> starts.add(candidate.id()));
+    queue.stream()
+        .filter(candidate -> candidate.due() <= dueBy)
+        .forEach(candidate -> starts.add(candidate.id()));
     unreleased.forEach(dead -> starts.addAll(dead.unreleased));
     return starts;
   }

@@ -109,7 +109,14 @@ public final class Oracle {
 
   /** Whether every orphan is reclaimed, every reference released and every candidate settled. */
   public boolean isSettled() {
-    return graph.orphans().isEmpty() && openSweeps.isEmpty() && coverage.isIdle();
+    return isSettledThrough(position);
+  }
+
+  /** The same, for only what is due once the floor is at this TID. */
+  public boolean isSettledThrough(long floor) {
+    return graph.orphans().stream().allMatch(life -> life.neededAt > floor)
+        && openSweeps.isEmpty()
+        && coverage.isIdleThrough(floor);
   }
 
   /** Each total that stood at or after a TID. */

@@ -15,7 +15,7 @@ public final class Violation extends AssertionError {
     BROKEN_LOG,
     WRONG_ANSWER,
     HIDDEN_LAG,
-    FALSE_ALARM,
+    ALARM,
     UNCLEAN_AUDIT,
     LEAK,
     STUCK

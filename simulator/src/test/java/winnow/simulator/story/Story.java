@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import winnow.collector.index.Limits;
 import winnow.database.gateway.Api;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -28,7 +29,7 @@ final class Story {
   static final long ROOT = Ids.ROOT;
   static final long GRACE_MS = 2_000;
   static final int PARTITIONS = 4;
-  private static final int BLOCKS = 64;
+  private static final int BLOCKS = 240;
 
   final World world;
   final Fleet fleet;
@@ -41,7 +42,7 @@ final class Story {
   private int requests;
 
   Story(long seed, int stores, int collectors) {
-    this(seed, new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS));
+    this(seed, new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS, Limits.STANDARD));
   }
 
   Story() {

@@ -1,0 +1,233 @@
+package winnow.simulator.mutant;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Each rule that the promises rest on, and the edit that takes it out. */
+final class Mutants {
+  private static final String ADMISSION = "database/ledger/leader/Admission";
+  private static final String RECENT = "database/ledger/leader/RecentChanges";
+  private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
+  private static final String LEADER = "database/ledger/leader/Leader";
+  private static final String SEQUENCER = "database/ledger/leader/Sequencer";
+  private static final String INDEX = "collector/index/Index";
+  private static final String WITNESS = "collector/safety/Witness";
+  private static final String RECLAMATION = "collector/sweep/Reclamation";
+  private static final String ANCHOR = "collector/search/Anchor";
+
+  private static final Mutant.Edit SEAL_IGNORES_WRITES =
+      never(SWEEPS, "sealed.contains(write.id())");
+  private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "sealed.contains(id)");
+
+  /** Validation and admission of commits. */
+  private static final List<Mutant> COMMITS =
+      List.of(
+          new Mutant("written_since", never(RECENT, "written > proposal.validatedAt()")),
+          new Mutant("reclaimed_since", drop(RECENT, "newer.reclaimed().addAll(ids);")),
+          new Mutant("memory_age", never(RECENT, "proposal.validatedAt() < older.after()")),
+          new Mutant(
+              "oldest_answer",
+              swap(
+                  "database/gateway/Validation",
+                  "Math.min(validatedAt, answer.position())",
+                  "Math.max(validatedAt % Long.MAX_VALUE, answer.position())")),
+          new Mutant(
+              "check_after_wait",
+              swap(
+                  ADMISSION,
+                  "while (sweeps.sealsAny(proposal)) {",
+                  "boolean waited = false; while (sweeps.sealsAny(proposal)) { waited = true;"),
+              swap(ADMISSION, "!stillValid(proposal)", "!(waited || stillValid(proposal))")),
+          new Mutant(
+              "term",
+              swap(
+                  SEQUENCER,
+                  "void stop() {",
+                  """
+                  static final java.util.Map<Consensus, java.util.List<Entry>> LEFT =
+                      java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());
+                  java.util.List<Entry> left() { return LEFT.getOrDefault(consensus, java.util.List.of()); }
+                  void stop() {
+                    LEFT.put(consensus, inFlight.stream().flatMap(it -> it.batch.entries().stream()).toList());
+                  """),
+              swap(
+                  LEADER,
+                  "roster = new Roster(loop);",
+                  """
+                  for (var left : sequencer.left()) {
+                    if (left.record() instanceof Commit commit && state.requests().find(commit.request()) == null) {
+                      sequencer.append(commit);
+                    }
+                  }
+                  roster = new Roster(loop);
+                  """)));
+
+  /** The ledger's part in sweeps. */
+  private static final List<Mutant> SEALS =
+      List.of(
+          new Mutant("chain", never(SWEEPS, "request.previous() != sweep.lastTid")),
+          new Mutant("hold_lease", never(SWEEPS, "loop.millis() >= sweep.leaseUntilMs")),
+          new Mutant("holds", never(SWEEPS, "!taken.isEmpty()")),
+          new Mutant("seal_writes_and_links", SEAL_IGNORES_WRITES, SEAL_IGNORES_LINKS),
+          new Mutant("seal_writes", SEAL_IGNORES_WRITES),
+          new Mutant("seal_links", SEAL_IGNORES_LINKS),
+          new Mutant("live_seal", never(SWEEPS, "!sweep.sealed")),
+          new Mutant(
+              "abandon",
+              drop(LEADER, "sweeps.closeAll();"),
+              swap(
+                  SWEEPS,
+                  "private final Map<Long, Sweep> open = new LinkedHashMap<>();",
+                  """
+                  static final Map<Loop, Map<Long, Sweep>> KEPT =
+                      java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());
+                  private final Map<Long, Sweep> open;
+                  """),
+              swap(
+                  SWEEPS,
+                  "this.recent = recent;",
+                  "this.recent = recent; open = KEPT.computeIfAbsent(loop, _ -> new LinkedHashMap<>());")));
+
+  /** Analysis and the queue of candidates. */
+  private static final List<Mutant> ANALYSIS =
+      List.of(
+          usedOnlyIf(
+              "used_on_write",
+              "use.kind() != Use.Kind.WRITTEN || use.referrers().added().length + use.referrers().dropped().length > 0"),
+          usedOnlyIf(
+              "used_on_add",
+              "use.kind() != Use.Kind.REFERRED || use.referrers().dropped().length > 0"),
+          usedOnlyIf(
+              "used_on_drop",
+              "use.kind() != Use.Kind.REFERRED || use.referrers().added().length > 0"),
+          new Mutant("queue_created", never(INDEX, "use.kind() == Use.Kind.CREATED_ADRIFT")),
+          new Mutant("queue_on_release", drop(INDEX, "queue.add(tid, 0, queued);")),
+          new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
+          new Mutant(
+              "durable_release",
+              drop(
+                  "collector/index/DeadRows",
+                  "found.forEach(batch -> batches.put(batch.name(), batch));")),
+          new Mutant(
+              "coverage_wording", drop("audit/Comparison", "willVisit.addAll(found.targets());")),
+          new Mutant(
+              "cursor_waits",
+              swap("collector/sweep/Backlog", "unsettled.isEmpty() ? taken", "true ? taken")),
+          new Mutant(
+              "cursor_no_skip",
+              swap(
+                  "collector/index/CandidateQueue",
+                  "settled.forEach(stored::delete);",
+                  """
+                  try (var scan = stored.scan(Keys.of(WAITING), Keys.after(WAITING))) {
+                    while (scan.next()) {
+                      if (Keys.number(scan.key(), 1) <= position) { settled.add(scan.key()); }
+                    }
+                  }
+                  settled.forEach(stored::delete);
+                  """)));
+
+  /** The collector's part in sweeps. */
+  private static final List<Mutant> SEARCH =
+      List.of(
+          new Mutant(
+              "read_p",
+              drop("collector/reading/Reading", "replica.awaitPosition(view.position());")),
+          new Mutant("through_f", drop(WITNESS, "replica.awaitPosition(request.position());")),
+          new Mutant("used_check", swap(WITNESS, "watch.used.and(condemned)", "new IdSet()")),
+          new Mutant(
+              "report_reclaimed", swap(WITNESS, "watch.reclaimed.and(condemned)", "new IdSet()")),
+          new Mutant(
+              "propagate",
+              swap(RECLAMATION, "Search.reach(scout.with(view), unfit, members)", "unfit.copy()")),
+          new Mutant(
+              "leave_with_reach",
+              never("collector/search/LocalWalk", "!allVisited(referrers.inline())")),
+          new Mutant("suspect", drop("collector/sweep/Sweep", "suspect(suspects);")),
+          new Mutant(
+              "give_way",
+              // Ascending chunks cannot deadlock, so the mutant also takes them in any order.
+              swap(
+                  RECLAMATION,
+                  "IdSet chunk = rest.take(scout.limits().condemnIds());",
+                  "IdSet chunk = IdSet.of(rest.toArray()[replica.loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
+              swap(RECLAMATION, "waits <= QUICK_WAITS", "waits >= 0"),
+              swap(
+                  RECLAMATION,
+                  "case OLDER_HOLDS -> { return false; }",
+                  "case OLDER_HOLDS -> replica.loop().sleep(HELD_PAUSE_MS);")),
+          new Mutant(
+              "stop_at_lost",
+              never(ANCHOR, "row.lost() > horizon"),
+              // Each of these two shortcuts makes the rule redundant, so they go with it.
+              never(ANCHOR, "row.used() > horizon"),
+              swap(RECLAMATION, "reclamation.evidence.used()", "reclamation.evidence.spared()")),
+          new Mutant("stamp_age", swap("collector/search/Stamps", "stamp >= queuedAt", "true")));
+
+  /** Rules about time, disks and answers. */
+  private static final List<Mutant> OTHERS =
+      List.of(
+          new Mutant(
+              "recall_before_refusal",
+              swap(
+                  "database/gateway/Commits",
+                  "refusal = fresh == null ? null : e;",
+                  "if (fresh != null) { throw e; }")),
+          new Mutant(
+              "request_ids_saved",
+              drop("database/ledger/state/LedgerTable", "requests.restore(row.entries());")),
+          new Mutant(
+              "confirmed_leader",
+              swap(LEADER, "sequencer.confirm(); return newest;", "return newest;")),
+          new Mutant(
+              "monotonic_clock",
+              swap(
+                  "database/ledger/leader/Timekeeper",
+                  "long now = loop.millis();",
+                  "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
+          new Mutant("segment_fsync", drop("database/store/SegmentFiles", "file.sync();")),
+          new Mutant("punch_after_save", drop("database/store/Puncher", "replica.awaitSaved();")),
+          new Mutant("punch_fsync", drop("database/store/Puncher", "file.sync();")),
+          new Mutant(
+              "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
+          new Mutant(
+              "two_copies_before_cut",
+              swap(
+                  "database/placement/Truncation",
+                  "Heartbeat.Progress::durable",
+                  "Heartbeat.Progress::position"),
+              never("database/placement/Truncation", "needs >= last")),
+          new Mutant(
+              "silent_lag",
+              swap(
+                  "database/ledger/leader/StatusReport",
+                  "fresh ? reportedAtMs",
+                  "true ? reportedAtMs")));
+
+  static final List<Mutant> ALL =
+      Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, OTHERS).flatMap(List::stream).toList();
+
+  private Mutants() {}
+
+  private static Mutant usedOnlyIf(String rule, String condition) {
+    return new Mutant(
+        rule,
+        swap(INDEX, "beforeUse.accept(old);", "if (" + condition + ") { beforeUse.accept(old); }"),
+        swap(
+            INDEX,
+            "size, tid, row.lost()",
+            "size, (" + condition + ") ? tid : row.used(), row.lost()"));
+  }
+
+  private static Mutant.Edit swap(String file, String old, String replacement) {
+    return new Mutant.Edit(file, old, replacement);
+  }
+
+  private static Mutant.Edit never(String file, String condition) {
+    return swap(file, condition, "false");
+  }
+
+  private static Mutant.Edit drop(String file, String statement) {
+    return swap(file, statement, "");
+  }
+}

@@ -1,0 +1,116 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.CollectorRecord;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Outcome;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
+import winnow.runtime.Disk;
+import winnow.runtime.Host;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+import winnow.simulator.cluster.Node;
+
+/** Each kind of fault is planted by a forged record or on a disk, and the audit must find it. */
+class AuditStoriesTest {
+  private final Story story = new Story();
+  private final long parent = story.child(ROOT);
+  private final long child = story.child(parent);
+
+  @Test
+  void aMissedOrphanIsFoundAndHandedToTheCollector() {
+    story.order(new Order.Pause("to skip a candidate"));
+    story.runUntilFloorPasses(story.unlink(ROOT, parent));
+    story.fleet.dismissOracle();
+    forge(
+        new LedgerCalls.Submit(
+            new CollectorRecord.Cursor(
+                Ids.partition(parent, Story.PARTITIONS), story.oracle.position())));
+    story.order(new Order.Resume());
+    story.world.runFor(10_000);
+    assertThat(status().objectsReclaimed()).isZero();
+
+    assertThat(audit().missedOrphans()).isEqualTo(2);
+
+    story.world.runFor(10_000);
+    assertThat(status().objectsReclaimed()).isEqualTo(2);
+    assertThat(audit().missedOrphans()).isZero();
+  }
+
+  @Test
+  void aDanglingReferenceIsFoundAndPausesReclaiming() {
+    story.fleet.dismissOracle();
+    long condemned = step(0, new SweepStep.Condemn(0, IdSet.of(child)));
+    step(step(condemned, new SweepStep.Seal()), new SweepStep.Execute(0, 0));
+
+    assertThat(audit().danglingReferences()).isEqualTo(1);
+    assertThat(status().pauseReason()).contains("1 dangling references");
+  }
+
+  @Test
+  void anIndexThatLacksAReferrerIsFoundAndPausesReclaiming() {
+    story.fleet.dismissOracle();
+    story.order(new Order.Pause("so that no sweep acts on the wrong index"));
+    var lost = new CollectorRecord.Released(child, IdSet.of(parent));
+    forge(new LedgerCalls.Submit(new CollectorRecord.Release(List.of(lost), new long[0])));
+
+    assertThat(audit().indexMismatches()).isEqualTo(3);
+    assertThat(status().pauseReason()).contains("3 index mismatches");
+  }
+
+  @Test
+  void aStoreCopyThatDiffersFromTheOthersIsNamed() {
+    story.settle();
+    story.world.runFor(10_000);
+    Node store = story.fleet.node("store-2");
+    store.machine().kill();
+    store.machine().disk().tables("").forEach(path -> loseHeaders(store.machine().disk(), path));
+    store.start();
+    story.world.runFor(5_000);
+
+    AuditCalls.Findings findings = audit();
+
+    assertThat(findings.replicaMismatches()).isPositive();
+    assertThat(findings.examples()).allMatch(example -> example.contains("on store-2 differs"));
+  }
+
+  private static void loseHeaders(Disk disk, String path) {
+    try (KeyValues table = disk.openKeyValues(path);
+        KeyValueReader.Scan scan = table.scan(Keys.of('h'), Keys.after('h'))) {
+      while (scan.next()) {
+        table.write(List.of(new KeyValues.Change(scan.key(), null)));
+      }
+    }
+  }
+
+  private AuditCalls.Findings audit() {
+    return story.ask(story.client::unjudgedAudit);
+  }
+
+  private Status status() {
+    return forge(new Status.Get());
+  }
+
+  private long step(long previous, SweepStep.Step step) {
+    return ((Outcome.Accepted) forge(new SweepStep(1, previous, step))).tid();
+  }
+
+  private <R> R forge(Request<R> request) {
+    Host host = story.world.host("forger");
+    Loop loop = host.newLoop("forger");
+    String leader = story.fleet.quorum().leader().orElseThrow();
+    return story.world.call(loop, () -> host.network(loop).call(leader, request, 1_000).await());
+  }
+}
