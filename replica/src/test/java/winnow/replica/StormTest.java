@@ -3,6 +3,8 @@ package winnow.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,13 +39,14 @@ class StormTest {
     Scene scene = new Scene(seed, 4, 4, (int) (seed % 3));
     World world = scene.world;
     scene.stores.forEach(store -> world.machine(store).setSlowestOffload(200));
+    Set<String> harmed = new TreeSet<>();
     for (int round = 0; round < 6; round++) {
       world.wires().setWeather(world.random().nextBoolean() ? Weather.STORMY : Weather.CALM);
       String victim = scene.stores.get(world.random().nextInt(scene.stores.size()));
       MemoryDisk.Backup earlier = world.machine(victim).disk().backUp();
       scene.work(2_000);
       cutLog(scene);
-      strike(scene, victim, earlier);
+      strike(scene, victim, earlier, harmed);
       scene.work(world.random().nextInt(3_000));
       world.wires().heal();
       world.wires().setWeather(Weather.CALM);
@@ -52,19 +55,26 @@ class StormTest {
         scene.start(victim);
       }
       scene.assertAllCopiesRight();
+      // A copy that loses data repairs itself and ends up right, so the repair is what shows it.
+      assertThat(scene.stores)
+          .filteredOn(store -> scene.counter(store, "replicas_damaged") > 0)
+          .isSubsetOf(harmed);
     }
     return world.fingerprint();
   }
 
-  private static void strike(Scene scene, String victim, MemoryDisk.Backup earlier) {
+  private static void strike(
+      Scene scene, String victim, MemoryDisk.Backup earlier, Set<String> harmed) {
     Machine machine = scene.world.machine(victim);
     RandomGenerator random = scene.world.random();
     switch (random.nextInt(7)) {
       case 0 -> machine.crash();
       case 1 -> machine.disk().wipe();
       case 2 -> machine.disk().rollBack(earlier);
-      case 3 ->
-          machine.disk().tables("partitions").stream().limit(1).forEach(machine.disk()::damage);
+      case 3 -> {
+        harmed.add(victim);
+        machine.disk().tables("partitions").stream().limit(1).forEach(machine.disk()::damage);
+      }
       case 4 -> scene.world.wires().partition(List.of(victim), ScriptedLedger.MEMBERS);
       case 5 -> {
         machine.pause();
