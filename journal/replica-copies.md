@@ -29,5 +29,6 @@ page each. So:
   and keeps its data. That is the whole of the replicas' part in forced recovery.
 
 Five of these rules were removed in turn: the file fsync before a save, the fsync of a copied file, the pin, the topology's
-version and the `Diverged` check. Each removal failed one of the story tests. The random `StormTest` caught none, because a copy
+version and the `Diverged` check. Each removal failed one of the story tests. The random `StormTest` at first caught none, because a copy
 that finds itself damaged repairs itself from a peer and ends up right: self-repair hides faults from a test of the end state.
+It now fails on any damage that it did not plant, and catches both missing fsyncs at its first seed.
