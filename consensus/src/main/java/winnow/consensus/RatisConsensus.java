@@ -178,6 +178,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   private synchronized Optional<OpenLog> openLog(Place from, Events events) throws IOException {
     if (!closed) {
       log = new OpenLog(settings, folder, from, rule::admission, events);
+      notifyAll();
     }
     return Optional.ofNullable(log);
   }
@@ -185,6 +186,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   private synchronized boolean closeLog() throws IOException {
     OpenLog open = log;
     log = null;
+    notifyAll();
     if (open != null) {
       open.close();
     }
@@ -199,9 +201,32 @@ public final class RatisConsensus implements Consensus, Closeable {
     }
   }
 
+  /**
+   * Waits while the log is being opened: to its caller, Unavailable means that entries are gone.
+   */
   @Override
   public byte @Nullable [] read(long index) {
-    return log().read(index);
+    while (true) {
+      OpenLog open = awaitLog();
+      try {
+        return open.read(index);
+      } catch (Unavailable e) {
+        if (open.equals(log)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private synchronized OpenLog awaitLog() {
+    try {
+      while (log == null && !closed) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return log();
   }
 
   @Override

@@ -116,6 +116,17 @@ class ReplicationTest {
   }
 
   @Test
+  void aReadDuringTheStartDoesNotTakeTheEntryForCut() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      long index = members.node(0).placeOf(bytes("first")).index();
+      members.node(0).saveAndCut(-1);
+      members.stop(0);
+
+      assertThat(members.start(0).consensus.read(index)).isEqualTo(bytes("first"));
+    }
+  }
+
+  @Test
   void aMemberMovesToAnotherAddress() throws IOException {
     try (Members members = new Members(root, 3)) {
       members.startAll();
