@@ -10,6 +10,7 @@ import winnow.collector.purge.Purger;
 import winnow.collector.reading.Copies;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
+import winnow.collector.search.Stamps;
 import winnow.collector.sweep.Sweeper;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
@@ -31,11 +32,12 @@ final class IndexPartition implements PartitionState<Share> {
     History history = new History(replica);
     index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
-    SearchService.serve(replica, index);
+    Stamps stamps = new Stamps();
+    SearchService.serve(replica, index, stamps);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     Copies copies = new Copies(replica);
-    sweeper = new Sweeper(replica, index.queue(), copies, limits);
+    sweeper = new Sweeper(replica, index.queue(), copies, stamps, limits);
     purger = new Purger(replica, index, copies, limits);
   }
 

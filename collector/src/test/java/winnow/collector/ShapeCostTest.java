@@ -39,6 +39,19 @@ class ShapeCostTest {
   }
 
   @Test
+  void aBTreeWhoseLeavesAreChainedGoesInOneSweep() {
+    long[] ids = scene.plant(ROOT, SIZE, 10, false);
+    Scene.Edit edit = scene.edit();
+    for (int leaf = SIZE / 10 + 1; leaf < SIZE; leaf++) {
+      edit.link(ids[leaf - 1], ids[leaf]).link(ids[leaf], ids[leaf - 1]);
+    }
+    edit.commit();
+    detach(ids[0]);
+    assertCost(SIZE, 3.3 * SIZE);
+    assertThat(scene.counter("sweeps_executed")).isOne();
+  }
+
+  @Test
   void aMovedSubtreeIsNotEntered() {
     long[] home = scene.plant(ROOT, 5, 1, true);
     long oldHome = scene.plant(ROOT, 1, 1, true)[0];
@@ -77,15 +90,13 @@ class ShapeCostTest {
   }
 
   @Test
-  void aDeepLiveChainIsWalkedAboutOnceForAllItsCandidates() {
+  void partitionsShareTheirWalksUpADeepLiveChain() {
     long[] chain = scene.plant(ROOT, SIZE, 1, false);
-    for (int i = 1; i <= 20; i++) {
-      scene.edit().link(ROOT, chain[SIZE - i]).commit();
-    }
-    Scene.Edit edit = scene.edit();
-    IntStream.rangeClosed(1, 20).forEach(i -> edit.unlink(ROOT, chain[SIZE - i]));
-    edit.commit();
-    assertCost(0, 1.6 * SIZE);
+    long[] candidates =
+        IntStream.rangeClosed(1, 20).mapToLong(i -> chain[SIZE - i * 170]).toArray();
+    scene.edit().link(ROOT, candidates).commit();
+    detach(candidates);
+    assertCost(0, 0.6 * Scene.PARTITIONS * SIZE);
   }
 
   @Test

@@ -15,8 +15,16 @@ import winnow.runtime.Unavailable;
  * hardly touched. What is left out is queued when its dead referrers are released.
  */
 final class Extend {
+  static final long UNBOUNDED = Long.MAX_VALUE;
+
   /** Shared referents held at once, as a multiple of a sweep's candidates. */
   private static final int SHARED_BATCHES = 512;
+
+  /**
+   * This many shared referents that Confirm cannot decide are taken for a large component, and this
+   * many climbs in a row that find nothing dead, for a sign that there is none.
+   */
+  private static final int PATIENCE = 8;
 
   private final Scout scout;
   private final Findings findings;
@@ -27,6 +35,7 @@ final class Extend {
   private LongArrayList shared = new LongArrayList();
 
   private long rowsConfirmed;
+  private int vainClimbs;
 
   private Extend(Scout scout, Findings findings, long mostRows) {
     this.scout = scout;
@@ -89,9 +98,22 @@ final class Extend {
         return false;
       }
       scout.checkStillWanted();
-      Confirm.run(scout, findings, batch);
+      IdSet undecided = Confirm.run(scout, findings, batch);
+      if (mostRows == UNBOUNDED) {
+        undecided.forEach(this::climb);
+        likelyDead.removeAll(findings.members);
+      } else if (undecided.size() >= PATIENCE) {
+        return false;
+      }
     }
     return true;
+  }
+
+  /** Released one by one, the members of a component would each start a search of all of it. */
+  private void climb(long id) {
+    if (vainClimbs < PATIENCE && !findings.members.contains(id)) {
+      vainClimbs = Climb.run(scout, findings, id) == Climb.Verdict.DEAD ? 0 : vainClimbs + 1;
+    }
   }
 
   private boolean isOverBudget(long more) {

@@ -1,5 +1,7 @@
 package winnow.collector.search;
 
+import java.util.Set;
+import java.util.TreeSet;
 import winnow.model.IdSet;
 
 /** What a search has found so far. Every referrer of a member is a member. */
@@ -8,6 +10,9 @@ final class Findings {
 
   /** Objects that a walk stopped at because they were used after the horizon. */
   final IdSet suspects = new IdSet();
+
+  /** The partitions where long climbs have left claims. */
+  final Set<Integer> claimedIn = new TreeSet<>();
 
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();

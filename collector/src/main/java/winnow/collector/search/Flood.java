@@ -66,8 +66,13 @@ final class Flood {
     return rowsVisited;
   }
 
-  Set<Integer> partitionsAsked() {
-    return lanes.keySet();
+  /** The partitions where this flood may have left claims. */
+  Set<Integer> claimedIn() {
+    return claims() ? lanes.keySet() : Set.of();
+  }
+
+  private boolean claims() {
+    return along.isUpward() && rowsVisited > scout.limits().confirmRows();
   }
 
   /** In a fiber: all that these objects refer to. For use before the sweep condemns anything. */
@@ -150,7 +155,8 @@ final class Flood {
     int budget = (int) Math.min(Math.max(share, LEAST_BUDGET), scout.limits().followRows());
     IdSet leads = lane.leads.take(budget);
     IdSet ids = lane.pending.take(budget);
-    var walker = new SearchCalls.Walker(scout.sweep(), scout.startedAt());
+    var walker =
+        new SearchCalls.Walker(scout.sweep(), scout.startedAt(), scout.queuedAt(), claims());
     var request =
         new SearchCalls.Follow(
             partition, scout.view(), walker, along, lane.trail, leads, ids, budget);

@@ -15,6 +15,7 @@ import winnow.replica.Replica;
 final class LocalWalk {
   private final Replica replica;
   private final Reading reading;
+  private final Stamps stamps;
   private final SearchCalls.Follow request;
   private final Trails.Open trail;
   private final LongArrayList stack = new LongArrayList();
@@ -28,11 +29,18 @@ final class LocalWalk {
   private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
 
   private Halt halt = Halt.NONE;
+  private long stamp = Stamps.NONE;
   private int budget;
 
-  LocalWalk(Replica replica, Reading reading, SearchCalls.Follow request, Trails.Open trail) {
+  LocalWalk(
+      Replica replica,
+      Reading reading,
+      Stamps stamps,
+      SearchCalls.Follow request,
+      Trails.Open trail) {
     this.replica = replica;
     this.reading = reading;
+    this.stamps = stamps;
     this.request = request;
     this.trail = trail;
     budget = request.budget();
@@ -42,7 +50,7 @@ final class LocalWalk {
     request.leads().forEach(this::walkFrom);
     request.ids().forEach(this::walkFrom);
     if (halt == Halt.NONE
-        && request.along() == Along.REFERRERS
+        && request.along().isUpward()
         && trails.claimed(request.walker(), visited)) {
       halt = Halt.CLAIMED;
     }
@@ -55,6 +63,7 @@ final class LocalWalk {
     return new SearchCalls.Followed(
         trail.name(),
         halt,
+        halt == Halt.ROOT ? request.view().position() : stamp,
         visited,
         next.without(known),
         leads.without(known),
@@ -88,6 +97,11 @@ final class LocalWalk {
   }
 
   private void climb(long id) {
+    stamp = stamps.since(id, request.walker().queuedAt());
+    if (stamp != Stamps.NONE) {
+      halt = Halt.STAMPED;
+      return;
+    }
     Row row = reading.living(id);
     Anchor anchor = Anchor.of(row, request.view().horizon());
     if (row == null || anchor != Anchor.NONE) {

@@ -3,6 +3,7 @@ package winnow.collector.search;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -38,7 +39,13 @@ public record Scout(
     return id == Ids.ROOT ? view.position() : stamps.since(id, queuedAt);
   }
 
-  /** Notes a path to an object whose stamp is {@code reliedOn}. */
+  /** Tells the partitions of a path to an object whose stamp is {@code reliedOn}. */
+  void stamp(IdSet path, long reliedOn) {
+    long stamp = Math.min(view.position(), reliedOn);
+    copies.askEach(path, view, (partition, ids) -> new SearchCalls.Vouch(partition, ids, stamp));
+  }
+
+  /** Notes, for this copy alone, one object on such a path. */
   void stamp(long id, long reliedOn) {
     stamps.put(id, Math.min(view.position(), reliedOn));
   }

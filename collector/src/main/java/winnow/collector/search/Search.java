@@ -1,7 +1,5 @@
 package winnow.collector.search;
 
-import java.util.Set;
-import java.util.TreeSet;
 import winnow.model.IdSet;
 
 /**
@@ -9,9 +7,11 @@ import winnow.model.IdSet;
  * word alone. Every call waits, and throws {@link Unavailable} where something is unknown.
  */
 public final class Search {
+  /** Once so many of its candidates have met claims, the rest are likely to. */
+  private static final int MOST_PARKED = 3;
+
   private final Scout scout;
   private final Findings findings = new Findings();
-  private final Set<Integer> claimedIn = new TreeSet<>();
 
   public Search(Scout scout) {
     this.scout = scout;
@@ -37,16 +37,22 @@ public final class Search {
     IdSet parked = new IdSet();
     candidates.forEach(
         candidate -> {
-          if (!Climb.run(scout, findings, candidate, claimedIn)) {
+          if (parked.size() >= MOST_PARKED
+              || Climb.run(scout, findings, candidate) == Climb.Verdict.PARKED) {
             parked.add(candidate);
           }
         });
-    return parked;
+    return parked.without(findings.members);
   }
 
   /** Adds what dies with the members. Returns false if that takes more than {@code mostRows}. */
   public boolean extend(long mostRows) {
     return Extend.run(scout, findings, mostRows);
+  }
+
+  /** Adds what dies with the members, however much that is. */
+  public void extend() {
+    Extend.run(scout, findings, Extend.UNBOUNDED);
   }
 
   /** Those of {@code condemned} that {@code used} reaches, itself included. */
@@ -58,7 +64,7 @@ public final class Search {
 
   /** Lets younger sweeps walk where this one did. Claims that this misses run out by themselves. */
   public void dropClaims() {
-    for (int partition : claimedIn) {
+    for (int partition : findings.claimedIn) {
       var forget = new SearchCalls.Forget(partition, scout.sweep());
       scout.replica().loop().fork(() -> scout.copies().ask(forget, scout.view()).await());
     }

@@ -30,6 +30,9 @@ final class SearchCalls {
   /** Walks have found that each {@code hints[i]} leads from {@code ids[i]} to the root. */
   record RepairHints(int partition, long[] ids, long[] hints) implements Request<Request.Done> {}
 
+  /** The ids were reachable from the root at {@code stamp}. */
+  record Vouch(int partition, IdSet ids, long stamp) implements Request<Request.Done> {}
+
   /** Which edges a flood follows. */
   enum Along {
     /** Each row's lead, until an anchor. */
@@ -39,11 +42,20 @@ final class SearchCalls {
     /** Referents that only the dead refer to. */
     ORPHANS,
     /** Referents in the sweep's open set. */
-    CONDEMNED
+    CONDEMNED;
+
+    boolean isUpward() {
+      return this == HINTS || this == REFERRERS;
+    }
   }
 
-  /** A sweep's name, and its age: the lower {@code (startedAt, sweep)} is the older. */
-  record Walker(long sweep, long startedAt) {
+  /**
+   * The sweep that floods. The lower {@code (startedAt, sweep)} is the older.
+   *
+   * @param queuedAt the oldest stamp that it can rely on
+   * @param claims whether it has come so far that younger walks should leave its trail to it
+   */
+  record Walker(long sweep, long startedAt, long queuedAt, boolean claims) {
     boolean olderThan(Walker other) {
       return startedAt != other.startedAt ? startedAt < other.startedAt : sweep < other.sweep;
     }
@@ -69,6 +81,7 @@ final class SearchCalls {
   enum Halt {
     NONE,
     ROOT,
+    STAMPED,
     /** Any other anchor. */
     KEPT,
     /** An older sweep is walking the same objects. */
@@ -78,6 +91,7 @@ final class SearchCalls {
   /**
    * What a partition found.
    *
+   * @param stamp if it came to the root or to a stamp: when that was reachable
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the referents of {@code visited}. Along orphans: the referrers
@@ -87,6 +101,7 @@ final class SearchCalls {
   record Followed(
       long trail,
       Halt halt,
+      long stamp,
       IdSet visited,
       IdSet next,
       IdSet leads,

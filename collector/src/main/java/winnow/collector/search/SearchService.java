@@ -25,21 +25,24 @@ public final class SearchService {
 
   private final Replica replica;
   private final Index index;
+  private final Stamps stamps;
   private final Trails trails;
 
-  private SearchService(Replica replica, Index index) {
+  private SearchService(Replica replica, Index index, Stamps stamps) {
+    this.stamps = stamps;
     this.replica = replica;
     this.index = index;
     trails = new Trails(replica.loop());
   }
 
-  public static void serve(Replica replica, Index index) {
-    SearchService service = new SearchService(replica, index);
+  public static void serve(Replica replica, Index index, Stamps stamps) {
+    SearchService service = new SearchService(replica, index, stamps);
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(SearchCalls.Read.class, partition, service::read);
     network.serve(SearchCalls.Follow.class, partition, service::follow);
     network.serve(SearchCalls.RepairHints.class, partition, service::repair);
+    network.serve(SearchCalls.Vouch.class, partition, service::vouch);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
   }
@@ -82,13 +85,18 @@ public final class SearchService {
 
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
-    return new LocalWalk(replica, reading, request, trails.open(request)).run(trails);
+    return new LocalWalk(replica, reading, stamps, request, trails.open(request)).run(trails);
   }
 
   private Request.Done repair(SearchCalls.RepairHints request) {
     for (int i = 0; i < request.ids().length; i++) {
       index.repairHint(request.ids()[i], request.hints()[i]);
     }
+    return new Request.Done();
+  }
+
+  private Request.Done vouch(SearchCalls.Vouch request) {
+    stamps.putAll(request.ids(), request.stamp());
     return new Request.Done();
   }
 

@@ -18,12 +18,11 @@ final class Trails {
   private static final class Trail {
     final SearchCalls.Walker walker;
     final IdSet visited = new IdSet();
-    final boolean claims;
+    boolean claims;
     long lastUsedMs;
 
     Trail(SearchCalls.Follow request) {
       walker = request.walker();
-      claims = request.along() == SearchCalls.Along.REFERRERS;
     }
   }
 
@@ -41,6 +40,7 @@ final class Trails {
     Trail trail =
         Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
     trail.lastUsedMs = loop.millis();
+    trail.claims = request.walker().claims();
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
     return new Open(name, trail.visited);

@@ -17,11 +17,13 @@ final class Sweep {
 
   private final Scout scout;
   private final Job job;
+  private final IdSet candidates;
   private final Search search;
 
   Sweep(Scout scout, Job job) {
     this.scout = scout;
     this.job = job;
+    candidates = job.candidates().without(scout.replica().reclaimed().among(job.candidates()));
     search = new Search(scout);
   }
 
@@ -40,7 +42,7 @@ final class Sweep {
 
   private List<Job> quickly() {
     boolean alone = job.candidates().size() == 1;
-    IdSet undecided = search.confirm(job.candidates());
+    IdSet undecided = search.confirm(candidates);
     if (!search.extend(scout.limits().quickRows())) {
       return alone ? List.of(job.thoroughly(job.candidates())) : job.split();
     }
@@ -52,9 +54,9 @@ final class Sweep {
 
   private List<Job> thoroughly() {
     count("sweeps_thorough", 1);
-    IdSet parked = search.climb(job.candidates());
+    IdSet parked = search.climb(candidates);
     count("candidates_parked", parked.size());
-    search.extend(Long.MAX_VALUE);
+    search.extend();
     if (!settle(parked)) {
       return List.of(job.later(job.candidates()));
     }
@@ -64,7 +66,7 @@ final class Sweep {
   /** Returns false if another sweep is in the way. */
   private boolean settle(IdSet unsettled) {
     IdSet suspects = search.suspects();
-    long kept = job.candidates().without(search.members()).without(unsettled).size();
+    long kept = candidates.without(search.members()).without(unsettled).size();
     if (!search.members().isEmpty() && !Reclamation.run(scout, search.members(), suspects)) {
       count("sweeps_blocked", 1);
       return false;

@@ -34,13 +34,15 @@ public final class Sweeper {
   private final Copies copies;
   private final Limits limits;
   private final long gatherMs;
-  private final Stamps stamps = new Stamps();
+  private final Stamps stamps;
   private final Backlog backlog;
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private int tasks;
 
-  public Sweeper(Replica replica, CandidateQueue queue, Copies copies, Limits limits) {
+  public Sweeper(
+      Replica replica, CandidateQueue queue, Copies copies, Stamps stamps, Limits limits) {
+    this.stamps = stamps;
     this.replica = replica;
     this.queue = queue;
     this.copies = copies;
