@@ -33,8 +33,12 @@ final class Audit {
     this.cluster = cluster;
   }
 
-  /** In a fiber. Throws Unavailable if a copy that it relies on goes away. */
-  AuditCalls.Findings run() {
+  /**
+   * In a fiber. Throws Unavailable if a copy that it relies on goes away.
+   *
+   * @param newIndex whether the index has just been built, and so is expected to miss old orphans
+   */
+  AuditCalls.Findings run(boolean newIndex) {
     try (Panel panel = new Panel(loop, network, cluster.topology(), submit(new Notice.Marker()))) {
       Comparison comparison = new Comparison(loop, panel);
       Mark mark = new Mark(loop, panel.marker(), comparison.soundStores());
@@ -48,7 +52,9 @@ final class Audit {
       List<String> examples =
           Stream.of(
                   describe("references lead to objects that do not exist: ", mark.missing()),
-                  describe("orphans that the collector would never have found: ", missed),
+                  describe(
+                      "orphans that the collector would never have found: ",
+                      newIndex ? new IdSet() : missed),
                   comparison.replicaMismatches(),
                   comparison.indexMismatches())
               .flatMap(List::stream)

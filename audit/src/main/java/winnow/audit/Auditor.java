@@ -5,8 +5,6 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.Member;
-import winnow.model.Role;
-import winnow.model.Topology;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
@@ -23,6 +21,8 @@ public final class Auditor {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
   private static final long CHECK_SCHEDULE_MS = 600_000;
   private static final long KEEP_RESULT_MS = 60_000;
+  private static final long REBUILD_PATIENCE_MS = 600_000;
+  private static final long REBUILD_POLL_MS = 250;
 
   private final Loop loop;
   private final Cluster cluster;
@@ -32,16 +32,22 @@ public final class Auditor {
   private boolean newestStarted = true;
 
   /** Call on {@code loop}. */
-  public static void start(Loop loop, Network network, Cluster cluster, Member self) {
+  public static Auditor start(Loop loop, Network network, Cluster cluster, Member self) {
     Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster));
     network.serve(AuditCalls.Poll.class, auditor::poll);
     loop.repeat(CHECK_SCHEDULE_MS, () -> auditor.runIfDue(self));
+    return auditor;
   }
 
   private Auditor(Loop loop, Cluster cluster, Audit audit) {
     this.loop = loop;
     this.cluster = cluster;
     this.audit = audit;
+  }
+
+  /** In a fiber: checks an index that has just been built, and queues the garbage that it holds. */
+  public void seed() {
+    LOG.info("audit of the new index: {}", audit.run(true));
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {
@@ -57,12 +63,7 @@ public final class Auditor {
   }
 
   private void runIfDue(Member self) {
-    boolean first =
-        cluster.topology().nodes(Role.COLLECTOR).stream()
-            .filter(Topology.Node::up)
-            .limit(1)
-            .anyMatch(node -> node.member().name().equals(self.name()));
-    if (first
+    if (cluster.topology().isFirstUp(self)
         && newest.isDone()
         && cluster.askLedger(new LedgerCalls.GetNewest()).sinceAuditMs() >= SCHEDULE_MS) {
       enqueue().await();
@@ -87,12 +88,23 @@ public final class Auditor {
 
   private AuditCalls.Progress run() {
     try {
-      AuditCalls.Findings findings = audit.run();
+      awaitIndex();
+      AuditCalls.Findings findings = audit.run(false);
       LOG.info("audit: {}", findings);
       return findings;
     } catch (Unavailable e) {
       LOG.warn("the audit did not finish: {}", e.getMessage());
       return new AuditCalls.Failed(e.getMessage());
+    }
+  }
+
+  private void awaitIndex() {
+    long deadline = loop.millis() + REBUILD_PATIENCE_MS;
+    while (cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()) {
+      if (loop.millis() > deadline) {
+        throw new Unavailable("the index is still being built; status says when it is done");
+      }
+      loop.sleep(REBUILD_POLL_MS);
     }
   }
 }

@@ -6,10 +6,10 @@ import winnow.model.message.Request;
 
 /**
  * What the auditor asks of replicas, each about the checkpoint at {@code marker}. Scans come in
- * slices: a reply's {@code next} is the {@code from} of the next request, or {@link #END}.
+ * slices: a reply's {@code next} is the {@code from} of the next request, or {@link
+ * winnow.replica.Slices#END}.
  */
 final class Calls {
-  static final long END = -1;
 
   private Calls() {}
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Role;
+import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -82,7 +83,7 @@ final class Comparison {
 
   private Calls.StoreSums sumStore(Witness copy) {
     Calls.StoreSums total = new Calls.StoreSums(0, 0, 0, 0, new long[panel.partitions()]);
-    while (total.next() != Calls.END) {
+    while (total.next() != Slices.END) {
       Calls.StoreSums slice =
           copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), total.next()));
       add(total.edges(), slice.edges());
@@ -100,7 +101,7 @@ final class Comparison {
   private IndexTotals sumIndex(Witness copy) {
     long rows = 0;
     long edges = 0;
-    for (long from = 0; from != Calls.END; ) {
+    for (long from = 0; from != Slices.END; ) {
       Calls.IndexSums slice = copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from));
       rows += slice.rows();
       edges += slice.edges();

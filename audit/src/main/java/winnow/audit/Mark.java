@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import winnow.model.IdSet;
+import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -68,7 +69,7 @@ final class Mark {
                 partition ->
                     loop.fork(
                         () -> {
-                          for (long from = 0; from != Calls.END; ) {
+                          for (long from = 0; from != Slices.END; ) {
                             Calls.Unmarked slice =
                                 partition.store.ask(
                                     new Calls.GetUnmarked(

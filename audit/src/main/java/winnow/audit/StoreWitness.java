@@ -11,6 +11,7 @@ import winnow.model.ReferenceDiff;
 import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
+import winnow.replica.Slices;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
@@ -59,7 +60,8 @@ public final class StoreWitness {
 
   private Request.Done keep(Calls.Keep request) {
     marking(request.marker());
-    return slices.keep(request);
+    replica.checkpoint(request.marker());
+    return new Request.Done();
   }
 
   private Calls.StoreSums sum(Calls.SumStore request) {

@@ -3,13 +3,16 @@ package winnow.collector;
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
 import winnow.collector.index.FrozenIndex;
+import winnow.collector.index.IndexBuilder;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
 import winnow.model.view.IndexView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.Rows;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {
@@ -45,5 +48,15 @@ public final class IndexKind implements ReplicaKind<Share> {
   @Override
   public PartitionState<Share> open(Replica replica) {
     return new IndexPartition(replica, limits);
+  }
+
+  @Override
+  public boolean isOutdatedBy(Notice notice) {
+    return notice instanceof Notice.Base || notice instanceof Notice.Rebuild;
+  }
+
+  @Override
+  public Builder builder(Rows rows, long marker) {
+    return new IndexBuilder(rows, marker, limits);
   }
 }

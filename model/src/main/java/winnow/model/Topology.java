@@ -44,4 +44,12 @@ public record Topology(
   public Topology withVersion(long tid) {
     return new Topology(tid, partitions, nodes, stores, collectors);
   }
+
+  /** Whether the node is the first of its role that is up, which gives it the role's chores. */
+  public boolean isFirstUp(Member member) {
+    return nodes(member.role()).stream()
+        .filter(Node::up)
+        .limit(1)
+        .anyMatch(node -> node.member().name().equals(member.name()));
+  }
 }

@@ -3,9 +3,11 @@ package winnow.node;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.Rows;
 
 /** A kind of replica with more services on each copy, from modules that the kind may not know. */
 record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements ReplicaKind<S> {
@@ -29,5 +31,15 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
     PartitionState<S> state = kind.open(replica);
     attach.accept(replica);
     return state;
+  }
+
+  @Override
+  public boolean isOutdatedBy(Notice notice) {
+    return kind.isOutdatedBy(notice);
+  }
+
+  @Override
+  public Builder builder(Rows rows, long marker) {
+    return kind.builder(rows, marker);
   }
 }

@@ -7,6 +7,8 @@ import winnow.audit.Auditor;
 import winnow.audit.IndexWitness;
 import winnow.audit.StoreWitness;
 import winnow.collector.IndexKind;
+import winnow.collector.bootstrap.Bootstrap;
+import winnow.collector.bootstrap.GraphSender;
 import winnow.collector.index.Limits;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
@@ -15,6 +17,7 @@ import winnow.database.ledger.Founding;
 import winnow.database.ledger.LedgerMember;
 import winnow.database.store.StoreKind;
 import winnow.model.message.Heartbeat;
+import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.Peers;
 import winnow.replica.ReplicaKind;
@@ -61,7 +64,12 @@ public final class Roles {
     Replicas.start(
         host,
         new Membership(host, peers),
-        new Extended<>(new StoreKind(), replica -> StoreWitness.attach(replica, StoreKind::view)));
+        new Extended<>(
+            new StoreKind(),
+            replica -> {
+              StoreWitness.attach(replica, StoreKind::view);
+              GraphSender.attach(replica, StoreKind::view);
+            }));
   }
 
   public static void startCollector(Host host, Peers peers) {
@@ -78,7 +86,12 @@ public final class Roles {
             new IndexKind(limits), replica -> IndexWitness.attach(replica, IndexKind::view)));
     Loop loop = host.newLoop("audit");
     loop.execute(
-        () -> Auditor.start(loop, host.network(loop), membership.cluster(loop), peers.self()));
+        () -> {
+          Network network = host.network(loop);
+          Cluster cluster = membership.cluster(loop);
+          Auditor auditor = Auditor.start(loop, network, cluster, peers.self());
+          Bootstrap.watch(loop, network, cluster, peers.self(), auditor::seed);
+        });
   }
 
   /** Returns one database for each of the host's lanes. */

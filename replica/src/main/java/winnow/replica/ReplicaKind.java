@@ -2,6 +2,8 @@ package winnow.replica;
 
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
+import winnow.runtime.Unavailable;
 
 /**
  * Stores or index replicas: how the log is divided among their partitions, and what applies it.
@@ -28,4 +30,22 @@ public interface ReplicaKind<S> {
    * Opens the state on whatever rows the replica has, starts its fibers and serves its requests.
    */
   PartitionState<S> open(Replica replica);
+
+  /** Whether no copy may apply this notice: it must come from a peer or be built afresh instead. */
+  default boolean isOutdatedBy(Notice notice) {
+    return false;
+  }
+
+  /** Builds a copy as of {@code marker} on empty rows, for a kind that can be outdated. */
+  default Builder builder(Rows rows, long marker) {
+    throw new Unavailable("a " + role().word() + " cannot be built from parts");
+  }
+
+  /** Takes the parts of {@link RefillCalls.Add}. No call may wait. */
+  interface Builder {
+    void add(byte[] part);
+
+    /** Puts all that is cached into the rows. */
+    void flush();
+  }
 }

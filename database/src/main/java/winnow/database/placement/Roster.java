@@ -87,11 +87,15 @@ public final class Roster {
     return heard == null ? null : heard.replicas().get(partition);
   }
 
+  public boolean serves(String name, int partition) {
+    Progress progress = progress(name, partition);
+    return progress != null && progress.serving() && isUp(name);
+  }
+
   public boolean caughtUp(String name, int partition, long clockMs) {
     Progress progress = progress(name, partition);
     return progress != null
-        && isUp(name)
-        && progress.serving()
+        && serves(name, partition)
         && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
   }
 

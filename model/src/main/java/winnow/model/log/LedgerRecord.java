@@ -47,4 +47,12 @@ public sealed interface LedgerRecord extends LogRecord {
    */
   @Tag(60)
   record Epoch(long aboveTid, long nextId) implements LedgerRecord {}
+
+  /** The index must be built from the stores. Sweeps are refused until it has been. */
+  @Tag(49)
+  record WantRebuild(String reason) implements LedgerRecord {}
+
+  /** The index that was begun at {@code marker} is whole, and its garbage is queued. */
+  @Tag(50)
+  record Rebuilt(long marker) implements LedgerRecord {}
 }

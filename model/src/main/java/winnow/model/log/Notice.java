@@ -49,4 +49,11 @@ public sealed interface Notice extends LogRecord {
    */
   @Tag(19)
   record Base(long nextId, long[] objects) implements Notice {}
+
+  /**
+   * A {@link Marker} from which the index is built afresh. It ends every open sweep, and no older
+   * index copy may pass it.
+   */
+  @Tag(16)
+  record Rebuild() implements Notice {}
 }

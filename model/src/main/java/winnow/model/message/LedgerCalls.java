@@ -8,8 +8,8 @@ public final class LedgerCalls {
   private LedgerCalls() {}
 
   /**
-   * Appends a {@link CollectorRecord}, a Marker, a Pause or an Audited. A repeated request may
-   * append it again.
+   * Appends a {@link CollectorRecord}, a Pause, or a record of the audit or of bootstrap. A
+   * repeated request may append it again.
    */
   public record Submit(LogRecord record) implements Request<Outcome> {}
 
@@ -24,6 +24,8 @@ public final class LedgerCalls {
    * @param nextId the lowest id that has not been handed out
    * @param analysed every index partition has been seen at this position
    * @param sinceAuditMs how long ago, on the log's clock, the last audit ended
+   * @param rebuilding whether the index has yet to be built from the stores
+   * @param rebuildMarker where the present attempt at that began, or 0
    */
   public record Newest(
       long position,
@@ -31,7 +33,9 @@ public final class LedgerCalls {
       long oldestSnapshot,
       long nextId,
       long analysed,
-      long sinceAuditMs) {}
+      long sinceAuditMs,
+      boolean rebuilding,
+      long rebuildMarker) {}
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
   public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}

@@ -36,4 +36,8 @@ public sealed interface Order {
   /** Moves a node's partitions elsewhere, and forgets the node once it is empty and stopped. */
   @Tag(7)
   record Drain(String node) implements Order {}
+
+  /** Builds the index afresh from the stores. */
+  @Tag(8)
+  record Rebuild() implements Order {}
 }

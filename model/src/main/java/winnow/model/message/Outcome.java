@@ -25,6 +25,8 @@ public sealed interface Outcome {
     HORIZON_ABOVE_FLOOR,
     PAUSED,
     /** The set is past the sweep limit: renew, and send the Seal again later. */
-    AWAITS_APPROVAL
+    AWAITS_APPROVAL,
+    /** A Rebuild was submitted, and none is wanted. */
+    NOT_WANTED
   }
 }

@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
@@ -18,12 +19,15 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private final ReclaimedIds reclaimed;
 
   private final LongConsumer onMarker;
+  private final Predicate<Notice> outdates;
   private @Nullable PartitionState<S> state;
   private long position;
   private Notice.Tick time;
   private boolean paused;
+  private boolean outdated;
 
-  Applier(Rows rows, Bookmark bookmark, LongConsumer onMarker) {
+  Applier(Rows rows, Bookmark bookmark, LongConsumer onMarker, Predicate<Notice> outdates) {
+    this.outdates = outdates;
     this.rows = rows;
     this.sweeps = new OpenSweeps(rows);
     this.reclaimed = new ReclaimedIds(rows, sweeps);
@@ -54,23 +58,36 @@ final class Applier<S> implements Pieces.Receiver<S> {
     return reclaimed;
   }
 
+  /** Whether it has met a notice that it may not pass. It ignores the log from there on. */
+  boolean isOutdated() {
+    return outdated;
+  }
+
   long settledMs() {
     return state().settledMs();
   }
 
   /** The log holds nothing more for this partition up to {@code tid}. */
   void skipTo(long tid) {
-    position = Math.max(position, tid);
+    if (!outdated) {
+      position = Math.max(position, tid);
+    }
   }
 
   @Override
   public void share(long tid, S share) {
+    if (outdated) {
+      return;
+    }
     position = tid;
     state().apply(tid, share);
   }
 
   @Override
   public void sweep(long tid, SweepRecord record) {
+    if (outdated) {
+      return;
+    }
     position = tid;
     switch (record) {
       case SweepRecord.Condemn _, SweepRecord.Spare _ -> sweeps.add(tid, record);
@@ -88,10 +105,15 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   @Override
   public void notice(long tid, Notice notice) {
+    if (outdated || outdates.test(notice)) {
+      skipTo(tid - 1);
+      outdated = true;
+      return;
+    }
     position = tid;
     switch (notice) {
       case Notice.Tick tick -> time = tick;
-      case Notice.NewLeader _ -> sweeps.endAll(rows);
+      case Notice.NewLeader _, Notice.Rebuild _ -> sweeps.endAll(rows);
       case Notice.Pause _ -> {
         sweeps.endAll(rows);
         paused = true;
@@ -100,7 +122,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
       case Notice.Genesis _, Notice.Marker _, Notice.Loading _, Notice.Base _ -> {}
     }
     state().notice(tid, notice);
-    if (notice instanceof Notice.Marker) {
+    if (notice instanceof Notice.Marker || notice instanceof Notice.Rebuild) {
       onMarker.accept(tid);
     }
   }

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.message.Heartbeat;
+import winnow.replica.RefillCalls;
 import winnow.replica.partition.LocalReplica.Stop;
 import winnow.replica.partition.Siblings.Sibling;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
+import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
 /**
@@ -35,6 +37,7 @@ final class Keeper<S> {
   private final int partition;
   private final Siblings siblings;
   private @Nullable LocalReplica<S> replica;
+  private @Nullable Refill refill;
   private long placedAt;
   private long position;
   private boolean damaged;
@@ -51,7 +54,11 @@ final class Keeper<S> {
     Keeper<S> keeper = new Keeper<>(lane, partition);
     keeper.loop.spawn(
         () -> {
+          Network.Binding refills =
+              lane.network().serve(RefillCalls.Begin.class, partition, keeper::beginRefill);
           keeper.run();
+          keeper.abandonRefill();
+          refills.close();
           onDeleted.run();
         });
     return keeper;
@@ -137,6 +144,7 @@ final class Keeper<S> {
     }
     replica = running;
     review();
+    stopForRefill();
     running.loop().spawn(() -> tidyUp(running, opened));
     Stop reason = running.run();
     replica = null;
@@ -162,6 +170,10 @@ final class Keeper<S> {
   /** A new generation from a peer, or null if there is none to be had for now. */
   private Folder.@Nullable Opened replace(Stop reason) {
     for (int look = 0; look < LOOKS_FOR_A_PEER && belongsHere(); look++) {
+      Folder.Opened refilled = runRefill();
+      if (refilled != null) {
+        return refilled;
+      }
       try {
         return lane.inCopyTurn(() -> copyFromPeer(reason));
       } catch (Unavailable e) {
@@ -175,6 +187,55 @@ final class Keeper<S> {
       loop.sleep(RETRY_MS);
     }
     return null;
+  }
+
+  /** Only a copy that has been rebuilt is ever at or past the marker. */
+  private RefillCalls.Session beginRefill(RefillCalls.Begin request) {
+    long reached =
+        Math.max(
+            replica == null ? position : replica.position(),
+            refill == null ? 0 : refill.marker() - 1);
+    if (reached >= request.marker()) {
+      throw new Unavailable("this copy of partition " + partition + " is past that marker");
+    }
+    if (refill == null || refill.marker() < request.marker()) {
+      abandonRefill();
+      refill = new Refill(lane, partition, request.marker());
+    }
+    Refill wanted = refill;
+    stopForRefill();
+    return wanted.awaitSession();
+  }
+
+  private void stopForRefill() {
+    if (refill != null && replica != null) {
+      if (replica.position() < refill.marker()) {
+        replica.stop(Stop.OUTDATED);
+      } else {
+        abandonRefill();
+      }
+    }
+  }
+
+  private void abandonRefill() {
+    if (refill != null) {
+      refill.abandon();
+      refill = null;
+    }
+  }
+
+  private Folder.@Nullable Opened runRefill() {
+    Refill running = refill;
+    if (running == null) {
+      return null;
+    }
+    reportNotServing(running.marker());
+    Folder.Opened built = running.run(placedAt);
+    if (running.equals(refill)) {
+      refill = null;
+    }
+    damaged &= built == null;
+    return built;
   }
 
   private Folder.Opened copyFromPeer(Stop reason) {
@@ -193,6 +254,7 @@ final class Keeper<S> {
     List<Sibling> peers = new ArrayList<>(siblings.serving());
     Collections.shuffle(peers, loop.random());
     return peers.stream()
+        .filter(peer -> reason != Stop.OUTDATED || peer.standing().position() > position)
         .filter(peer -> reason != Stop.DAMAGED || !peer.standing().damaged())
         .min(Comparator.comparing(peer -> peer.standing().damaged()));
   }

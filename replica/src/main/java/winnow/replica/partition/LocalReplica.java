@@ -35,6 +35,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     DAMAGED,
     BEHIND_THE_LOG,
     DIVERGED,
+    OUTDATED,
     TAKEN_AWAY
   }
 
@@ -66,7 +67,10 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
     this.applier =
         new Applier<>(
-            rows, opened.bookmark(), marker -> checkpoints.addIfAbsent(marker, saver::snapshot));
+            rows,
+            opened.bookmark(),
+            marker -> checkpoints.addIfAbsent(marker, saver::snapshot),
+            lane.kind()::isOutdatedBy);
 
     this.waiters = new PositionWaiters(scope);
     this.copies = new CopySource(this, saver);
@@ -80,6 +84,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
           scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
           copies.serve();
           doChores();
+          Refill.serveStarts(this);
           lane.follow(this);
         });
     Stop reason = stopped.await();
@@ -115,7 +120,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
           lane.pieces().deliver(records.pieces(), partition(), position(), applier);
           applier.skipTo(records.through());
           waiters.reached(position());
-          if (position() == records.through()) {
+          if (applier.isOutdated()) {
+            stop(Stop.OUTDATED);
+          } else if (position() == records.through()) {
             confirmed = true;
             behind = stillBehind;
             if (!behind) {

@@ -119,6 +119,7 @@ public final class Leader {
     every(Heartbeat.INTERVAL_MS, () -> admission.observe(steward.storeLagMs(), steward.fullNode()));
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
+    every(CUT_EVERY_MS, steward::watchForLostIndex);
   }
 
   public Sequencer sequencer() {
@@ -173,10 +174,14 @@ public final class Leader {
     if (request.record() instanceof Notice.Marker) {
       admission.refuseWhileImporting();
     }
+    if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
+      return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
+    }
     Sequencer.Appended appended =
         switch (request.record()) {
+          case Notice.Rebuild _ -> sweeps.rebuild();
           case Notice.Pause pause -> sweeps.pause(pause);
-          case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _ ->
+          case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _, LedgerRecord.Rebuilt _ ->
               sequencer.append(request.record());
           default ->
               throw new Unavailable(

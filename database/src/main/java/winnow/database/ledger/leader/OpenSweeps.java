@@ -74,7 +74,7 @@ final class OpenSweeps {
 
   Outcome step(SweepStep request) {
     Sweep sweep = open.get(request.sweep());
-    if (paused) {
+    if (paused || state.rebuild().wanted()) {
       return new Outcome.Refused(Reason.PAUSED);
     }
     if (sweep == null
@@ -136,6 +136,11 @@ final class OpenSweeps {
     paused = true;
     closeAll();
     return sequencer.append(pause);
+  }
+
+  Sequencer.Appended rebuild() {
+    closeAll();
+    return sequencer.append(new Notice.Rebuild());
   }
 
   Sequencer.Appended resume() {

@@ -50,6 +50,11 @@ final class Orders {
               sweeps.approve(approve.sweep())
                   ? DONE
                   : "no sweep " + approve.sweep() + " is open; status lists those that are";
+          case Order.Rebuild _ ->
+              state.lastImport().open()
+                  ? "an import is under way; the index is built when it ends"
+                  : done(
+                      sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
           case Order.Drain drain -> steward.drain(drain.node());
         });
   }

@@ -85,6 +85,9 @@ final class StatusReport {
   }
 
   private void findUnhealthy() {
+    if (state.rebuild().wanted()) {
+      blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
+    }
     List<Heartbeat> up = roster.up();
     note(
         "ledger members that are down or not yet proven",
@@ -154,7 +157,7 @@ final class StatusReport {
         partitions(
             partition ->
                 topology.copies(Role.COLLECTOR, partition).stream()
-                    .noneMatch(copy -> serves(copy.member().name(), partition))));
+                    .noneMatch(copy -> roster.serves(copy.member().name(), partition))));
     note(
         "index partitions with work that is over 10 s late",
         partitions(
@@ -167,11 +170,6 @@ final class StatusReport {
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
     }
-  }
-
-  private boolean serves(String node, int partition) {
-    Progress progress = roster.progress(node, partition);
-    return progress != null && progress.serving() && roster.isUp(node);
   }
 
   private Stream<String> partitions(java.util.function.IntPredicate test) {

@@ -1,7 +1,10 @@
 package winnow.database.ledger.leader;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 import winnow.database.ledger.Founding;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Planner;
@@ -17,11 +20,15 @@ import winnow.runtime.Promise;
 
 /** Turns what the nodes report into records: the topology, the log's cut, the index's progress. */
 final class Steward {
+  /** How many checks in a row, a second apart, must find an index partition lost. */
+  private static final int CHECKS_UNTIL_LOST = 15;
+
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Roster roster;
   private final Planner planner;
   private Promise<Boolean> placing = Promise.of(true);
+  private int checksWithLostIndex;
 
   Steward(Sequencer sequencer, LedgerState state, Roster roster, Founding founding) {
     this.sequencer = sequencer;
@@ -72,6 +79,40 @@ final class Steward {
     sequencer.confirm();
   }
 
+  /** In a fiber. Asks for a rebuild if some index partition can neither replay nor copy a peer. */
+  void watchForLostIndex() {
+    OptionalInt lost =
+        IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).findFirst();
+    checksWithLostIndex = lost.isPresent() ? checksWithLostIndex + 1 : 0;
+    LedgerState.Rebuild rebuild = state.rebuild();
+    // Copies that are being built do not serve either; once built, they may be lost again.
+    if (checksWithLostIndex >= CHECKS_UNTIL_LOST
+        && !state.lastImport().open()
+        && (!rebuild.wanted()
+            || (rebuild.marker() != 0 && state.analysed().position() >= rebuild.marker()))) {
+      checksWithLostIndex = 0;
+      sequencer
+          .append(
+              new LedgerRecord.WantRebuild(
+                  "no copy of index partition " + lost.getAsInt() + " is left"))
+          .await();
+    }
+  }
+
+  private boolean isIndexLost(int partition) {
+    List<String> holders =
+        state.topology().copies(Role.COLLECTOR, partition).stream()
+            .map(node -> node.member().name())
+            .toList();
+    return holders.stream().anyMatch(roster::isUp)
+        && holders.stream()
+            .allMatch(
+                name ->
+                    roster.isUp(name)
+                        ? !roster.serves(name, partition)
+                        : roster.silentMs(name) >= Planner.DEAD_MS);
+  }
+
   /** A node that holds commits and is down to its reserve of disk, or nothing. */
   String fullNode() {
     return roster.up().stream()
@@ -94,7 +135,7 @@ final class Steward {
       for (Topology.Node node : state.topology().copies(Role.STORE, partition)) {
         String name = node.member().name();
         Progress progress = roster.progress(name, partition);
-        if (progress != null && progress.serving() && roster.isUp(name)) {
+        if (progress != null && roster.serves(name, partition)) {
           clocks.add(progress.clockMs() + roster.silentMs(name));
         }
       }

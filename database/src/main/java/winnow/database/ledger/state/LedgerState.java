@@ -30,7 +30,17 @@ public final class LedgerState {
   /** The import that began at {@code tid}, which is 0 if none ever did. */
   public record Import(long load, long tid, boolean open) {}
 
+  /** Why the index must be built from the stores, or nothing; and the marker of the attempt. */
+  public record Rebuild(String reason, long marker) {
+    static final Rebuild NONE = new Rebuild("", 0);
+
+    public boolean wanted() {
+      return !reason.isEmpty();
+    }
+  }
+
   record Saved(
+      Rebuild rebuild,
       long position,
       long lastCommit,
       long nextId,
@@ -47,6 +57,7 @@ public final class LedgerState {
       LastAudit lastAudit) {
     static final Saved START =
         new Saved(
+            Rebuild.NONE,
             0,
             0,
             Ids.FIRST,
@@ -74,6 +85,7 @@ public final class LedgerState {
   private long sweepLimit;
   private Totals totals;
   private Import lastImport;
+  private Rebuild rebuild;
   private Topology topology;
   private Cut cut;
   private Analysed analysed;
@@ -91,6 +103,7 @@ public final class LedgerState {
     sweepLimit = saved.sweepLimit();
     totals = saved.totals();
     lastImport = saved.lastImport();
+    rebuild = saved.rebuild();
     topology = saved.topology();
     cut = saved.cut();
     analysed = saved.analysed();
@@ -99,6 +112,7 @@ public final class LedgerState {
 
   Saved save() {
     return new Saved(
+        rebuild,
         position,
         lastCommit,
         nextId,
@@ -156,7 +170,13 @@ public final class LedgerState {
       case Notice.Pause pause -> pauseReason = pause.reason();
       case Notice.Resume _ -> pauseReason = "";
       case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
+      case Notice.Rebuild _ ->
+          rebuild =
+              new Rebuild(
+                  rebuild.wanted() ? rebuild.reason() : "an attempt began as another ended",
+                  position);
       case Notice.Base base -> {
+        rebuild = new Rebuild("data was imported", 0);
         lastImport = new Import(lastImport.load(), lastImport.tid(), false);
         lastCommit = position;
         nextId = Math.max(nextId, base.nextId());
@@ -184,6 +204,9 @@ public final class LedgerState {
                   Math.max(analysed.position(), next.position()),
                   Math.max(analysed.clockMs(), next.clockMs()),
                   Math.max(analysed.settledMs(), next.settledMs()));
+      case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
+      case LedgerRecord.Rebuilt built ->
+          rebuild = built.marker() == rebuild.marker() ? Rebuild.NONE : rebuild;
       case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
     }
   }
@@ -195,7 +218,9 @@ public final class LedgerState {
         clock.time().oldestSnapshot(),
         nextId,
         analysed.position(),
-        clockMs() - lastAudit.clockMs());
+        clockMs() - lastAudit.clockMs(),
+        rebuild.wanted(),
+        rebuild.marker());
   }
 
   public long position() {
@@ -258,5 +283,9 @@ public final class LedgerState {
 
   public LastAudit lastAudit() {
     return lastAudit;
+  }
+
+  public Rebuild rebuild() {
+    return rebuild;
   }
 }

@@ -1,0 +1,196 @@
+package winnow.collector.bootstrap;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.bootstrap.GraphSender.Receiver;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
+import winnow.replica.Cluster;
+import winnow.replica.RefillCalls;
+import winnow.replica.Slices;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Builds the whole index from the stores while commits go on: after an import, when every copy of a
+ * partition is lost, or on an operator's order. The ledger refuses sweeps until it is done.
+ *
+ * <p>Each index copy that is up is built from one marker, and then follows the log from there. One
+ * that fails meanwhile drops out, and later copies a peer. If a partition loses all, or this node
+ * dies, the work starts again at a new marker.
+ */
+public final class Bootstrap {
+  private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
+  private static final long CHECK_MS = 1_000;
+  private static final long CALL_TIMEOUT_MS = 10_000;
+  private static final long SLICE_TIMEOUT_MS = 90_000;
+  private static final long SEED_PATIENCE_MS = 600_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+  private final long marker;
+  private final List<Receiver> receivers = new ArrayList<>();
+  private boolean over;
+
+  /**
+   * Runs on every collector; the first that is up acts. Call on {@code loop}.
+   *
+   * @param seed in a fiber, queues the garbage that the new index holds, or throws Unavailable
+   */
+  public static void watch(
+      Loop loop, Network network, Cluster cluster, Member self, Runnable seed) {
+    loop.repeat(
+        CHECK_MS,
+        () -> {
+          if (cluster.topology().isFirstUp(self)
+              && cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()
+              && cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild()))
+                  instanceof Outcome.Accepted marker) {
+            new Bootstrap(loop, network, cluster, marker.tid()).run(seed);
+          }
+        });
+  }
+
+  private Bootstrap(Loop loop, Network network, Cluster cluster, long marker) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    this.marker = marker;
+  }
+
+  private void run(Runnable seed) {
+    LOG.info("building the index from the stores, as of TID {}", marker);
+    try {
+      build();
+      seedOnceCaughtUp(seed);
+      cluster.askLedger(new LedgerCalls.Submit(new LedgerRecord.Rebuilt(marker)));
+      LOG.info("the index is built");
+    } catch (Unavailable e) {
+      LOG.warn("building the index starts again: {}", e.getMessage());
+    }
+  }
+
+  private void build() {
+    Topology topology = cluster.topology();
+    try {
+      loop.spawn(this::keepSessions);
+      forEachPartition(
+          partition ->
+              awaitAll(
+                  topology.copies(Role.COLLECTOR, partition).stream().filter(Topology.Node::up),
+                  node -> begin(partition, node.member().address())));
+      requireEveryPartition();
+      forEachPartition(this::sendAll);
+      awaitAll(List.copyOf(receivers).stream(), this::finish);
+      requireEveryPartition();
+    } finally {
+      over = true;
+    }
+  }
+
+  private void begin(int partition, String address) {
+    try {
+      long session =
+          network
+              .call(address, new RefillCalls.Begin(partition, marker), CALL_TIMEOUT_MS)
+              .await()
+              .id();
+      receivers.add(new Receiver(partition, address, session));
+    } catch (Unavailable e) {
+      LOG.warn("{} takes no part in building partition {}: {}", address, partition, e.getMessage());
+    }
+  }
+
+  private void keepSessions() {
+    while (!over) {
+      for (Receiver receiver : receivers) {
+        network.call(
+            receiver.address(),
+            new RefillCalls.Keep(receiver.partition(), receiver.session()),
+            CALL_TIMEOUT_MS);
+      }
+      loop.sleep(RefillCalls.LEASE_MS / 5);
+    }
+  }
+
+  private void sendAll(int partition) {
+    for (long from = 0; from != Slices.END && !over; ) {
+      GraphSender.Sent sent =
+          cluster.askCopy(
+              Role.STORE,
+              new GraphSender.Send(partition, marker, from, List.copyOf(receivers)),
+              SLICE_TIMEOUT_MS);
+      if (receivers.removeAll(sent.failed())) {
+        requireEveryPartition();
+      }
+      from = sent.next();
+    }
+  }
+
+  private void finish(Receiver receiver) {
+    try {
+      network
+          .call(
+              receiver.address(),
+              new RefillCalls.Finish(receiver.partition(), receiver.session()),
+              CALL_TIMEOUT_MS)
+          .await();
+    } catch (Unavailable e) {
+      receivers.remove(receiver);
+    }
+  }
+
+  /** The new copies must first work through the log since the marker. */
+  private void seedOnceCaughtUp(Runnable seed) {
+    long deadline = loop.millis() + SEED_PATIENCE_MS;
+    while (true) {
+      try {
+        seed.run();
+        return;
+      } catch (Unavailable e) {
+        if (loop.millis() > deadline
+            || cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker) {
+          throw e;
+        }
+        loop.sleep(CHECK_MS);
+      }
+    }
+  }
+
+  private void requireEveryPartition() {
+    if (receivers.stream().map(Receiver::partition).distinct().count()
+        < cluster.topology().partitions()) {
+      throw new Unavailable("some index partition has no collector left to build it on");
+    }
+  }
+
+  private void forEachPartition(Consumer<Integer> work) {
+    awaitAll(IntStream.range(0, cluster.topology().partitions()).boxed(), work);
+  }
+
+  private <T> void awaitAll(Stream<T> items, Consumer<T> work) {
+    Promise.awaitAll(
+        items
+            .map(
+                item ->
+                    loop.fork(
+                        () -> {
+                          work.accept(item);
+                          return true;
+                        }))
+            .toList());
+  }
+}

@@ -1,0 +1,142 @@
+package winnow.collector.bootstrap;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import winnow.collector.index.IndexBuilder;
+import winnow.model.Ids;
+import winnow.model.ReferenceDiff;
+import winnow.model.message.Request;
+import winnow.model.view.StoreView;
+import winnow.replica.RefillCalls;
+import winnow.replica.Replica;
+import winnow.replica.Slices;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * A store copy's part in bootstrap. It scans its checkpoint once, and sends each object and each
+ * reference straight to the index copies that need it.
+ */
+public final class GraphSender {
+  static final long ADD_TIMEOUT_MS = 20_000;
+  private static final int ATTEMPTS = 3;
+
+  /** An index copy that is being built. */
+  record Receiver(int partition, String address, long session) {}
+
+  /** Any copy of the partition cuts the same slices, so each slice may come from another. */
+  record Send(int partition, long marker, long from, List<Receiver> receivers)
+      implements Request<Sent> {}
+
+  /** {@code failed} may have missed this slice, and must not be finished. */
+  record Sent(long next, List<Receiver> failed) {}
+
+  private record Gathered(
+      List<IndexBuilder.Own> objects, LongArrayList targets, LongArrayList referrers) {
+    Gathered() {
+      this(new ArrayList<>(), new LongArrayList(), new LongArrayList());
+    }
+
+    byte[] encode() {
+      long[] to = targets.toLongArray();
+      long[] from = referrers.toLongArray();
+      LongArrays.radixSort(to, from);
+      return IndexBuilder.PARTS.encode(new IndexBuilder.Part(objects, to, from));
+    }
+  }
+
+  private final Replica replica;
+  private final Slices<StoreView> slices;
+
+  /** Serves bootstraps for as long as the copy lives. */
+  public static void attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
+    replica
+        .network()
+        .serve(
+            Send.class,
+            replica.partition(),
+            new GraphSender(replica, new Slices<>(replica, view))::send);
+  }
+
+  private GraphSender(Replica replica, Slices<StoreView> slices) {
+    this.replica = replica;
+    this.slices = slices;
+  }
+
+  private Sent send(Send request) {
+    int partitions = replica.partitions();
+    Map<Integer, Gathered> shares = new HashMap<>();
+    LongFunction<Gathered> shareOf =
+        id -> shares.computeIfAbsent(Ids.partition(id, partitions), _ -> new Gathered());
+    long next =
+        slices.scan(
+            request.marker(),
+            request.from(),
+            StoreView::scan,
+            StoreView.Header::id,
+            header -> {
+              long[] referents = ReferenceDiff.referents(header.id(), header.refs());
+              shareOf
+                  .apply(header.id())
+                  .objects()
+                  .add(new IndexBuilder.Own(header.id(), header.size(), referents));
+              for (long referent : referents) {
+                Gathered share = shareOf.apply(referent);
+                share.targets().add(referent);
+                share.referrers().add(header.id());
+              }
+            });
+    Map<Integer, byte[]> parts =
+        replica
+            .loop()
+            .offload(
+                () ->
+                    shares.entrySet().stream()
+                        .collect(
+                            Collectors.toMap(
+                                Map.Entry::getKey, share -> share.getValue().encode())))
+            .await();
+
+    List<Promise<Optional<Receiver>>> deliveries = new ArrayList<>();
+    for (Receiver receiver : request.receivers()) {
+      byte[] part = parts.get(receiver.partition());
+      if (part != null) {
+        var add =
+            new RefillCalls.Add(
+                receiver.partition(),
+                receiver.session(),
+                request.partition(),
+                request.from(),
+                part);
+        deliveries.add(
+            replica
+                .loop()
+                .fork(() -> delivers(receiver, add) ? Optional.empty() : Optional.of(receiver)));
+      }
+    }
+    return new Sent(next, Promise.awaitAll(deliveries).stream().flatMap(Optional::stream).toList());
+  }
+
+  private boolean delivers(Receiver receiver, RefillCalls.Add add) {
+    for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+      try {
+        replica
+            .network()
+            .call(receiver.address(), add, ADD_TIMEOUT_MS * attempt / ATTEMPTS)
+            .await();
+        return true;
+      } catch (Unavailable e) {
+        // Sending it again is harmless.
+      }
+    }
+    return false;
+  }
+}

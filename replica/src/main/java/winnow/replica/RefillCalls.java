@@ -1,0 +1,27 @@
+package winnow.replica;
+
+import winnow.model.message.Request;
+
+/**
+ * How a copy is built afresh, as of a {@link Notice.Rebuild}, from parts that others send it. A
+ * session is one attempt on one node: a copy that restarts refuses the rest of it.
+ */
+public final class RefillCalls {
+  /** A copy gives up a session of which it has heard nothing for this long. */
+  public static final long LEASE_MS = 20_000;
+
+  private RefillCalls() {}
+
+  public record Begin(int partition, long marker) implements Request<Session> {}
+
+  public record Session(long id) {}
+
+  public record Keep(int partition, long session) implements Request<Request.Done> {}
+
+  /** Each source numbers its parts in rising order, so that a repeated one is ignored. */
+  public record Add(int partition, long session, int source, long number, byte[] part)
+      implements Request<Request.Done> {}
+
+  /** Answered once the copy is durable. It then follows the log from the marker. */
+  public record Finish(int partition, long session) implements Request<Request.Done> {}
+}
