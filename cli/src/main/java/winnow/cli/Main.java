@@ -18,6 +18,7 @@ import winnow.cli.operator.GraceCommand;
 import winnow.cli.operator.HoldCommand;
 import winnow.cli.operator.PauseCommand;
 import winnow.cli.operator.PreviewCommand;
+import winnow.cli.operator.RebuildCommand;
 import winnow.cli.operator.RelinkCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
@@ -43,6 +44,7 @@ import winnow.server.node.Durations;
       RelinkCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
+      RebuildCommand.class,
       HoldCommand.class,
       GraceCommand.class,
       SweepCommand.class,

@@ -14,6 +14,7 @@ import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
+import winnow.v1.RebuildRequest;
 import winnow.v1.ReleaseHoldRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
@@ -50,6 +51,11 @@ public final class Operator {
 
   public void resume() {
     call(OperatorGrpc.getResumeMethod(), ResumeRequest.getDefaultInstance());
+  }
+
+  /** Starts building the index afresh from the stores. The status says when it is done. */
+  public void rebuild() {
+    call(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
   }
 
   /** Keeps all that can be read now. If the hold exists, gives it a new lifetime. */

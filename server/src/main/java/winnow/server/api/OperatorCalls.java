@@ -48,6 +48,7 @@ final class OperatorCalls {
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         order(OperatorGrpc.getPauseMethod(), OperatorCalls::pause),
         order(OperatorGrpc.getResumeMethod(), _ -> new Order.Resume()),
+        order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
         order(
             OperatorGrpc.getAddHoldMethod(),
             hold ->

@@ -1,0 +1,16 @@
+package winnow.cli.operator;
+
+import picocli.CommandLine.Command;
+import winnow.client.WinnowClient;
+
+@Command(
+    name = "rebuild",
+    description = "Builds the index afresh from the stores, while commits go on.")
+public final class RebuildCommand extends ClusterCommand {
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    client.operator().rebuild();
+    return screen.done(
+        "The index is being built; status says when it is done. Every window starts again.");
+  }
+}
