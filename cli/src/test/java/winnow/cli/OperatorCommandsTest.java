@@ -1,0 +1,161 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cli.SharedCluster.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import winnow.cli.SharedCluster.Output;
+import winnow.v1.StoredObject;
+
+@ExtendWith(SharedCluster.Resolver.class)
+class OperatorCommandsTest {
+  private final SharedCluster cluster;
+
+  OperatorCommandsTest(SharedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @AfterEach
+  void restoreTheWindow() {
+    succeeds("grace", "10m");
+  }
+
+  @Test
+  void anAccidentalDetachIsFoundAndUndone() {
+    long folder = cluster.publish();
+    long document = cluster.client.read(folder).getRefs(0);
+    long detach = cluster.detach(folder);
+
+    assertThat(succeeds("preview", "--last", "1m"))
+        .containsPattern(folder + " +2 +5 B +(9|10) min.* " + detach);
+    assertThat(succeeds("explain", document))
+        .contains("is detached", "Commit " + detach, "grace window", "relink " + folder);
+
+    succeeds("relink", folder, "--under", 0);
+    succeeds("relink", folder, "--under", 0);
+
+    assertThat(cluster.client.read(0).getRefsList()).containsOnlyOnce(folder);
+    assertThat(succeeds("explain", document)).contains("root -> " + folder + " -> " + document);
+  }
+
+  @Test
+  void aHoldAndThenAPauseKeepAnOrphanPastItsWindow() {
+    long folder = cluster.publish();
+    succeeds("hold", "add", "backup", "--for", "2h");
+    succeeds("grace", "1s");
+    long detach = cluster.detach(folder);
+
+    assertThat(succeeds("hold", "list")).contains("backup");
+    assertThat(succeeds("status")).contains("suspended", "backup");
+    assertThat(succeeds("explain", folder)).contains("The hold 'backup' keeps it");
+
+    succeeds("pause", "--reason", "looking");
+    succeeds("hold", "release", "backup");
+    await("only the pause keeps it", () -> succeeds("explain", folder).contains("only the pause"));
+    assertThat(succeeds("status")).contains("suspended", "paused: looking");
+    assertThat(succeeds("preview")).containsPattern(folder + " +2 +5 B +now");
+
+    succeeds("resume");
+    awaitReclaimed(folder);
+    assertThat(succeeds("explain", folder)).contains("was reclaimed at", "Commit " + detach);
+    assertThat(cluster.winnow("relink", folder, "--under", 0).err()).contains("DANGLING_REFERENCE");
+  }
+
+  @Test
+  void aSweepPastTheLimitWaitsForApproval() {
+    long folder = cluster.publish();
+    succeeds("sweep", "limit", 1);
+    succeeds("grace", "1s");
+    cluster.detach(folder);
+
+    await("a sweep asks for approval", () -> succeeds("status").contains("winnow sweep approve"));
+    assertThat(cluster.client.read(folder).getState()).isEqualTo(StoredObject.State.PRESENT);
+
+    await(
+        "the approved sweeps take the folder",
+        () -> {
+          for (var sweep : cluster.client.status().getSweepsList()) {
+            cluster.winnow("sweep", "approve", sweep.getId());
+          }
+          return cluster.client.read(folder).getState() == StoredObject.State.RECLAIMED;
+        });
+    succeeds("sweep", "limit", 500_000_000);
+  }
+
+  @Test
+  void drainReturnsOnceTheNodeIsEmpty() throws IOException {
+    long folder = cluster.publish();
+
+    assertThat(succeeds("drain", "store-4")).contains("can be stopped");
+
+    assertThat(cluster.client.status().getNodesList())
+        .noneMatch(node -> node.getName().equals("store-4") && node.getCopies() > 0);
+    assertThat(cluster.client.read(folder).getRefsCount()).isOne();
+    assertThat(cluster.winnow("drain", "store-9").err()).contains("store-9");
+    assertThat(json("audit").get("danglingReferences").asText()).isEqualTo("0");
+  }
+
+  @Test
+  void jsonHasEveryDocumentedFieldEvenWhenItIsZero() throws IOException {
+    assertThat(json("status").fieldNames())
+        .toIterable()
+        .contains(
+            "tid",
+            "analysedTid",
+            "graceMs",
+            "analysisLagMs",
+            "reclaimLagMs",
+            "objectsReclaimed",
+            "bytesReclaimed",
+            "healthy");
+    assertThat(json("audit").fieldNames())
+        .toIterable()
+        .contains("reachable", "missedOrphans", "danglingReferences", "indexMismatches");
+  }
+
+  @Test
+  void usersTextCannotDriveTheTerminal() {
+    String name = "a\033[2J\u009b1m\u202e\nb";
+    String printed =
+        succeeds("hold", "add", name)
+            + succeeds("status")
+            + succeeds("status", "--json")
+            + succeeds("hold", "release", name)
+            + cluster.winnow("hold", "release", name).err();
+
+    assertThat(printed).contains("a\\u001b[2J").doesNotContain("\033", "\u009b", "\u202e", "\nb");
+  }
+
+  @Test
+  void anApplicationsTokenMayLookButNotPause() {
+    String url = cluster.file.gateways().getFirst();
+    String token = cluster.file.applicationToken();
+
+    assertThat(SharedCluster.command("status", "--url", url, "--token", token).exitCode()).isZero();
+    Output pause = SharedCluster.command("pause", "--url", url, "--token", token);
+    assertThat(pause.exitCode()).isOne();
+    assertThat(pause.err()).contains("needs the operator's token");
+    assertThat(SharedCluster.command("status").err()).contains("--dir");
+  }
+
+  private void awaitReclaimed(long id) {
+    await(
+        "it is reclaimed",
+        () -> cluster.client.read(id).getState() == StoredObject.State.RECLAIMED);
+  }
+
+  private JsonNode json(String command) throws IOException {
+    return new ObjectMapper().readTree(succeeds(command, "--json"));
+  }
+
+  private String succeeds(Object... words) {
+    Output output = cluster.winnow(words);
+    assertThat(output.exitCode()).as("%s", output).isZero();
+    return output.out();
+  }
+}

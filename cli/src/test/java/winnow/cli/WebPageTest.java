@@ -1,0 +1,120 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+@ExtendWith(SharedCluster.Resolver.class)
+class WebPageTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  private final SharedCluster cluster;
+  private ChromeDriver browser;
+
+  WebPageTest(SharedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @BeforeEach
+  void openThePage() {
+    Optional<Path> chromium = SharedCluster.onPath("chromium");
+    Optional<Path> driver = SharedCluster.onPath("chromedriver");
+    SharedCluster.needs(chromium.isPresent() && driver.isPresent(), "chromium and chromium-driver");
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(chromium.orElseThrow().toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow().toFile());
+    browser = new ChromeDriver(service.build(), options);
+    browser.get(cluster.file.gateways().getFirst());
+  }
+
+  @AfterEach
+  void quit() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsNothingWithoutTheToken() {
+    type("token", "wrong");
+
+    awaitText("sign-in-error", "not one of this cluster's");
+    assertThat(browser.getPageSource()).doesNotContain("store-1");
+  }
+
+  @Test
+  void showsTheClusterAndDrawsPathsWithUsersTextAsText() {
+    long folder = cluster.publish();
+    long document = cluster.client.read(folder).getRefs(0);
+    cluster.client.operator().addHold(MARKUP, Duration.ofMinutes(5));
+    try {
+      type("token", cluster.file.applicationToken());
+      awaitText("nodes", "collector-3");
+      awaitText("holds", MARKUP);
+      awaitText("blockers", MARKUP);
+      assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    } finally {
+      cluster.client.operator().releaseHold(MARKUP);
+    }
+    awaitText("summary", "is being kept");
+    SharedCluster.await(
+        "the commit rate is drawn",
+        () ->
+            (Long) browser.executeScript("return document.querySelector('polyline').points.length")
+                > 1);
+
+    type("object", Long.toString(document));
+    awaitText("explanation", "is reachable");
+    assertThat(browser.findElements(By.cssSelector("#path li")))
+        .map(WebElement::getText)
+        .containsExactly("root", Long.toString(folder), Long.toString(document));
+
+    cluster.detach(folder);
+    browser.findElement(By.cssSelector("#path li:nth-child(2) button")).click();
+    awaitText("explanation", "Object " + folder + " is detached");
+
+    String origins =
+        "return performance.getEntriesByType('resource').map(entry => new URL(entry.name).origin)";
+    assertThat(Set.<Object>copyOf((List<?>) browser.executeScript(origins)))
+        .containsExactly(cluster.file.gateways().getFirst());
+  }
+
+  private void type(String id, String text) {
+    WebElement field = browser.findElement(By.id(id));
+    SharedCluster.await(id + " shows", field::isDisplayed);
+    field.sendKeys(text, Keys.ENTER);
+  }
+
+  private void awaitText(String id, String text) {
+    SharedCluster.await(
+        id + " says " + text, () -> browser.findElement(By.id(id)).getText().contains(text));
+  }
+}
