@@ -55,6 +55,7 @@ class OperatorCommandsTest {
     assertThat(succeeds("explain", folder)).contains("The hold 'backup' keeps it");
 
     succeeds("pause", "--reason", "looking");
+    assertThat(cluster.winnow("hold", "release", "bakup").err()).contains("no hold is named");
     succeeds("hold", "release", "backup");
     await("only the pause keeps it", () -> succeeds("explain", folder).contains("only the pause"));
     assertThat(succeeds("status")).contains("suspended", "paused: looking");

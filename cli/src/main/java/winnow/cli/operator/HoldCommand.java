@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.v1.Failure;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.StatusReply.Hold;
 
@@ -69,6 +70,16 @@ public final class HoldCommand {
 
     @Override
     int run(WinnowClient client, Screen screen) {
+      // The API takes an unknown name, so that a call can be repeated. Here it is a typing mistake.
+      if (client.operator().listHolds().getHoldsList().stream()
+          .noneMatch(hold -> hold.getName().equals(name))) {
+        screen.failure(
+            Failure.newBuilder()
+                .setError(Failure.Error.INVALID)
+                .setMessage("no hold is named '" + name + "'; see 'winnow hold list'")
+                .build());
+        return 1;
+      }
       client.operator().releaseHold(name);
       return screen.done("The hold '" + name + "' is released.");
     }

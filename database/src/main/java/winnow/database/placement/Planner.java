@@ -39,7 +39,7 @@ public final class Planner {
     Optional<Node> node =
         topology.nodes().stream().filter(each -> each.member().name().equals(name)).findAny();
     if (node.isEmpty()) {
-      return "no node has that name; status lists the nodes";
+      return "no node is named '" + name + "'; status lists the nodes";
     }
     Role role = node.get().member().role();
     if (role != Role.STORE && role != Role.COLLECTOR) {

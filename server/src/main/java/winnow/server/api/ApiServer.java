@@ -2,10 +2,8 @@ package winnow.server.api;
 
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
-import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -13,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Database;
@@ -30,12 +27,10 @@ public final class ApiServer implements AutoCloseable {
   private static final int HTTP2_WINDOW_BYTES = 8 << 20;
 
   private final Server server;
-  private final EventLoopGroup eventLoops;
   private final Bulk bulk;
 
-  private ApiServer(Server server, EventLoopGroup eventLoops, Bulk bulk) {
+  private ApiServer(Server server, Bulk bulk) {
     this.server = server;
-    this.eventLoops = eventLoops;
     this.bulk = bulk;
   }
 
@@ -53,13 +48,11 @@ public final class ApiServer implements AutoCloseable {
     List<Call> calls = new ArrayList<>(application.calls());
     calls.addAll(new OperatorCalls(lanes).calls());
 
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(threads, "api");
-    ServerBuilder builder = transport(settings).workerGroup(eventLoops, false);
+    ServerBuilder builder = transport(settings);
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
     WebPage.serveOn(builder);
     builder.serviceUnder("/", new Calls(calls, tokens, budget, bulk, metrics));
-    ApiServer api = new ApiServer(builder.build(), eventLoops, bulk);
+    ApiServer api = new ApiServer(builder.build(), bulk);
     try {
       api.server.start().join();
     } catch (CompletionException e) {
@@ -80,7 +73,6 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     bulk.close();
   }
 
@@ -91,6 +83,7 @@ public final class ApiServer implements AutoCloseable {
             .port(
                 new InetSocketAddress(settings.host(), settings.port()),
                 tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
+            .workerGroup(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))
             .errorHandler(new ErrorPages())
             // Upload enforces the limit, and keeps reading so that the refusal gets through.
             .maxRequestLength(0)

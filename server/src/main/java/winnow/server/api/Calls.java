@@ -1,11 +1,13 @@
 package winnow.server.api;
 
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +47,12 @@ final class Calls implements HttpService {
             && !headers.path().startsWith("/v1/")
             && headers.get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(GrpcEncoding.CONTENT_TYPE);
     return grpc ? GRPC : JSON;
+  }
+
+  /** A reply is whole, so its headers, body and trailers can leave in one write. */
+  @Override
+  public ExchangeType exchangeType(RoutingContext routing) {
+    return ExchangeType.REQUEST_STREAMING;
   }
 
   @Override

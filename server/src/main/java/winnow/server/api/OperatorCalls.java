@@ -21,14 +21,13 @@ import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
-import winnow.v1.PauseRequest;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
 
 /** Translates the calls of the service {@code Operator} for the database. */
 final class OperatorCalls {
-  private static final int MAX_TEXT_CHARS = 200;
+  private static final int MAX_ORDER_BYTES = 4_096;
   private static final int RELINK_TRIES = 20;
   private static final int DEFAULT_CANDIDATES = 50_000;
   private static final int MAX_CANDIDATES = 500_000;
@@ -46,29 +45,21 @@ final class OperatorCalls {
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
-        order(OperatorGrpc.getPauseMethod(), OperatorCalls::pause),
+        order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
         order(OperatorGrpc.getResumeMethod(), _ -> new Order.Resume()),
         order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
         order(
             OperatorGrpc.getAddHoldMethod(),
-            hold ->
-                new Order.Hold(
-                    text("name", hold.getName()), inRange("lifetimeMs", hold.getLifetimeMs()))),
-        order(
-            OperatorGrpc.getReleaseHoldMethod(),
-            hold -> new Order.ReleaseHold(text("name", hold.getName()))),
-        order(
-            OperatorGrpc.getSetGraceMethod(),
-            grace -> new Order.SetGrace(inRange("graceMs", grace.getGraceMs()))),
+            hold -> new Order.Hold(hold.getName(), hold.getLifetimeMs())),
+        order(OperatorGrpc.getReleaseHoldMethod(), hold -> new Order.ReleaseHold(hold.getName())),
+        order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
         order(
             OperatorGrpc.getSetSweepLimitMethod(),
-            limit -> new Order.SetSweepLimit(inRange("objects", limit.getObjects()))),
+            limit -> new Order.SetSweepLimit(limit.getObjects())),
         order(
             OperatorGrpc.getApproveSweepMethod(),
-            approval -> new Order.Approve(inRange("sweep", approval.getSweep()))),
-        order(
-            OperatorGrpc.getDrainMethod(),
-            drain -> new Order.Drain(text("node", drain.getNode()))));
+            approval -> new Order.Approve(approval.getSweep())),
+        order(OperatorGrpc.getDrainMethod(), drain -> new Order.Drain(drain.getNode())));
   }
 
   private <Q extends Message> Call order(
@@ -76,6 +67,9 @@ final class OperatorCalls {
     return Call.of(
         method,
         request -> {
+          if (request.getSerializedSize() > MAX_ORDER_BYTES) {
+            throw Rejection.tooLarge("an order may have at most " + MAX_ORDER_BYTES + " bytes");
+          }
           Order order = translation.apply(request);
           return lanes.run(
               database -> {
@@ -83,12 +77,6 @@ final class OperatorCalls {
                 return Done.getDefaultInstance();
               });
         });
-  }
-
-  /** The status shows a pause by its reason, so that is never empty. */
-  private static Order pause(PauseRequest request) {
-    return new Order.Pause(
-        request.getReason().isBlank() ? "no reason given" : text("reason", request.getReason()));
   }
 
   private static ListHoldsReply holds(Database database) {
@@ -158,12 +146,5 @@ final class OperatorCalls {
     Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
     return database.commit(
         new Api.Transaction("relink/" + UUID.randomUUID(), List.of(put), List.of()));
-  }
-
-  private static String text(String field, String text) {
-    if (text.isBlank() || text.length() > MAX_TEXT_CHARS) {
-      throw Rejection.invalid(field + " must have from 1 to " + MAX_TEXT_CHARS + " characters");
-    }
-    return text;
   }
 }

@@ -90,7 +90,6 @@ class JsonApiTest {
           read   | {'ids': [[1]]}                      | must be a decimal number
           read   | {'ids': ['9223372036854775808']}    | from 0 to 9223372036854775807
           ids    | {'count': 4294967297}               | from 0 to 4294967295
-          drain  | {}                                  | node must have from 1 to 200 characters
           """)
   void badInputIsRefusedWithItsCause(String call, String body, String cause) throws IOException {
     assertThat(gateway.post("/v1/" + call, body).failure())

@@ -70,10 +70,14 @@ final class TestGateway implements AutoCloseable {
     return new Reply(response.statusCode(), response.body());
   }
 
+  /** Does not wait: Netty lingers for seconds after the port has closed. */
   @Override
   public void close() {
     http.shutdownNow();
-    server.close();
-    database.close();
+    Thread.startVirtualThread(
+        () -> {
+          server.close();
+          database.close();
+        });
   }
 }
