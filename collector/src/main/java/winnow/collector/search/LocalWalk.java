@@ -11,14 +11,16 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
 
-/** A partition's part in a flood: it follows the edges that stay here, and reports the others. */
+/**
+ * A partition's part in a flood: it reads the rows that it is asked for, and reports their edges.
+ */
 final class LocalWalk {
   private final Replica replica;
   private final Reading reading;
   private final Stamps stamps;
   private final SearchCalls.Follow request;
   private final Trails.Open trail;
-  private final LongArrayList stack = new LongArrayList();
+
   private final IdSet visited = new IdSet();
   private final IdSet next = new IdSet();
   private final IdSet leads = new IdSet();
@@ -30,7 +32,6 @@ final class LocalWalk {
 
   private Halt halt = Halt.NONE;
   private long stamp = Stamps.NONE;
-  private int budget;
 
   LocalWalk(
       Replica replica,
@@ -43,12 +44,11 @@ final class LocalWalk {
     this.stamps = stamps;
     this.request = request;
     this.trail = trail;
-    budget = request.budget();
   }
 
   SearchCalls.Followed run(Trails trails) {
-    request.leads().forEach(this::walkFrom);
-    request.ids().forEach(this::walkFrom);
+    request.leads().forEach(this::visit);
+    request.ids().forEach(this::visit);
     if (halt == Halt.NONE
         && request.along().isUpward()
         && trails.claimed(request.walker(), visited)) {
@@ -70,18 +70,6 @@ final class LocalWalk {
         aside.without(known),
         suspects,
         pairs.toLongArray());
-  }
-
-  private void walkFrom(long start) {
-    visit(start);
-    while (!stack.isEmpty()) {
-      long id = stack.popLong();
-      if (budget == 0) {
-        next.add(id);
-      } else if (visit(id)) {
-        budget--;
-      }
-    }
   }
 
   private boolean visit(long id) {
@@ -116,7 +104,7 @@ final class LocalWalk {
     mark(id);
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
-      reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
+      reading.referrers(row, this::leaveUp);
       followHint(row.secondHint());
     }
     followHint(row.lead());
@@ -125,18 +113,10 @@ final class LocalWalk {
   /** Pushed last, a hint is tried first. */
   private void followHint(long hint) {
     if (hint != Row.NO_HINT) {
-      stepUp(hint);
-      if (hint != Ids.ROOT && (budget == 0 || !isLocal(hint))) {
+      leaveUp(hint);
+      if (hint != Ids.ROOT) {
         leads.add(hint);
       }
-    }
-  }
-
-  private void stepUp(long referrer) {
-    if (referrer != Ids.ROOT && isLocal(referrer)) {
-      stack.add(referrer);
-    } else {
-      leaveUp(referrer);
     }
   }
 
@@ -166,31 +146,14 @@ final class LocalWalk {
     }
     shared.remove(id);
     mark(id);
-    reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+    reading.referents(row, next::add);
   }
 
   private void descendWithinSet(long id) {
     Row row = reading.living(id);
     mark(id);
     if (row != null) {
-      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
-      reading.referents(
-          row,
-          referent -> {
-            if (condemned.contains(referent)) {
-              stack.add(referent);
-            } else {
-              next.add(referent);
-            }
-          });
-    }
-  }
-
-  private void stepDown(long referent) {
-    if (isLocal(referent)) {
-      stack.add(referent);
-    } else {
-      next.add(referent);
+      reading.referents(row, next::add);
     }
   }
 
@@ -206,9 +169,5 @@ final class LocalWalk {
   private void mark(long id) {
     trail.visited().add(id);
     visited.add(id);
-  }
-
-  private boolean isLocal(long id) {
-    return Ids.partition(id, replica.partitions()) == replica.partition();
   }
 }
