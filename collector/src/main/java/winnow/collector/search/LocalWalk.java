@@ -11,16 +11,14 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
 
-/**
- * A partition's part in a flood: it reads the rows that it is asked for, and reports their edges.
- */
+/** A partition's part in a flood: it follows the edges that stay here, and reports the others. */
 final class LocalWalk {
   private final Replica replica;
   private final Reading reading;
   private final Stamps stamps;
   private final SearchCalls.Follow request;
   private final Trails.Open trail;
-
+  private final LongArrayList stack = new LongArrayList();
   private final IdSet visited = new IdSet();
   private final IdSet next = new IdSet();
   private final IdSet leads = new IdSet();
@@ -32,6 +30,7 @@ final class LocalWalk {
 
   private Halt halt = Halt.NONE;
   private long stamp = Stamps.NONE;
+  private int budget;
 
   LocalWalk(
       Replica replica,
@@ -44,11 +43,12 @@ final class LocalWalk {
     this.stamps = stamps;
     this.request = request;
     this.trail = trail;
+    budget = request.budget();
   }
 
   SearchCalls.Followed run(Trails trails) {
-    request.leads().forEach(this::visit);
-    request.ids().forEach(this::visit);
+    request.leads().forEach(this::walkFrom);
+    request.ids().forEach(this::walkFrom);
     if (halt == Halt.NONE
         && request.along().isUpward()
         && trails.claimed(request.walker(), visited)) {
@@ -70,6 +70,18 @@ final class LocalWalk {
         aside.without(known),
         suspects,
         pairs.toLongArray());
+  }
+
+  private void walkFrom(long start) {
+    visit(start);
+    while (!stack.isEmpty()) {
+      long id = stack.popLong();
+      if (budget == 0) {
+        next.add(id);
+      } else if (visit(id)) {
+        budget--;
+      }
+    }
   }
 
   private boolean visit(long id) {
@@ -104,7 +116,7 @@ final class LocalWalk {
     mark(id);
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
-      reading.referrers(row, this::leaveUp);
+      reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
       followHint(row.secondHint());
     }
     followHint(row.lead());
@@ -113,10 +125,18 @@ final class LocalWalk {
   /** Pushed last, a hint is tried first. */
   private void followHint(long hint) {
     if (hint != Row.NO_HINT) {
-      leaveUp(hint);
-      if (hint != Ids.ROOT) {
+      stepUp(hint);
+      if (hint != Ids.ROOT && (budget == 0 || !isLocal(hint))) {
         leads.add(hint);
       }
+    }
+  }
+
+  private void stepUp(long referrer) {
+    if (referrer != Ids.ROOT && isLocal(referrer)) {
+      stack.add(referrer);
+    } else {
+      leaveUp(referrer);
     }
   }
 
@@ -146,14 +166,31 @@ final class LocalWalk {
     }
     shared.remove(id);
     mark(id);
-    reading.referents(row, next::add);
+    reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
   }
 
   private void descendWithinSet(long id) {
     Row row = reading.living(id);
     mark(id);
     if (row != null) {
-      reading.referents(row, next::add);
+      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
+      reading.referents(
+          row,
+          referent -> {
+            if (condemned.contains(referent)) {
+              stack.add(referent);
+            } else {
+              next.add(referent);
+            }
+          });
+    }
+  }
+
+  private void stepDown(long referent) {
+    if (isLocal(referent)) {
+      stack.add(referent);
+    } else {
+      next.add(referent);
     }
   }
 
@@ -169,5 +206,9 @@ final class LocalWalk {
   private void mark(long id) {
     trail.visited().add(id);
     visited.add(id);
+  }
+
+  private boolean isLocal(long id) {
+    return Ids.partition(id, replica.partitions()) == replica.partition();
   }
 }
