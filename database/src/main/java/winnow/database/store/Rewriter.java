@@ -11,7 +11,7 @@ import winnow.replica.Replica;
  * Each region is done in one step of the loop, so no commit can come between a read and its move.
  */
 final class Rewriter {
-  /** Gathers the deaths in a region into one visit. */
+  /** What falls due this soon is taken along, so that one visit serves many deaths. */
   private static final long GATHER_MS = 5_000;
 
   private static final int MAX_ITEMS = 256;
@@ -45,14 +45,14 @@ final class Rewriter {
 
   private void turn() {
     long dueMs = space.toRewrite.get(0).dueMs();
-    while (dueMs + GATHER_MS > nowMs()) {
+    while (dueMs > nowMs()) {
       replica.loop().sleep(1_000);
     }
     IdSet regions = new IdSet();
     int items = 0;
     for (; items < Math.min(space.toRewrite.size(), MAX_ITEMS); items++) {
       Backlog.Item<IdSet> item = space.toRewrite.get(items);
-      if (item.dueMs() > nowMs()) {
+      if (item.dueMs() > nowMs() + GATHER_MS) {
         break;
       }
       regions.addAll(item.work());
@@ -61,7 +61,7 @@ final class Rewriter {
       while (mustWait.getAsBoolean()) {
         replica.loop().sleep(250);
       }
-      regions.take(REGIONS_A_SLICE).forEach(region -> rewrite(region, dueMs));
+      regions.take(REGIONS_A_SLICE).forEach(this::rewrite);
       if (segments.unsavedBytes() > MAX_UNSAVED_BYTES) {
         replica.awaitSaved();
       }
@@ -71,7 +71,7 @@ final class Rewriter {
   }
 
   /** A body keeps its checksum, so damage moves with it and is found when it is read. */
-  private void rewrite(long region, long dueMs) {
+  private void rewrite(long region) {
     Space.Owners owners = space.owners(region);
     if (owners == null) {
       return;
@@ -103,7 +103,8 @@ final class Rewriter {
       rewrittenBytes.add(body.size());
     }
     totals.churn += chosen.length;
-    space.free(left.build(), dueMs);
+    // Due now: dated back, these holes would pass for a lagging puncher and stop the next slice.
+    space.free(left.build(), nowMs());
   }
 
   private long nowMs() {

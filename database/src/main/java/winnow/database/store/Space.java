@@ -38,7 +38,7 @@ final class Space {
   private static final Codec<Ranges> RANGES = Codec.of(Ranges.class);
 
   /** Neighbours tend to die together, and one that is about to is not worth moving. */
-  private static final long REWRITE_DELAY_MS = 10_000;
+  private static final long REWRITE_DELAY_MS = 15_000;
 
   final Backlog<Holes> toPunch;
 

@@ -34,6 +34,19 @@ class SpaceTest {
   }
 
   @Test
+  void aRewriterThatHasFallenBehindCatchesUpInBulk() {
+    stores.fill(50_000, 300);
+    stores.replica().pinned = true;
+    log.reclaim(LongStream.range(0, 50_000).filter(id -> id % 10 < 5));
+    stores.settle();
+    stores.replica().pinned = false;
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
+    assertThat(stores.counter("store_punches")).isLessThan(10);
+  }
+
+  @Test
   void aSpeckOfGarbageIsNotWorthARewrite() {
     stores.fill(10_000, 100);
     log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 100 == 0));

@@ -96,7 +96,7 @@ final class JsonLine {
       }
     }
     if (json.nextToken() != null) {
-      throw flaw("more follows the object; put one on each line");
+      throw flaw("more follows the object; put one on each line, and end lines with LF or CRLF");
     }
     Part part = toPart();
     if (!numbers.isEmpty() || (!(part instanceof Part.Stored) && (refs != null || data != null))) {
