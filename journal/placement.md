@@ -1,0 +1,19 @@
+# Placement as a pure function, with no record of moves
+
+**Problem.** Copies must be spread over racks and nodes, replaced when a node stays dead, and moved when nodes are added
+or drained, and a change of leader must not strand a move halfway.
+
+**Options.** Consistent hashing needs no state, but gives no control over racks or pace, and is uneven with few partitions
+on each node. A queue of move records gives control, but has to be resumed, cancelled and reconciled with what nodes
+report. We built neither.
+
+**Choice.** The topology is the only state. A partition with four copies is being moved, and the last is the newcomer.
+Four times a second the leader computes the next topology from the last one and the heartbeats: it finishes a move when
+the three copies that will stay are caught up, and starts others where a node has room for an arrival. Which copy leaves
+is decided when it leaves, so a move that began for evenness also serves if a node dies meanwhile. A new leader needs no
+recovery.
+
+**Result.** Growing from 8 to 16 nodes on 4 racks with 64 partitions, or losing one of 9, ends with every node within one
+copy of even and no two copies on a rack (`PlannerTest`).
+
+**Limit.** It counts copies, not bytes or load. That holds up only because blocks hash evenly.
