@@ -1,0 +1,78 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.client.WinnowClient;
+import winnow.server.local.ClusterFile;
+import winnow.server.local.LocalCluster;
+import winnow.v1.StoredObject;
+
+/** Two of three ledger disks are lost on real processes, and the third is out of date. */
+class ForceRecoveryTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void copiesThatAreAheadGiveUpWhatTheLedgerLost() throws IOException {
+    LocalCluster cluster = LocalCluster.up(dir, new LocalCluster.Options().port(0).partitions(4));
+    ClusterFile file = cluster.file();
+    try (WinnowClient client =
+        WinnowClient.builder(file.gateways(), file.token())
+            .timeout(Duration.ofMinutes(2))
+            .connect()) {
+      assertThat(forceRecovery("--lose-commits")).as("refused while healthy").isOne();
+      long kept = child(client, "kept");
+      cluster.kill("store-1");
+      cluster.kill("collector-1");
+      // One more record, so that the ledger member is left no older than those two.
+      client.allocate(1);
+      cluster.kill("ledger-1");
+      long lost = child(client, "lost");
+      long lostTid = client.status().getTid();
+      for (String ledger : List.of("ledger-2", "ledger-3")) {
+        cluster.kill(ledger);
+        MoreFiles.deleteDirectoryContents(cluster.folder(ledger));
+      }
+      List.of("ledger-1", "ledger-2", "ledger-3", "store-1", "collector-1").forEach(cluster::start);
+
+      long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (forceRecovery("--lose-commits") != 0) {
+        assertThat(System.nanoTime()).as("the members have started").isLessThan(deadline);
+      }
+      cluster.up();
+
+      assertThat(client.read(0).getRefsList()).containsExactly(kept);
+      assertThat(client.read(lost).getState()).isEqualTo(StoredObject.State.ABSENT);
+      assertThat(client.allocate(1)).isGreaterThan(1L << 40);
+      assertThat(client.read(child(client, "new")).getVersion()).isGreaterThan(lostTid);
+      assertThat(client.status().getPauseReason()).contains("forced recovery");
+      assertThat(Main.commandLine().execute("audit", "--dir", dir.toString())).isZero();
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private int forceRecovery(String option) {
+    return Main.commandLine().execute("force-recovery", "--dir", dir.toString(), option);
+  }
+
+  private static long child(WinnowClient client, String body) {
+    return client
+        .transact(
+            transaction -> {
+              long id = transaction.create(List.of(), ByteString.copyFromUtf8(body));
+              transaction.link(0, id);
+              return id;
+            })
+        .value();
+  }
+}
