@@ -11,13 +11,27 @@ import java.util.Arrays;
 public record ReferenceDiff(long[] added, long[] dropped) {
   private static final ReferenceDiff NONE = new ReferenceDiff(new long[0], new long[0]);
 
+  /** Sorts only the stretch that differs, so one edit of a wide object costs one pass over it. */
   public static ReferenceDiff of(long self, long[] before, long[] after) {
     if (Arrays.equals(before, after)) {
       return NONE;
     }
-    long[] was = referents(self, before);
-    long[] is = referents(self, after);
-    return new ReferenceDiff(minus(is, was), minus(was, is));
+    int head = Arrays.mismatch(before, after);
+    int tail = commonTail(before, after, head);
+    long[] was = referents(self, Arrays.copyOfRange(before, head, before.length - tail));
+    long[] is = referents(self, Arrays.copyOfRange(after, head, after.length - tail));
+    return new ReferenceDiff(
+        notAround(minus(is, was), after, head, tail), notAround(minus(was, is), after, head, tail));
+  }
+
+  /** How many references at the end of both lists are the same, after the first {@code head}. */
+  public static int commonTail(long[] before, long[] after, int head) {
+    int most = Math.min(before.length, after.length) - head;
+    int tail = 0;
+    while (tail < most && before[before.length - 1 - tail] == after[after.length - 1 - tail]) {
+      tail++;
+    }
+    return tail;
   }
 
   /** The other objects that {@code refs} names: ascending, each once. */
@@ -33,7 +47,19 @@ public record ReferenceDiff(long[] added, long[] dropped) {
     return kept == sorted.length ? sorted : Arrays.copyOf(sorted, kept);
   }
 
-  private static long[] minus(long[] ids, long[] unwanted) {
+  /** Those of the ascending ids that are in neither the head nor the tail of {@code refs}. */
+  private static long[] notAround(long[] ids, long[] refs, int head, int tail) {
+    IdSet repeated = new IdSet();
+    for (int i = 0; i < refs.length && ids.length > 0; i++) {
+      if ((i < head || i >= refs.length - tail) && Arrays.binarySearch(ids, refs[i]) >= 0) {
+        repeated.add(refs[i]);
+      }
+    }
+    return repeated.isEmpty() ? ids : minus(ids, repeated.toArray());
+  }
+
+  /** Those of the ascending {@code ids} that are not among the ascending {@code unwanted}. */
+  public static long[] minus(long[] ids, long[] unwanted) {
     long[] rest = new long[ids.length];
     int kept = 0;
     int next = 0;

@@ -19,11 +19,7 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
       int shorter = Math.min(before.length, after.length);
       int mismatch = Arrays.mismatch(before, after);
       int head = mismatch < 0 ? shorter : mismatch;
-      int tail = 0;
-      while (head + tail < shorter
-          && before[before.length - 1 - tail] == after[after.length - 1 - tail]) {
-        tail++;
-      }
+      int tail = ReferenceDiff.commonTail(before, after, head);
       return new Splice(head, Arrays.copyOfRange(before, head, before.length - tail), tail);
     }
   }

@@ -29,6 +29,14 @@ class WriteTest {
   }
 
   @Test
+  void aReferenceThatStaysOutsideTheEditedStretchIsNoChange() {
+    ReferenceDiff diff =
+        ReferenceDiff.of(9, new long[] {1, 2, 1, 5, 3}, new long[] {1, 2, 3, 6, 3});
+    assertThat(diff.added()).containsExactly(6);
+    assertThat(diff.dropped()).containsExactly(5);
+  }
+
+  @Test
   void theDiffIgnoresOrderRepeatsAndSelf() {
     ReferenceDiff diff =
         Write.replacing(9, new long[] {3, 1, 1, 2, 9}, new long[] {4, 1, 3, 4}, new byte[0]).diff();
