@@ -23,17 +23,6 @@ final class SortedIds {
     return filled == all.length ? all : Arrays.copyOf(all, filled);
   }
 
-  static long[] minus(long[] ids, long[] unwanted) {
-    long[] rest = new long[ids.length];
-    int kept = 0;
-    for (long id : ids) {
-      if (Arrays.binarySearch(unwanted, id) < 0) {
-        rest[kept++] = id;
-      }
-    }
-    return kept == ids.length ? ids : Arrays.copyOf(rest, kept);
-  }
-
   /** How many of the ids are at or below {@code bound}. */
   static int countThrough(long[] ids, long bound) {
     int at = Arrays.binarySearch(ids, bound);

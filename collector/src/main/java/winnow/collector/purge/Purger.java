@@ -35,6 +35,8 @@ public final class Purger {
   private static final int REFERENCES_A_ROW = 4;
 
   private static final int SURVIVORS_A_RECORD = 4_096;
+  private static final int REMOVALS_A_SLICE = 4_096;
+  private static final int COPIES = 3;
 
   private final Replica replica;
   private final Index index;
@@ -103,6 +105,18 @@ public final class Purger {
       }
       long[] names = batches.stream().mapToLong(DeadRows.Batch::name).toArray();
       replica.awaitPosition(release(names));
+      payForRemoval();
+    }
+
+    /**
+     * Copies remove the rows as they apply the record, outside their budgets. A node leads a third
+     * of its partitions, so charging the leader for all three copies comes to the same.
+     */
+    private void payForRemoval() {
+      int rows = batches.stream().mapToInt(DeadRows.Batch::size).sum();
+      for (int slice = 0; slice < rows * COPIES / REMOVALS_A_SLICE; slice++) {
+        replica.pace(replica.time().clockMs() - view.dueMs());
+      }
     }
 
     private void collect(Reading reading, long id) {

@@ -32,7 +32,7 @@ public final class SearchService {
     this.stamps = stamps;
     this.replica = replica;
     this.index = index;
-    trails = new Trails(replica.loop());
+    trails = new Trails(replica.loop(), replica.reclaimed());
   }
 
   public static void serve(Replica replica, Index index, Stamps stamps) {

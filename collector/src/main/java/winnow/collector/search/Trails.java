@@ -3,6 +3,7 @@ package winnow.collector.search;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Objects;
 import winnow.model.IdSet;
+import winnow.replica.Reclaimed;
 import winnow.runtime.Loop;
 
 /**
@@ -30,9 +31,11 @@ final class Trails {
   record Open(long name, IdSet visited) {}
 
   private final Loop loop;
+  private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
 
-  Trails(Loop loop) {
+  Trails(Loop loop, Reclaimed reclaimed) {
+    this.reclaimed = reclaimed;
     this.loop = loop;
   }
 
@@ -58,8 +61,14 @@ final class Trails {
     trails.values().removeIf(trail -> trail.walker.sweep() == sweep);
   }
 
+  /** A sweep that is still open keeps its claims, however long ago it walked. */
   void expire() {
     long now = loop.millis();
-    trails.values().removeIf(trail -> now - trail.lastUsedMs > KEEP_MS);
+    trails
+        .values()
+        .removeIf(
+            trail ->
+                now - trail.lastUsedMs > KEEP_MS
+                    && reclaimed.condemned(trail.walker.sweep()).isEmpty());
   }
 }

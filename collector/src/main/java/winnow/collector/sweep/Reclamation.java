@@ -23,7 +23,7 @@ import winnow.runtime.Unavailable;
 final class Reclamation {
   private static final Logger LOG = LoggerFactory.getLogger(Reclamation.class);
 
-  /** How long commits may be kept waiting while the set is repaired. */
+  /** How long commits may at first be kept waiting while the set is repaired. */
   private static final long SEALED_REPAIR_MS = 40;
 
   private static final long HELD_PAUSE_MS = 50;
@@ -39,6 +39,11 @@ final class Reclamation {
   private final Steps steps;
   private final Inquiry inquiry;
   private final Evidence evidence;
+
+  /**
+   * Grows with each repair that overruns it, or steady re-links could hold a sweep off for ever.
+   */
+  private long repairAllowanceMs = SEALED_REPAIR_MS;
 
   private Reclamation(Scout scout, IdSet members) {
     this.scout = scout;
@@ -143,9 +148,10 @@ final class Reclamation {
   private boolean repairSealed(IdSet unfit) {
     Viewpoint sealed = now().inBackground(false);
     Promise<IdSet> spared = replica.loop().fork(() -> withdraw(unfit, sealed));
-    boolean quick = spared.doneWithin(SEALED_REPAIR_MS);
+    boolean quick = spared.doneWithin(repairAllowanceMs);
     if (!quick) {
       steps.take(new SweepStep.Unseal());
+      repairAllowanceMs = Math.min(repairAllowanceMs * 3 / 2, SweepStep.SEAL_MS / 2);
     }
     spare(spared.await());
     return quick;
