@@ -61,7 +61,7 @@ public final class Libc {
       for (int i = 0; i < command.size(); i++) {
         words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
       }
-      new Call("execv", ADDRESS, ADDRESS).make(arena, words.getAtIndex(ADDRESS, 0), words);
+      new Call("execvp", ADDRESS, ADDRESS).make(arena, words.getAtIndex(ADDRESS, 0), words);
     }
   }
 

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import winnow.model.Role;
 
 /** The command line of a node's JVM, and how to find the process again. */
 public final class NodeJvm {
   private static final int CROWDED_NODES_A_CORE = 3;
+  private static final int LARGEST_FIRST_HEAP_MIB = 128;
 
   private NodeJvm() {}
 
@@ -23,6 +25,10 @@ public final class NodeJvm {
   public static List<String> command(Map<String, String> text, int neighbours) {
     NodeSettings settings = NodeSettings.parse(text);
     List<String> command = new ArrayList<>();
+    if (settings.role() == Role.COLLECTOR) {
+      // No commit waits for a collector, so the store beside it gets the core first.
+      command.addAll(List.of("nice", "-n", "5"));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker(settings.dir()));
     command.addAll(tuning(settings));
@@ -57,9 +63,13 @@ public final class NodeJvm {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + heapMib + "m",
-        "-Xms" + heapMib / 8 + "m",
+        "-Xms" + Math.min(heapMib / 8, LARGEST_FIRST_HEAP_MIB) + "m",
         // ZGC hardly pauses, but only while it has cores of its own to work on.
         share.cores() >= 4 ? "-XX:+UseZGC" : "-XX:+UseG1GC",
+        // Left alone, ZGC fills whatever heap it is allowed. These keep it near the live data.
+        "-XX:ZCollectionIntervalMinor=2",
+        "-XX:ZCollectionIntervalMajor=20",
+        "-XX:ZUncommitDelay=20",
         "-XX:ActiveProcessorCount=" + share.cores(),
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ErrorFile=" + settings.log() + ".crash",
