@@ -89,6 +89,7 @@ final class Gateways {
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private long attemptMs;
     private int failures;
+    private String cause = "";
     private int current = turn.getAndIncrement();
 
     Call(MethodDescriptor<Q, R> method, Q request, long attemptMs, Duration patience) {
@@ -130,15 +131,22 @@ final class Gateways {
       }
       long ceilingMs = Math.min(MAX_PAUSE_MS, 2L << Math.min(failures, 10));
       long pauseMs = failures == 1 ? 0 : ThreadLocalRandom.current().nextLong(ceilingMs);
+      // A last attempt that the deadline cut short says less than an earlier one's reason.
+      if (!timedOut || cause.isEmpty()) {
+        cause = gateways.get(current).url() + ": " + (timedOut ? "silent" : failure.getMessage());
+      }
+      CompletableFuture.delayedExecutor(pauseMs, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(this::repeat);
+    }
+
+    /** Reads the clock after the pause: a process that was frozen in it must not repeat late. */
+    private void repeat() {
       if (closed) {
         giveUp("the client was closed");
-      } else if (pauseMs >= remainingMs()) {
-        giveUp(
-            "no answer after %d attempts; the last, to %s, failed with: %s"
-                .formatted(failures, gateways.get(current).url(), failure.getMessage()));
+      } else if (remainingMs() <= 0) {
+        giveUp("no answer in " + timeout.toMillis() + " ms; " + cause);
       } else {
-        CompletableFuture.delayedExecutor(pauseMs, TimeUnit.MILLISECONDS, Runnable::run)
-            .execute(this::attempt);
+        attempt();
       }
     }
 

@@ -24,8 +24,14 @@ final class Previewer {
   private final IdSet reachable = IdSet.of(Ids.ROOT);
   private final IdSet detached = new IdSet();
 
+  /** A walk from each of these gave up. Another is tried only when more is known. */
+  private final IdSet doubtful = new IdSet();
+
   /** Already part of a subtree. */
   private final IdSet listed = new IdSet();
+
+  /** Part of a subtree that is too large to rule out a path from the root. */
+  private final IdSet unfinished = new IdSet();
 
   private final List<Subtree> subtrees = new ArrayList<>();
 
@@ -45,9 +51,10 @@ final class Previewer {
       candidates.addAll(share.ids());
       complete &= share.all();
     }
-    while (!candidates.isEmpty() && !atlas.isOutOfTime()) {
-      previewer.examine(candidates.take(CANDIDATES_AT_ONCE).without(previewer.listed));
+    for (IdSet rest = candidates.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
+      previewer.examine(rest.take(CANDIDATES_AT_ONCE).without(previewer.listed));
     }
+    candidates.without(previewer.reachable).forEach(previewer::reconsider);
     previewer.subtrees.removeIf(
         subtree -> question.since() > 0 && subtree.detachedBy() <= question.since());
     return new ExplainCalls.Pending(
@@ -60,25 +67,29 @@ final class Previewer {
     List<Ascent> orphans = new ArrayList<>();
     IdSet tops = new IdSet();
     for (long candidate : candidates.toArray()) {
-      if (!detached.contains(candidate) && !listed.contains(candidate)) {
+      if (!detached.contains(candidate) && !doubtful.contains(candidate)) {
         Ascent ascent = classify(candidate, new IdSet());
-        if (ascent.fate() == Fate.DETACHED && ascent.objects() > 0) {
+        if (ascent.fate() == Fate.DETACHED) {
           orphans.add(ascent);
           tops.add(ascent.top());
-          candidates.remove(ascent.top());
-        } else if (ascent.fate() == Fate.UNDECIDED && ascent.objects() > 0) {
-          listed.addAll(ascent.found());
-          subtrees.add(subtree(ascent, ascent.objects(), ascent.bytes(), false));
         }
       }
     }
     atlas.prefetch(tops, Facts::referents);
     orphans.forEach(this::count);
-    // Those that were passed over as known to be detached, yet lie below no top that was counted.
-    for (long candidate : candidates.and(detached).toArray()) {
-      if (!listed.contains(candidate)) {
-        count(classify(candidate, new IdSet()));
-      }
+  }
+
+  /** For a candidate that was too far from an answer, or that lies below no top so far. */
+  private void reconsider(long candidate) {
+    if (listed.contains(candidate) || unfinished.contains(candidate) || atlas.isOutOfTime()) {
+      return;
+    }
+    Ascent ascent = classify(candidate, listed);
+    if (ascent.fate() == Fate.DETACHED) {
+      count(ascent);
+    } else if (ascent.fate() == Fate.UNDECIDED) {
+      unfinished.addAll(ascent.found());
+      subtrees.add(subtree(ascent, ascent.objects(), ascent.bytes(), false));
     }
   }
 
@@ -87,8 +98,10 @@ final class Previewer {
     long objects = 0;
     long bytes = 0;
     IdSet edge = IdSet.of(ascent.top()).without(listed);
-    while (ascent.fate() == Fate.DETACHED && !edge.isEmpty() && !atlas.isOutOfTime()) {
-      for (Facts row : orphansAmong(edge.take(ROWS_AT_ONCE).without(listed))) {
+    IdSet postponed = new IdSet();
+    while (!edge.isEmpty() && !atlas.isOutOfTime()) {
+      IdSet batch = edge.take(ROWS_AT_ONCE).without(listed);
+      for (Facts row : orphansAmong(batch)) {
         listed.add(row.id());
         objects++;
         bytes += row.size();
@@ -97,6 +110,16 @@ final class Previewer {
             page = atlas.pageAfter(row.id(), false, page)) {
           Arrays.stream(page).filter(id -> !reachable.contains(id)).forEach(edge::add);
         }
+      }
+      postponed.addAll(batch.and(doubtful).without(listed));
+      if (edge.isEmpty()) {
+        // A hub is easier to judge now that its referrers here are known to be detached.
+        for (long id : postponed.toArray()) {
+          if (classify(id, detached).fate() == Fate.DETACHED) {
+            edge.add(id);
+          }
+        }
+        postponed = new IdSet();
       }
     }
     if (objects > 0) {
@@ -111,7 +134,7 @@ final class Previewer {
       boolean whole = row.referrers().length < Questions.FIRST_PAGE;
       if (whole && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
         detached.add(row.id());
-      } else if (!detached.contains(row.id())) {
+      } else if (!detached.contains(row.id()) && !doubtful.contains(row.id())) {
         shared.add(row.id());
       }
     }
@@ -127,6 +150,8 @@ final class Previewer {
       Arrays.stream(ascent.path()).forEach(reachable::add);
     } else if (ascent.fate() == Fate.DETACHED) {
       detached.addAll(ascent.found());
+    } else {
+      doubtful.add(id);
     }
     return ascent;
   }
