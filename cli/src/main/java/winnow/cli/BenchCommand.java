@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.platform.net.Address;
+import winnow.platform.security.Secret;
 import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
@@ -200,7 +201,8 @@ final class BenchCommand implements Runnable {
     if (fleet == null) {
       throw new IllegalArgumentException("--import with --url also needs --ledgers and --secret");
     }
-    return new Visit(fleet.ledgers.stream().map(Address::parse).toList(), fleet.secret);
+    return new Visit(
+        fleet.ledgers.stream().map(Address::parse).toList(), Secret.read(fleet.secret));
   }
 
   static final class Names implements Iterable<String> {

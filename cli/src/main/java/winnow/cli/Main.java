@@ -9,8 +9,6 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
-import winnow.cli.backup.ExportCommand;
-import winnow.cli.backup.ImportCommand;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;

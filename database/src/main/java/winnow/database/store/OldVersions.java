@@ -116,6 +116,7 @@ final class OldVersions {
   private void prune() {
     Notice.Tick start = replica.time();
     for (Group group = oldestDue(start); group != null; group = oldestDue(start)) {
+      replica.pace(replica.time().clockMs() - prunedThroughMs);
       Ranges.Builder bodies = new Ranges.Builder();
       for (Replaced version : group.versions()) {
         rows.delete(key(version.id(), version.tid()));
@@ -125,7 +126,6 @@ final class OldVersions {
       toPrune.removeOldest(1);
       totals.churn += group.versions().size();
       pruned.add(group.versions().size());
-      replica.pace(replica.time().clockMs() - prunedThroughMs);
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);

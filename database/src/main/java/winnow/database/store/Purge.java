@@ -58,8 +58,8 @@ final class Purge {
     }
     long[] ids = gathered.toArray();
     for (int next = 0; next < ids.length; ) {
-      next = slice(ids, next, dueMs);
       replica.pace(replica.time().clockMs() - dueMs);
+      next = slice(ids, next, dueMs);
     }
     backlog.removeOldest(items);
   }

@@ -15,7 +15,8 @@ final class Rewriter {
   private static final long GATHER_MS = 5_000;
 
   private static final int MAX_ITEMS = 256;
-  private static final int REGIONS_A_SLICE = 4;
+  private static final int REGIONS_A_SLICE = 16;
+  private static final int MOVES_A_SLICE = 200;
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   private final Replica replica;
@@ -57,24 +58,32 @@ final class Rewriter {
       }
       regions.addAll(item.work());
     }
-    while (!regions.isEmpty()) {
+    for (long next = regions.next(0); next >= 0; ) {
       while (mustWait.getAsBoolean()) {
         replica.loop().sleep(250);
       }
-      regions.take(REGIONS_A_SLICE).forEach(this::rewrite);
+
       if (segments.unsavedBytes() > MAX_UNSAVED_BYTES) {
         replica.awaitSaved();
       }
       replica.pace(nowMs() - dueMs);
+      int moved = 0;
+      for (int i = 0; i < REGIONS_A_SLICE && moved < MOVES_A_SLICE && next >= 0; i++) {
+        moved += rewrite(next);
+        next = regions.next(next + 1);
+      }
     }
     space.toRewrite.removeOldest(items);
   }
 
-  /** A body keeps its checksum, so damage moves with it and is found when it is read. */
-  private void rewrite(long region) {
+  /**
+   * Returns how many bodies moved. Each keeps its checksum, so damage moves with it and is still
+   * found.
+   */
+  private int rewrite(long region) {
     Space.Owners owners = space.owners(region);
     if (owners == null) {
-      return;
+      return 0;
     }
     Header[] movable = new Header[owners.ids().length];
     int[] chosen =
@@ -105,6 +114,7 @@ final class Rewriter {
     totals.churn += chosen.length;
     // Due now: dated back, these holes would pass for a lagging puncher and stop the next slice.
     space.free(left.build(), nowMs());
+    return chosen.length;
   }
 
   private long nowMs() {

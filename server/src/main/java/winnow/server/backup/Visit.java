@@ -31,10 +31,9 @@ public final class Visit implements AutoCloseable {
   /** Fails if a loop dies, so that nothing is left waiting for it. */
   private final CompletableFuture<?> alive = new CompletableFuture<>();
 
-  public Visit(List<Address> ledgers, Path secret) {
+  public Visit(List<Address> ledgers, Secret secret) {
     host =
-        RealHost.visitor(
-            Secret.read(secret), ledgers, LANES, (_, cause) -> alive.completeExceptionally(cause));
+        RealHost.visitor(secret, ledgers, LANES, (_, cause) -> alive.completeExceptionally(cause));
     Membership membership =
         Membership.visitor(host, ledgers.stream().map(Address::toString).toList());
     for (int i = 0; i < LANES; i++) {
@@ -49,7 +48,7 @@ public final class Visit implements AutoCloseable {
         ClusterFile.read(dir).nodes(Role.LEDGER).stream()
             .map(node -> Address.parse(node.address()))
             .toList(),
-        dir.resolve(Secret.FILE));
+        Secret.read(dir.resolve(Secret.FILE)));
   }
 
   @Override

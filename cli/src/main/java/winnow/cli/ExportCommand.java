@@ -1,4 +1,4 @@
-package winnow.cli.backup;
+package winnow.cli;
 
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -8,7 +8,7 @@ import winnow.server.backup.Export;
 import winnow.server.backup.Visit;
 
 @Command(name = "export", description = "Writes one snapshot of a running cluster to a file.")
-public final class ExportCommand extends TransferCommand {
+final class ExportCommand extends TransferCommand {
   @Parameters(paramLabel = "FILE", description = "A file that does not exist yet.")
   Path file = Path.of("");
 

@@ -1,16 +1,12 @@
-package winnow.cli.backup;
+package winnow.cli;
 
 import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import winnow.platform.net.Address;
 import winnow.server.backup.Progress;
 import winnow.server.backup.Visit;
 
@@ -20,21 +16,7 @@ abstract class TransferCommand implements Runnable, Progress {
 
   @Spec CommandSpec spec = CommandSpec.create();
 
-  @Option(names = "--dir", paramLabel = "DIR", description = "The folder that 'up' was given.")
-  @Nullable Path dir;
-
-  @Option(
-      names = "--ledgers",
-      paramLabel = "HOST:PORT",
-      split = ",",
-      description = "The ledger's members, instead of --dir.")
-  List<String> ledgers = new ArrayList<>();
-
-  @Option(
-      names = "--secret",
-      paramLabel = "FILE",
-      description = "The cluster's secret.json; goes with --ledgers.")
-  @Nullable Path secret;
+  @ArgGroup @Nullable Nodes nodes;
 
   private long notedAt = System.nanoTime();
 
@@ -51,14 +33,11 @@ abstract class TransferCommand implements Runnable, Progress {
   }
 
   Visit visit() {
-    if (dir != null && ledgers.isEmpty() && secret == null) {
-      return Visit.local(dir);
-    }
-    if (dir != null || ledgers.isEmpty() || secret == null) {
+    if (nodes == null) {
       throw new ParameterException(
           spec.commandLine(), "give either --dir, or --ledgers and --secret");
     }
-    return new Visit(ledgers.stream().map(Address::parse).toList(), secret);
+    return new Visit(nodes.ledgers(), nodes.secret());
   }
 
   void say(String sentence) {

@@ -1,4 +1,4 @@
-package winnow.cli.backup;
+package winnow.cli;
 
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -8,7 +8,7 @@ import winnow.server.backup.ImportFile;
 import winnow.server.backup.Visit;
 
 @Command(name = "import", description = "Loads a file, or restores an export, into a new cluster.")
-public final class ImportCommand extends TransferCommand {
+final class ImportCommand extends TransferCommand {
   @Parameters(paramLabel = "FILE", description = "JSON Lines, or the binary form.")
   Path file = Path.of("");
 
