@@ -9,7 +9,7 @@ import winnow.simulator.workload.Habits;
  * All that a seed decides before its run begins.
  *
  * @param busyMs how long clients and faults go on
- * @param thorough whether the run goes on until the space is back, which takes much longer
+ * @param thorough whether the run ends by detaching everything, and waits for the space
  */
 record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, boolean thorough) {
   static Recipe draw(Dice dice) {
@@ -23,12 +23,17 @@ record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, bool
             dice.oneOf(1, 2, 2, 3, 3, 4),
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
             dice.chance(0.3) ? Limits.STANDARD : tinyLimits(dice));
+    if (dice.chance(0.02)) {
+      // Long enough for leases to run out, and for the log to be cut past a node that is down.
+      return new Recipe(
+          layout, Habits.draw(dice).slower(10), Mischief.draw(dice).slower(10), 120_000, true);
+    }
     return new Recipe(
         layout,
         Habits.draw(dice),
         Mischief.draw(dice),
         dice.oneOf(3_000L, 6_000L, 6_000L, 15_000L),
-        dice.chance(0.03));
+        dice.chance(0.1));
   }
 
   /** So that a graph of ten objects takes the paths that are meant for millions. */

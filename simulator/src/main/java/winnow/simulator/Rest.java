@@ -60,7 +60,7 @@ public final class Rest {
     await(
         "all that is due to be settled under a hold",
         () -> {
-          resumeIfPaused();
+          unblock();
           return oracle.isSettledThrough(oracle.window().time().floor());
         });
   }
@@ -116,18 +116,21 @@ public final class Rest {
         });
   }
 
-  /** A late copy of a Pause can overtake its Resume. */
-  private Status resumeIfPaused() {
+  /** A late copy of an order can undo a later one, so the operator may have to repeat that. */
+  private Status unblock() {
     Status now = client.status();
     status = now;
     if (!now.pauseReason().isEmpty()) {
       client.order(new Order.Resume());
     }
+    if (now.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
+      client.order(new Order.SetSweepLimit(Long.MAX_VALUE));
+    }
     return now;
   }
 
   private boolean isAtRest() {
-    Status now = resumeIfPaused();
+    Status now = unblock();
     if (now.holds().stream().anyMatch(hold -> hold.name().equals(STANDSTILL))) {
       client.order(new Order.ReleaseHold(STANDSTILL));
     }

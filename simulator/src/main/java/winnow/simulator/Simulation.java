@@ -71,6 +71,13 @@ public final class Simulation {
     }
     rest.check();
     if (recipe.thorough()) {
+      rest.await(
+          "a last commit",
+          () -> {
+            workload.detachAll();
+            return true;
+          });
+      rest.check();
       rest.checkSpace();
     }
     return new Result(world.fingerprint(), world.steps(), world.millis(), records);

@@ -90,6 +90,11 @@ public final class Client {
     return page;
   }
 
+  public void explain(long id) {
+    Answers.Asked asked = answers.ask();
+    answers.explained(asked, id, call(TIMEOUT_MS, database -> database.explain(id)));
+  }
+
   public Status status() {
     Answers.Asked asked = answers.ask();
     Status status = call(TIMEOUT_MS, Database::status);

@@ -2,7 +2,9 @@ package winnow.simulator.fault;
 
 import java.util.List;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Violation;
@@ -13,9 +15,13 @@ public final class Alarms {
 
   private static final List<String> COUNTERS = List.of("safety_alarms", "index_rows_missing");
 
+  /** Far more than a run's objects call for: only a collector that goes in circles gets here. */
+  private static final int MOST_RECORDS = 20_000;
+
   private Alarms() {}
 
   public static void forbid(Fleet fleet) {
+    int[] records = {0};
     fleet
         .oracle()
         .watch(
@@ -24,6 +30,12 @@ public final class Alarms {
                   && !pause.reason().contains(OPERATOR)) {
                 throw new Violation(
                     Violation.Kind.ALARM, "reclaiming paused itself: " + pause.reason());
+              }
+              if ((entry.record() instanceof SweepRecord
+                      || entry.record() instanceof CollectorRecord)
+                  && ++records[0] > MOST_RECORDS) {
+                throw new Violation(
+                    Violation.Kind.STUCK, "the collector has written " + MOST_RECORDS + " records");
               }
               if (entry.record() instanceof Notice.Tick) {
                 fleet.nodes(Role.COLLECTOR).forEach(Alarms::checkCounters);

@@ -12,7 +12,8 @@ import winnow.world.MemoryDisk;
 
 /**
  * Faults that destroy data. The system promises to survive one bad disk of each role, so each role
- * with three copies has one unlucky node, which may be struck again and again.
+ * with three copies has one unlucky node, which may be struck again and again. Any collector may
+ * be, since the index can be rebuilt.
  */
 final class DiskLosses {
   private final Fleet fleet;
@@ -36,6 +37,12 @@ final class DiskLosses {
           node.wipe();
           return node::start;
         });
+  }
+
+  Runnable loseIndex() {
+    List<Node> collectors = fleet.nodes(Role.COLLECTOR);
+    collectors.forEach(Node::wipe);
+    return outOfReach(() -> collectors.forEach(Node::start));
   }
 
   /** The disk goes back to the fault's start when the fault ends. */
@@ -77,11 +84,27 @@ final class DiskLosses {
   }
 
   private Runnable strike(Role role, Function<Node, Runnable> fault) {
-    Node node = unlucky.get(role);
+    Node node = role == Role.COLLECTOR ? dice.among(fleet.nodes(role)) : unlucky.get(role);
     if (node == null) {
       return () -> {};
     }
     fleet.trace().note(() -> "it strikes " + node);
-    return fault.apply(node);
+    return outOfReach(fault.apply(node));
+  }
+
+  /** Feeds keep all of so short a log in memory. Only once they restart is it really cut. */
+  private Runnable outOfReach(Runnable remedy) {
+    return () -> {
+      if (dice.chance(0.5)) {
+        fleet.trace().note(() -> "every ledger member and relay restarts");
+        for (Node node : fleet.nodes()) {
+          if (node.role() == Role.LEDGER || node.role() == Role.RELAY) {
+            node.machine().kill();
+            node.start();
+          }
+        }
+      }
+      remedy.run();
+    };
   }
 }

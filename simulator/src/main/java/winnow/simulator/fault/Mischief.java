@@ -17,9 +17,7 @@ public record Mischief(
   public static Mischief draw(Dice dice) {
     double share = dice.oneOf(0.1, 0.2, 0.4, 0.8);
     return new Mischief(
-        Stream.of(Fault.values())
-            .filter(fault -> dice.chance(fault == Fault.DEAD_NODE ? share / 20 : share))
-            .toList(),
+        Stream.of(Fault.values()).filter(fault -> dice.chance(share * weight(fault))).toList(),
         Stream.of(
                 Fault.STORM,
                 Fault.SLOW_NODE,
@@ -31,5 +29,18 @@ public record Mischief(
         dice.oneOf(200L, 600L, 2_000L),
         dice.oneOf(0.0, 0.05, 0.3),
         dice.oneOf(300L, 1_500L, 4_000L, 12_000L));
+  }
+
+  /** These take long to recover from, or leave little to sweep. */
+  private static double weight(Fault fault) {
+    return switch (fault) {
+      case DEAD_NODE -> 0.05;
+      case LOST_INDEX, REBUILD -> 0.25;
+      default -> 1;
+    };
+  }
+
+  public Mischief slower(int times) {
+    return new Mischief(faults, climate, meanGapMs * times, ambush, longestMs * times);
   }
 }

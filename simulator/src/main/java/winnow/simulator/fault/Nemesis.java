@@ -153,9 +153,12 @@ public final class Nemesis {
       case ROLL_BACK -> losses.rollBack(node.role());
       case DAMAGE -> losses.damage(node.role());
       case DEAD_NODE -> once(() -> losses.retire(dice.oneOf(Role.STORE, Role.COLLECTOR)));
+      case LOST_INDEX -> losses.loseIndex();
+      case REBUILD -> once(operator::rebuild);
       case HOLD -> operator.hold(lastsMs);
       case PAUSE -> operator.pause();
       case NEW_GRACE -> once(operator::changeGrace);
+      case SWEEP_LIMIT -> operator.limitSweeps();
       case AUDIT -> once(operator::audit);
       case NEW_NODE -> once(operator::addNode);
       case DRAIN -> once(operator::drain);

@@ -43,8 +43,17 @@ final class Operator {
     return () -> give(new Order.Resume());
   }
 
+  Runnable limitSweeps() {
+    give(new Order.SetSweepLimit(1 + dice.below(4)));
+    return () -> give(new Order.SetSweepLimit(Long.MAX_VALUE));
+  }
+
   void changeGrace() {
     give(new Order.SetGrace(100 + dice.spread(3_000)));
+  }
+
+  void rebuild() {
+    give(new Order.Rebuild());
   }
 
   void audit() {

@@ -14,6 +14,7 @@ import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
@@ -115,7 +116,28 @@ public final class Answers {
           "the status shows TID %d, analysed %d and %s; %s, and the log has %s"
               .formatted(status.tid(), status.analysedTid(), total, asked, oracle.reclaimed()));
     }
-    oracle.lag().check(asked.clockMs(), status.reclaimLagMs());
+    oracle.checkLag(asked.clockMs(), status.reclaimLagMs());
+  }
+
+  /**
+   * An explanation reads several copies at several moments, so it is exact only if nothing changed.
+   */
+  public void explained(Asked asked, long id, ExplainCalls.Explanation explanation) {
+    Life life = graph.find(id);
+    ExplainCalls.Fate truth =
+        life == null
+            ? ExplainCalls.Fate.ABSENT
+            : life.isReclaimed()
+                ? ExplainCalls.Fate.RECLAIMED
+                : graph.isReachable(id) ? ExplainCalls.Fate.REACHABLE : ExplainCalls.Fate.DETACHED;
+    boolean still =
+        asked.known() >= oracle.lastCommit() && oracle.totalsSince(asked.known()).size() == 1;
+    if (explanation.fate() != truth
+        && (explanation.fate() == ExplainCalls.Fate.RECLAIMED
+            || (still && explanation.fate() != ExplainCalls.Fate.UNDECIDED))) {
+      throw new Violation(
+          WRONG_ANSWER, id + " is " + truth + ", and explained as " + explanation.fate());
+    }
   }
 
   public void audit(AuditCalls.Findings findings) {

@@ -17,6 +17,9 @@ final class Coverage {
   private final List<Candidate> queue = new ArrayList<>();
   private final List<Life> unreleased = new ArrayList<>();
 
+  /** The marker of the rebuild that is under way, or 0. */
+  private long rebuilding;
+
   Coverage(Graph graph) {
     this.graph = graph;
   }
@@ -25,6 +28,28 @@ final class Coverage {
     if (id != Ids.ROOT && !graph.get(id).isReclaimed()) {
       queue.add(new Candidate(due, tid, id));
     }
+  }
+
+  /** A new index starts with no candidates and no dead rows. The rule is off until it is seeded. */
+  void rebuild(long marker) {
+    rebuilding = marker;
+    queue.clear();
+    unreleased.clear();
+    for (Life life : graph.present()) {
+      life.usedAt = marker;
+      life.rebuiltAt = marker;
+    }
+  }
+
+  void rebuilt(long marker, long tid) {
+    if (marker == rebuilding) {
+      rebuilding = 0;
+      check(tid);
+    }
+  }
+
+  boolean isRebuilding() {
+    return rebuilding != 0;
   }
 
   void reclaimed(Set<Long> ids) {
@@ -55,7 +80,7 @@ final class Coverage {
   }
 
   void check(long tid) {
-    List<Life> orphans = graph.orphans();
+    List<Life> orphans = isRebuilding() ? List.of() : graph.orphans();
     Set<Long> covered = orphans.isEmpty() ? Set.of() : graph.reach(starts(tid));
     for (Life orphan : orphans) {
       if (!covered.contains(orphan.id())) {

@@ -28,7 +28,7 @@ final class Lag {
   /** Checks an answer to a question that was put when the log's clock showed {@code askedMs}. */
   void check(long askedMs, long reportedMs) {
     for (Life orphan : graph.orphans()) {
-      long dueMs = window.expiredAtMs(orphan.neededAt).orElse(askedMs);
+      long dueMs = window.expiredAtMs(orphan.dueAt()).orElse(askedMs);
       long waitedMs = askedMs - Math.max(dueMs, handedOnMs.getOrDefault(orphan.id(), 0L));
       if (reportedMs < waitedMs - SLACK_MS) {
         throw new Violation(

@@ -14,11 +14,16 @@ public final class Life {
   private final long id;
   private final List<Version> versions = new ArrayList<>();
 
-  /** The last commit that used the object. */
+  /**
+   * The last commit that used the object, or the last rebuild of the index, which knows no better.
+   */
   long usedAt;
 
   /** The last commit just before or after which the root, or an object in use, reached it. */
   long neededAt;
+
+  /** The last rebuild of the index, which starts every window again. */
+  long rebuiltAt;
 
   /** The TID of the Execute that reclaimed it, or 0. */
   long reclaimedAt;
@@ -40,6 +45,11 @@ public final class Life {
 
   public long neededAt() {
     return neededAt;
+  }
+
+  /** An orphan must go once the floor is here. */
+  long dueAt() {
+    return Math.max(neededAt, rebuiltAt);
   }
 
   public Version newest() {

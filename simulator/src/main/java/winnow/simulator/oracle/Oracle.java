@@ -114,7 +114,7 @@ public final class Oracle {
 
   /** The same, for only what is due once the floor is at this TID. */
   public boolean isSettledThrough(long floor) {
-    return graph.orphans().stream().allMatch(life -> life.neededAt > floor)
+    return graph.orphans().stream().allMatch(life -> life.dueAt() > floor)
         && openSweeps.isEmpty()
         && coverage.isIdleThrough(floor);
   }
@@ -128,8 +128,11 @@ public final class Oracle {
     return requests;
   }
 
-  Lag lag() {
-    return lag;
+  /** While the index is being built, the status says that in place of a lag. */
+  void checkLag(long askedMs, long reportedMs) {
+    if (!coverage.isRebuilding()) {
+      lag.check(askedMs, reportedMs);
+    }
   }
 
   private void judge(LogRecord record) {
@@ -143,6 +146,7 @@ public final class Oracle {
       case LedgerRecord.SetGrace grace -> window.setGrace(grace.graceMs());
       case LedgerRecord.Hold hold -> window.hold(hold);
       case LedgerRecord.ReleaseHold release -> window.releaseHold(release.name());
+      case LedgerRecord.Rebuilt built -> coverage.rebuilt(built.marker(), position);
       case LedgerRecord _ -> {}
     }
   }
@@ -172,6 +176,10 @@ public final class Oracle {
         window.commit(position);
       }
       case Notice.NewLeader _, Notice.Pause _ -> openSweeps.clear();
+      case Notice.Rebuild _ -> {
+        openSweeps.clear();
+        coverage.rebuild(position);
+      }
       default -> {}
     }
   }

@@ -2,6 +2,7 @@ package winnow.simulator.workload;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import winnow.database.gateway.Api;
 import winnow.model.Ids;
@@ -57,6 +58,13 @@ final class Edits {
     return finish(draft);
   }
 
+  /** Makes everything but the root an orphan. */
+  Api.Transaction detachingAll() {
+    Draft draft = new Draft(graph);
+    draft.write(Ids.ROOT).clear();
+    return finish(draft);
+  }
+
   /** Other content under a request id that is taken. */
   Api.Transaction impostor(String requestId) {
     return new Draft(graph).create(newId()).finish(requestId, this::body);
@@ -79,7 +87,7 @@ final class Edits {
     } else if (choice < 17) {
       draft.link(some().id(), some().id());
     } else if (choice < 18) {
-      draft.write(some().id());
+      rewrite(draft.write(some().id()));
     } else if (choice < 19) {
       draft.check(some().id());
     } else {
@@ -87,10 +95,20 @@ final class Edits {
     }
   }
 
+  /** Repeats and a new order change no edge, but make lists that stores keep apart, as splices. */
+  private void rewrite(List<Long> refs) {
+    if (!refs.isEmpty() && dice.chance(0.5)) {
+      refs.addAll(dice.below(refs.size()), Collections.nCopies(dice.below(30), dice.among(refs)));
+    }
+  }
+
   private void dropOne(Draft draft, Life parent) {
     List<Long> refs = draft.write(parent.id());
     if (!refs.isEmpty()) {
       Long dropped = refs.remove(dice.below(refs.size()));
+      if (dice.chance(0.7)) {
+        refs.removeAll(List.of(dropped));
+      }
       if (dice.chance(0.15)) {
         draft.link(some().id(), dropped);
       }

@@ -33,4 +33,9 @@ public record Habits(
         dice.oneOf(0.0, 0.1, 0.4),
         dice.oneOf(20, 200, 200, 20_000));
   }
+
+  public Habits slower(int times) {
+    return new Habits(
+        editors, objects, thinkMs * times, aim, pounce, backLinks, retries, bodyBytes);
+  }
 }

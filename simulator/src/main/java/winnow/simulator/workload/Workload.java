@@ -51,6 +51,11 @@ public final class Workload {
     stopped = true;
   }
 
+  /** In a fiber: orphans every object, unless a late commit gets in the way. */
+  public void detachAll() {
+    attempt(() -> client.commit(edits.detachingAll()));
+  }
+
   private void keepDoing(long longestPauseMs, Runnable action) {
     loop.spawn(
         () -> {
@@ -109,12 +114,13 @@ public final class Workload {
         LongStream.generate(() -> dice.among(known).id() + (dice.chance(0.1) ? 1 : 0))
             .limit(1 + dice.spread(12))
             .toArray();
-    switch (dice.below(8)) {
+    switch (dice.below(9)) {
       case 0 -> client.allocate(1 + dice.spread(10_000));
       case 1, 2 ->
           client.referrers(
               ids[0], dice.chance(0.7) ? 0 : dice.among(known).id(), dice.oneOf(1, 2, 1_000));
       case 3, 4 -> client.read(ids, 0);
+      case 5 -> client.explain(ids[0]);
       default -> {
         List<Long> snapshots =
             oracle.window().recentCommits().stream()

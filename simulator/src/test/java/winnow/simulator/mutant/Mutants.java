@@ -186,8 +186,6 @@ final class Mutants {
                   "long now = loop.millis();",
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
           new Mutant("segment_fsync", drop("database/store/SegmentFiles", "file.sync();")),
-          new Mutant("punch_after_save", drop("database/store/Puncher", "replica.awaitSaved();")),
-          new Mutant("punch_fsync", drop("database/store/Puncher", "file.sync();")),
           new Mutant(
               "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(

@@ -15,57 +15,6 @@ class GraphStoriesTest {
   private final Story story = new Story();
 
   @Test
-  void droppingOneOfTwoPathsKeepsTheObjectAndAllBelowIt() {
-    long list = story.child(ROOT);
-    long x = story.child(list);
-    long below = story.child(x);
-    story.link(ROOT, x);
-
-    story.unlink(ROOT, x);
-    story.settle();
-
-    assertThat(story.present(list, x, below)).containsExactly(list, x, below);
-  }
-
-  @Test
-  void aDetachedObjectTakesNeitherTheRootNorItsParentWithIt() {
-    long parent = story.child(ROOT);
-    long x = story.child(parent);
-    story.commit(draft -> draft.link(x, parent).link(x, ROOT));
-
-    story.unlink(parent, x);
-    story.settle();
-
-    assertThat(story.present(ROOT, parent, x)).containsExactly(ROOT, parent);
-  }
-
-  @Test
-  void aSecondDetachStartsTheWindowAgain() {
-    long x = story.child(ROOT);
-    story.unlink(ROOT, x);
-    story.world.runFor(GRACE_MS / 2);
-    story.link(ROOT, x);
-    story.world.runFor(GRACE_MS / 4);
-    story.unlink(ROOT, x);
-
-    story.world.runFor(GRACE_MS - 100);
-    assertThat(story.present(x)).containsExactly(x);
-    story.settle();
-    assertThat(story.present(x)).isEmpty();
-  }
-
-  @Test
-  void aCycleThatWasNeverLinkedGoes() {
-    long[] ring = story.newIds(3);
-    story.commit(
-        draft -> draft.link(ring[0], ring[1]).link(ring[1], ring[2]).link(ring[2], ring[0]));
-
-    story.settle();
-
-    assertThat(story.present(ring)).isEmpty();
-  }
-
-  @Test
   void anAbandonedUploadGoes() {
     long manifest = story.newId();
     story.commit(draft -> draft.create(manifest));

@@ -7,6 +7,9 @@ import static winnow.simulator.story.Story.ROOT;
 import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Refusal;
 import winnow.model.Role;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
 
@@ -26,7 +29,8 @@ class SpaceStoriesTest {
 
     story.rest.await("half of the stores' space", () -> story.diskBytes(Role.STORE) < stores / 2);
     story.rest.await(
-        "half of the index's space", () -> story.diskBytes(Role.COLLECTOR) < index / 2);
+        "half of the index's space",
+        () -> story.diskBytes(Role.COLLECTOR) - historyBytes() < index / 2);
     story.settle();
     assertThat(story.present(documents)).hasSizeBetween(400, 600);
   }
@@ -50,5 +54,25 @@ class SpaceStoriesTest {
     story.world.runFor(2_000);
 
     assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
+  }
+
+  /**
+   * What the collectors keep to explain reclaimed objects. It has a fixed bound, and is not index.
+   */
+  private long historyBytes() {
+    MemoryDisk copy = story.world.machine("copy").disk();
+    long bytes = 0;
+    for (Node collector : story.fleet.nodes(Role.COLLECTOR)) {
+      copy.rollBack(collector.machine().disk().backUp());
+      for (String path : copy.tables("")) {
+        try (KeyValues table = copy.openKeyValues(path);
+            KeyValueReader.Scan scan = table.scan(Keys.of('h'), Keys.after('j'))) {
+          while (scan.next()) {
+            bytes += scan.key().length + scan.value().length;
+          }
+        }
+      }
+    }
+    return bytes;
   }
 }

@@ -29,7 +29,6 @@ final class Story {
   static final long ROOT = Ids.ROOT;
   static final long GRACE_MS = 2_000;
   static final int PARTITIONS = 4;
-  private static final int BLOCKS = 240;
 
   final World world;
   final Fleet fleet;
@@ -37,7 +36,7 @@ final class Story {
   final Oracle oracle;
   final Rest rest;
   private final long firstId;
-  private final int[] taken = new int[BLOCKS];
+  private final int[] taken;
   private int objects;
   private int requests;
 
@@ -59,13 +58,14 @@ final class Story {
     oracle = fleet.oracle();
     client = new Client(fleet);
     rest = new Rest(fleet, client);
-    firstId = ask(() -> client.allocate(BLOCKS << Ids.BLOCK_BITS));
+    taken = new int[Math.min(16 * layout.partitions(), Api.MAX_IDS >> Ids.BLOCK_BITS)];
+    firstId = ask(() -> client.allocate((long) taken.length << Ids.BLOCK_BITS));
     rest.awaitPlacement();
   }
 
   /** Each is in another block than the one before, and so usually in another partition. */
   long newId() {
-    int block = objects++ % BLOCKS;
+    int block = objects++ % taken.length;
     return firstId + ((long) block << Ids.BLOCK_BITS) + taken[block]++;
   }
 

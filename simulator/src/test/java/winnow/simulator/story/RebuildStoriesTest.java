@@ -1,0 +1,59 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+
+/** The index is built again from the stores, and finds the garbage that the old one knew of. */
+class RebuildStoriesTest {
+  private final Story story = new Story();
+  private final List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
+  private final long[] kept = story.folder(8, 16);
+  private final long[] dropped = story.folder(8, 16);
+
+  @Test
+  void everyCopyIsLostAfterTheLogWasCut() {
+    story.link(dropped[1], dropped[0]);
+    story.order(new Order.Pause("to keep the garbage"));
+    long detached = story.unlink(ROOT, dropped[0]);
+    story.runUntil(record -> record instanceof LedgerRecord.Cut cut && cut.index() > detached);
+    story.world.runFor(10_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    collectors.forEach(Node::wipe);
+    collectors.forEach(Node::start);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.order(new Order.Resume());
+    story.settle();
+
+    assertThat(story.present(kept)).hasSize(9);
+    assertThat(story.present(dropped)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5, 10, 20, 40, 80, 160})
+  void theCoordinatorCrashesDuringTheBuild(long afterMs) {
+    story.unlink(ROOT, dropped[0]);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    story.world.runFor(afterMs);
+
+    Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
+    story.restart(List.of(story.fleet.node(first.name())));
+    long written = story.child(kept[0]);
+    story.settle();
+
+    assertThat(story.present(kept[0], written)).hasSize(2);
+    assertThat(story.present(dropped)).isEmpty();
+  }
+}
