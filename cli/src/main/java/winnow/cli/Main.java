@@ -52,6 +52,7 @@ import winnow.server.node.Durations;
       ExportCommand.class,
       CredentialsCommand.class,
       BenchCommand.class,
+      ChaosCommand.class,
     })
 public final class Main {
   @Option(

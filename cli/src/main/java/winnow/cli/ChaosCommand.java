@@ -1,0 +1,157 @@
+package winnow.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.server.local.LocalCluster;
+import winnow.testkit.TestCluster;
+import winnow.testkit.Violation;
+import winnow.testkit.chaos.Chaos;
+import winnow.testkit.chaos.check.Verdict;
+import winnow.testkit.chaos.fault.Fault;
+import winnow.testkit.chaos.fault.Namespaces;
+
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description =
+        "Records what clients send and get back while nodes fail under load, and checks the record against each promise. Exits 0 only if all were kept. See docs/guarantees.md.")
+final class ChaosCommand implements Runnable {
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes the faults and each client's choices (fresh).")
+  long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description =
+          "The least time under load (5m). The run goes on until each fault has struck once.")
+  Duration duration = Duration.ofMinutes(5);
+
+  @Option(names = "--rate", paramLabel = "N", description = "Commits a second (4000).")
+  int rate = 4_000;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Some of: ${COMPLETION-CANDIDATES} (all that the cluster allows).")
+  List<Fault> faults = new ArrayList<>();
+
+  @Option(
+      names = "--cut-links",
+      description =
+          "Gives each node a network namespace, so that links can be cut. Needs root and iproute2.")
+  boolean cutLinks;
+
+  @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 3 or 5 (3).")
+  int ledgers = 3;
+
+  @Option(names = "--relays", paramLabel = "N", description = "Relays (0).")
+  int relays;
+
+  @Option(names = "--window", paramLabel = "TIME", description = "The grace window (5s).")
+  Duration window = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description =
+          "Where the cluster's folder is made, and deleted afterwards (the temporary folder).")
+  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--port", paramLabel = "P", description = "The first of its ports (free ones).")
+  int port;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Uses the new database behind these gateways instead, and makes no faults.")
+  List<String> urls = new ArrayList<>();
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      defaultValue = "${env:WINNOW_TOKEN:-}",
+      description = "Its operator's token (WINNOW_TOKEN).")
+  String token = "";
+
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      description = "The PEM file of its authority, for https.")
+  @Nullable Path authority;
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description =
+          "Where the record goes (chaos-SEED.record in the scratch folder). The nodes' logs go beside it.")
+  Optional<Path> record = Optional.empty();
+
+  @Option(names = "--check", paramLabel = "FILE", description = "Only checks this record again.")
+  Optional<Path> check = Optional.empty();
+
+  @Override
+  public void run() {
+    Path file = check.orElseGet(this::makeRecord);
+    Verdict verdict = Chaos.check(file);
+    verdict.lines().forEach(System.out::println);
+    if (!verdict.broken().isEmpty()) {
+      throw new Violation("promises were broken. The record is " + file + ".");
+    }
+    System.out.printf(
+        "%nNo promise was broken, and %d went untested. The record is %s.%n",
+        verdict.untested().size(), file);
+  }
+
+  private Path makeRecord() {
+    if (rate < 1 || rate > 100_000 || (ledgers != 3 && ledgers != 5) || window.toMillis() < 1000) {
+      throw new IllegalArgumentException(
+          "--rate must be from 1 to 100000, --ledgers 3 or 5, and --window at least 1s");
+    }
+    List<Fault> possible = Stream.of(Fault.values()).filter(this::isPossible).toList();
+    if (!possible.containsAll(faults)) {
+      throw new IllegalArgumentException(
+          "this cluster allows only the faults "
+              + possible
+              + ". Others need --cut-links or --relays, and no --url.");
+    }
+    var chaos = new Chaos(seed, rate, duration, faults.isEmpty() ? possible : faults);
+    Path file = record.orElse(scratch.resolve("chaos-" + seed + ".record"));
+    try (Namespaces network = cutLinks && urls.isEmpty() ? new Namespaces() : null;
+        TestCluster cluster = cluster(network)) {
+      chaos.record(cluster, network, file, System.out::println);
+    }
+    return file;
+  }
+
+  private boolean isPossible(Fault fault) {
+    return urls.isEmpty()
+        && (cutLinks || !fault.cutsLinks())
+        && (relays > 0 || fault != Fault.KILL_RELAY);
+  }
+
+  private TestCluster cluster(@Nullable Namespaces network) {
+    if (!urls.isEmpty()) {
+      return TestCluster.at(
+          new TestCluster.Access(urls, token, authority),
+          () -> {
+            throw new IllegalStateException("chaos uses only the public API");
+          });
+    }
+    var options =
+        new LocalCluster.Options().port(port).grace(window).ledgers(ledgers).relays(relays);
+    return TestCluster.throwaway(scratch, network == null ? options : network.place(options));
+  }
+}

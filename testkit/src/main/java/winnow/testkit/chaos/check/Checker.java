@@ -1,0 +1,140 @@
+package winnow.testkit.chaos.check;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.testkit.chaos.record.Entry;
+import winnow.v1.AuditReply;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.IdsReply;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.ReferrersReply;
+import winnow.v1.ReferrersRequest;
+import winnow.v1.StatusReply;
+import winnow.v1.StoredObject;
+
+/**
+ * Checks a record against each {@link Promise}. It knows the public interface, and nothing of the
+ * workload or the database. One pass finds what committed; a second compares every answer with
+ * that.
+ */
+public final class Checker {
+  /**
+   * A record that can be gone through more than once. It begins with a status and a read of the
+   * root.
+   */
+  public interface Source {
+    void replay(Consumer<Entry> each);
+  }
+
+  private final Verdict verdict = new Verdict();
+  private final Outcomes outcomes = new Outcomes(verdict);
+  private final List<Entry.Note> notes = new ArrayList<>();
+  private final List<Entry.Call> statuses = new ArrayList<>();
+  private final LongOpenHashSet askedForReferrers = new LongOpenHashSet();
+  private final NavigableMap<Long, IdsReply> blocks = new TreeMap<>();
+  private @Nullable StoredObject firstRoot;
+
+  private Checker() {}
+
+  public static Verdict check(Source record) {
+    var checker = new Checker();
+    record.replay(checker::gather);
+    checker.compare(record);
+    return checker.verdict;
+  }
+
+  private void gather(Entry entry) {
+    switch (entry) {
+      case Entry.Note note -> notes.add(note);
+      case Entry.Call call when call.request() instanceof CommitRequest request ->
+          outcomes.attempt(call, request);
+      case Entry.Call call when call.request() instanceof ReferrersRequest request ->
+          askedForReferrers.add(request.getId());
+      case Entry.Call call -> {
+        switch (call.reply()) {
+          case StatusReply _ -> statuses.add(call);
+          case IdsReply block -> allocated(block);
+          case ReadReply read when firstRoot == null -> firstRoot = read.getObjects(0);
+          default -> {}
+        }
+      }
+    }
+  }
+
+  private void allocated(IdsReply block) {
+    var below = blocks.lowerEntry(block.getFirst() + block.getCount());
+    verdict.test(
+        Promise.IDS_UNIQUE,
+        below == null || below.getKey() + below.getValue().getCount() <= block.getFirst(),
+        () -> "{%s} overlaps {%s}".formatted(block, below));
+    blocks.put(block.getFirst(), block);
+  }
+
+  private void compare(Source record) {
+    if (firstRoot == null || statuses.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the record ends before its first status and read, so there is nothing to check.");
+    }
+    long window = ((StatusReply) statuses.getFirst().reply()).getGraceMs() * 1000;
+    long lastLook =
+        notes.stream()
+            .filter(note -> note.kind() == Entry.Kind.LAST_LOOK)
+            .mapToLong(Entry.Note::at)
+            .min()
+            .orElse(Life.NEVER);
+    List<Outcomes.Request> committed = outcomes.committed(record);
+    var committing = new BitSet();
+    committed.forEach(commit -> committing.set(Lateness.second(commit.firstKnown)));
+    var history = new History(firstRoot, committed, window, askedForReferrers, verdict);
+    var lateness = new Lateness(committing, statuses, history, verdict);
+    var reads = new ReadCheck(history, lateness, verdict);
+    var commits = new CommitCheck(history, outcomes, reads, verdict);
+    var claims = new StatusCheck(history, verdict);
+    record.replay(
+        entry -> {
+          if (entry instanceof Entry.Call call) {
+            switch (call.reply()) {
+              case ReadReply reply ->
+                  reads.read(call, (ReadRequest) call.request(), reply, call.sent() >= lastLook);
+              case CommitReply reply ->
+                  commits.accepted(call, (CommitRequest) call.request(), reply);
+              case ReferrersReply reply ->
+                  reads.referrers(call, (ReferrersRequest) call.request(), reply);
+              case StatusReply reply -> claims.status(call, reply, call.sent() >= lastLook);
+              case AuditReply reply -> claims.audit(call, reply);
+              case Failure failure when !Outcomes.leavesOpen(failure) ->
+                  refused(call, failure, reads, commits);
+              default -> {}
+            }
+          }
+        });
+    commits.finish();
+    reads.finish();
+    claims.finish();
+    lateness.finish();
+    new Costs(committed, statuses).report(notes, verdict);
+  }
+
+  private void refused(Entry.Call call, Failure failure, ReadCheck reads, CommitCheck commits) {
+    switch (call.request()) {
+      case CommitRequest request -> commits.refused(call, request, failure);
+      case ReadRequest request -> reads.refusedRead(call, request, failure);
+      default ->
+          verdict.test(
+              Promise.REFUSALS_JUSTIFIED,
+              false,
+              () ->
+                  "at %s {%s} got {%s}"
+                      .formatted(Verdict.time(call.received()), call.request(), failure));
+    }
+  }
+}

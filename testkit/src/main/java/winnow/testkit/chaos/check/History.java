@@ -1,0 +1,151 @@
+package winnow.testkit.chaos.check;
+
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.testkit.chaos.record.Digest;
+import winnow.v1.CommitRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.Write;
+
+/** The graph at every TID, made by running the committed requests one after another. */
+final class History {
+  final Timeline timeline;
+  final long window;
+  private final Verdict verdict;
+  private final Long2ObjectOpenHashMap<Life> lives = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
+      new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<long[]> sortedReferrers = new Long2ObjectOpenHashMap<>();
+
+  /** {@code asked} are the objects whose referrers will be wanted. */
+  History(
+      StoredObject firstRoot,
+      List<Outcomes.Request> commits,
+      long window,
+      LongOpenHashSet asked,
+      Verdict verdict) {
+    this.window = window;
+    this.verdict = verdict;
+    this.timeline = new Timeline(commits, verdict);
+    asked.forEach(id -> everReferrers.put(id, new LongArrayList()));
+    var root = new Life(0);
+    root.add(
+        new Life.Version(firstRoot.getVersion(), new long[0], Digest.value(firstRoot.getData())));
+    lives.put(0, root);
+    commits.forEach(commit -> apply(commit.content(), commit.tid));
+    root.used = Life.NEVER;
+    spreadProtection();
+  }
+
+  @Nullable Life life(long id) {
+    return lives.get(id);
+  }
+
+  Collection<Life> lives() {
+    return lives.values();
+  }
+
+  Life.@Nullable Version version(long id, long tid) {
+    Life life = lives.get(id);
+    return life == null ? null : life.at(tid);
+  }
+
+  /** Ascending. */
+  long[] everReferrers(long id) {
+    return sortedReferrers.computeIfAbsent(
+        id, _ -> everReferrers.get(id).longStream().sorted().distinct().toArray());
+  }
+
+  /** The object may not be reclaimed sooner. NEVER if it is reachable in the end. */
+  long earliestEnd(Life life) {
+    return life.protectedAt == Life.NEVER
+        ? Life.NEVER
+        : timeline.earliestAfter(life.protectedAt - 1) + window;
+  }
+
+  private void apply(CommitRequest commit, long tid) {
+    commit.getWritesList().forEach(write -> requireCurrent(write.getId(), write.getVersion(), tid));
+    commit.getChecksList().forEach(check -> requireCurrent(check.getId(), check.getVersion(), tid));
+    var touched = new LongArrayList();
+    commit.getWritesList().forEach(write -> write(write, tid, touched));
+    touched.forEach(
+        id -> {
+          Life life = lives.get(id);
+          if (life == null) {
+            verdict.test(
+                Promise.DEAD_REFUSED,
+                false,
+                () -> "commit %d refers to %d, which was never created".formatted(tid, id));
+          } else {
+            life.used = tid;
+          }
+        });
+  }
+
+  private void requireCurrent(long id, long named, long tid) {
+    Life life = lives.get(id);
+    long current = life == null ? 0 : life.last().tid();
+    verdict.test(
+        Promise.SERIAL,
+        named == current,
+        () ->
+            "commit %d named version %d of object %d, which had version %d"
+                .formatted(tid, named, id, current));
+  }
+
+  private void write(Write write, long tid, LongArrayList touched) {
+    long id = write.getId();
+    Life known = lives.get(id);
+    var dropped = known == null ? new LongOpenHashSet() : new LongOpenHashSet(known.last().refs());
+    long[] refs = Longs.toArray(write.getRefsList());
+    new LongOpenHashSet(refs)
+        .forEach(
+            ref -> {
+              if (!dropped.remove(ref)) {
+                touched.add(ref);
+                if (ref != id && everReferrers.containsKey(ref)) {
+                  everReferrers.get(ref).add(id);
+                }
+              }
+            });
+    touched.addAll(dropped);
+    touched.add(id);
+    lives
+        .computeIfAbsent(id, Life::new)
+        .add(new Life.Version(tid, refs, Digest.value(write.getData())));
+  }
+
+  /**
+   * An object is protected while the root reaches it, and whenever an object that reaches it is
+   * used. The last such moment is the newest use among all that reach it in the final graph: had
+   * the path changed since, that change would be a newer use of an object further down it.
+   * Reclaiming is for good, so only the last moment matters.
+   */
+  private void spreadProtection() {
+    var stack = new ArrayDeque<Life>();
+    for (Life source :
+        lives.values().stream()
+            .sorted(Comparator.comparingLong((Life life) -> life.used).reversed())
+            .toList()) {
+      for (stack.push(source); !stack.isEmpty(); ) {
+        Life life = stack.pop();
+        if (life.protectedAt == 0) {
+          life.protectedAt = source.used;
+          LongStream.of(life.last().refs())
+              .mapToObj(lives::get)
+              .filter(Objects::nonNull)
+              .forEach(stack::push);
+        }
+      }
+    }
+  }
+}

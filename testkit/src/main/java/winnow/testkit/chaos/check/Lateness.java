@@ -1,0 +1,73 @@
+package winnow.testkit.chaos.check;
+
+import java.util.BitSet;
+import java.util.List;
+import winnow.testkit.Time;
+import winnow.testkit.chaos.record.Entry;
+import winnow.v1.StatusReply;
+
+/**
+ * How long orphans outlast their window. Only seconds in which the database committed or was
+ * healthy count, and of those only the ones in which the status claimed that there was nothing to
+ * tell.
+ */
+final class Lateness {
+  /** A status with less lag than this, and no blocker, claims that the collector keeps up. */
+  private static final long NO_LAG_MS = 5000;
+
+  /** Allowed on top of one more window, which a rebuilt index starts for every object. */
+  private static final int SILENT_SECONDS = 30;
+
+  private final BitSet working = new BitSet();
+  private final BitSet promised = new BitSet();
+  private final BitSet silent = new BitSet();
+  private final History history;
+  private final Verdict verdict;
+  private long longest;
+
+  /** {@code committing} has the seconds in which a commit was acknowledged. */
+  Lateness(BitSet committing, List<Entry.Call> statuses, History history, Verdict verdict) {
+    this.history = history;
+    this.verdict = verdict;
+    working.or(committing);
+    for (Entry.Call call : statuses) {
+      var status = (StatusReply) call.reply();
+      int second = second(call.received());
+      working.set(second, working.get(second) || status.getHealthy());
+      promised.set(second, status.getPromiseKept());
+      silent.set(
+          second,
+          status.getBlockersCount() == 0
+              && Math.max(status.getReclaimLagMs(), status.getAnalysisLagMs()) < NO_LAG_MS);
+    }
+    promised.and(working);
+    silent.and(working);
+  }
+
+  void stillThere(Life orphan, long time) {
+    long due = history.timeline.latestAfter(orphan.protectedAt - 1) + history.window;
+    if (time <= due) {
+      return;
+    }
+    longest = Math.max(longest, time - due);
+    boolean overdue =
+        working.get(second(due), second(time)).cardinality() > Time.PROMISE.toSeconds();
+    int untold = silent.get(second(due), second(time)).cardinality();
+    verdict.test(
+        Promise.TIMELY,
+        !(overdue && promised.get(second(time)))
+            && untold <= SILENT_SECONDS + second(history.window),
+        () ->
+            "object %d was due at %s and still there at %s; for %d s of that the status showed no lag"
+                .formatted(orphan.id, Verdict.time(due), Verdict.time(time), untold));
+  }
+
+  void finish() {
+    verdict.figure(
+        "latest sight of an orphan: %s after its window".formatted(Verdict.time(longest)));
+  }
+
+  static int second(long micros) {
+    return (int) (micros / Entry.SECOND);
+  }
+}

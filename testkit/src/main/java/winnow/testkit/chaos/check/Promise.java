@@ -1,0 +1,30 @@
+package winnow.testkit.chaos.check;
+
+/** What the documents promise to a client, in the pieces that the checker tests. */
+public enum Promise {
+  KEPT_IN_WINDOW("1  nothing is reclaimed while reachable, or inside its window"),
+  WHOLE_BELOW("1  what is not reclaimed has everything below it"),
+  SNAPSHOT_READABLE("1  a snapshot is readable for a window"),
+  DEAD_REFUSED("2  a commit that names a reclaimed or uncreated object is refused"),
+  READS_EXACT("3  a read shows exactly the acknowledged commits up to its TID"),
+  READS_FRESH("3  the newest state includes all that was acknowledged or read before"),
+  TID_ORDER("3  TIDs are distinct, and in real-time order"),
+  SERIAL("3  every version that a commit names is current at its TID"),
+  AT_MOST_ONCE("3  a request id has one outcome, however often it is sent"),
+  REFUSALS_JUSTIFIED("3  every refusal has the cause that it names"),
+  IDS_UNIQUE("3  no id is handed out twice"),
+  ANALYSED_ONCE("3  referrers are exact at their analysed TID"),
+  STAYS_RECLAIMED("4  a reclaimed object never comes back"),
+  NOTHING_SKIPPED("4  in the end every orphan is gone, and all else is there"),
+  COUNTED_ONCE("4  the status counts each reclaimed object and byte once"),
+  NEVER_BACK("4  the analysed TID and the counts never go back"),
+  AUDITS_CLEAN("4  audits find nothing, and no safety alarm is raised"),
+  TIMELY("5  an orphan goes within 10 minutes, or the status says that it lags"),
+  RECOVERS("-  the cluster is healthy again after each fault");
+
+  final String text;
+
+  Promise(String text) {
+    this.text = text;
+  }
+}

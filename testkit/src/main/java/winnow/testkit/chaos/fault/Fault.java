@@ -1,0 +1,90 @@
+package winnow.testkit.chaos.fault;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import winnow.model.Role;
+
+/**
+ * Each fault strikes a healthy cluster, and takes back what it can. None leaves the failure model:
+ * one ledger disk is bad at a time, and since damage can lie unnoticed, only the first node of a
+ * role ever suffers it.
+ */
+public enum Fault {
+  KILL_LEADER,
+  KILL_ONE_OF_EACH,
+  KILL_GATEWAY,
+  KILL_RELAY,
+  KILL_COLLECTORS,
+  KILL_ALL,
+  PAUSE_LEADER,
+  PAUSE_ONE_OF_EACH,
+  PAUSE_GATEWAY,
+  ISOLATE_LEADER,
+  ISOLATE_ONE_OF_EACH,
+  SPLIT,
+  MUTE_LEADER,
+  DEAFEN_LEADER,
+  ONE_WAY_CUTS,
+  WIPE_ONE_OF_EACH,
+  WIPE_COLLECTORS,
+  ROLL_BACK_ONE_OF_EACH,
+  KILL_ALL_ONE_ROLLED_BACK,
+  DAMAGE_SEGMENT,
+  DAMAGE_TABLE,
+  DAMAGE_WAL,
+  DAMAGE_RAFT_LOG,
+  ROLLING_RESTART,
+  REPLACE_LEDGER_MEMBER,
+  REPLACE_STORE,
+  REPLACE_COLLECTOR;
+
+  public boolean cutsLinks() {
+    return compareTo(ISOLATE_LEADER) >= 0 && compareTo(ONE_WAY_CUTS) <= 0;
+  }
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name()).replace('_', '-');
+  }
+
+  void strike(Stage stage) {
+    var harm = new Harm(stage);
+    switch (this) {
+      case KILL_LEADER -> harm.kill(List.of(stage.leader()));
+      case KILL_ONE_OF_EACH -> harm.kill(stage.oneOfEach());
+      case KILL_GATEWAY -> harm.kill(List.of(stage.any(Role.GATEWAY)));
+      case KILL_RELAY -> harm.kill(List.of(stage.any(Role.RELAY)));
+      case KILL_COLLECTORS -> harm.kill(stage.all(Role.COLLECTOR));
+      case KILL_ALL -> harm.kill(stage.all());
+      case PAUSE_LEADER -> harm.pause(List.of(stage.leader()));
+      case PAUSE_ONE_OF_EACH -> harm.pause(stage.oneOfEach());
+      case PAUSE_GATEWAY -> harm.pause(List.of(stage.any(Role.GATEWAY)));
+      case ISOLATE_LEADER -> harm.cut(List.of(stage.leader()), true, true);
+      case ISOLATE_ONE_OF_EACH -> harm.cut(stage.oneOfEach(), true, true);
+      case SPLIT ->
+          harm.cut(
+              List.of(
+                  stage.leader(),
+                  stage.any(Role.GATEWAY),
+                  stage.any(Role.STORE),
+                  stage.any(Role.COLLECTOR)),
+              true,
+              true);
+      case MUTE_LEADER -> harm.cut(List.of(stage.leader()), true, false);
+      case DEAFEN_LEADER -> harm.cut(List.of(stage.leader()), false, true);
+      case ONE_WAY_CUTS -> harm.cutAtRandom();
+      case WIPE_ONE_OF_EACH -> harm.wipe(stage.oneOfEach());
+      case WIPE_COLLECTORS -> harm.wipe(stage.all(Role.COLLECTOR));
+      case ROLL_BACK_ONE_OF_EACH -> harm.rollBack(stage.oneOfEach(), List.of());
+      case KILL_ALL_ONE_ROLLED_BACK -> harm.rollBack(stage.oneOfEach(), stage.all());
+      case DAMAGE_SEGMENT -> harm.damage(".*\\.seg", Role.STORE);
+      case DAMAGE_TABLE -> harm.damage(".*\\.sst", Role.STORE, Role.COLLECTOR, Role.LEDGER);
+      case DAMAGE_WAL -> harm.damage("[0-9]+\\.log", Role.STORE, Role.COLLECTOR, Role.LEDGER);
+      case DAMAGE_RAFT_LOG -> harm.damage("log_.*", Role.LEDGER);
+      case ROLLING_RESTART -> harm.restartInTurn();
+      case REPLACE_LEDGER_MEMBER -> harm.wipe(List.of(stage.leader()));
+      case REPLACE_STORE -> harm.replace(Role.STORE);
+      case REPLACE_COLLECTOR -> harm.replace(Role.COLLECTOR);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package winnow.testkit.chaos.fault;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import winnow.model.Role;
+
+/** The ways of harming nodes that faults are made of. */
+record Harm(Stage stage) {
+  private static final int RANDOM_CUTS = 10;
+
+  void kill(List<String> nodes) {
+    whileDead(nodes, stage::linger);
+  }
+
+  void pause(List<String> nodes) {
+    stage.begin(nodes);
+    stage.signal("STOP", nodes);
+    stage.linger();
+    stage.signal("CONT", nodes);
+  }
+
+  /** Cuts the links between these nodes and the rest. Clients still reach every gateway. */
+  void cut(List<String> side, boolean outward, boolean inward) {
+    stage.begin(side);
+    for (String other : stage.all().stream().filter(node -> !side.contains(node)).toList()) {
+      for (String node : side) {
+        if (outward) {
+          stage.network().cut(node, other);
+        }
+        if (inward) {
+          stage.network().cut(other, node);
+        }
+      }
+    }
+    stage.linger();
+    stage.network().heal();
+  }
+
+  void cutAtRandom() {
+    List<String> nodes = stage.all();
+    List<List<String>> links =
+        Stream.generate(() -> List.of(stage.anyOf(nodes), stage.anyOf(nodes)))
+            .filter(link -> !link.getFirst().equals(link.getLast()))
+            .distinct()
+            .limit(RANDOM_CUTS)
+            .toList();
+    stage.begin(links);
+    links.forEach(link -> stage.network().cut(link.getFirst(), link.getLast()));
+    stage.linger();
+    stage.network().heal();
+  }
+
+  void wipe(List<String> nodes) {
+    whileDead(
+        nodes,
+        () -> {
+          nodes.forEach(node -> Disks.wipe(stage.folder(node)));
+          stage.linger();
+        });
+  }
+
+  /**
+   * The nodes return with an earlier copy of their disks, and {@code alsoKilled} with their own.
+   */
+  void rollBack(List<String> nodes, List<String> alsoKilled) {
+    whileDead(nodes, () -> nodes.forEach(node -> Disks.backUp(stage.folder(node))));
+    stage.awaitHealth();
+    stage.linger();
+    whileDead(
+        Stream.concat(nodes.stream(), alsoKilled.stream()).distinct().toList(),
+        () -> nodes.forEach(node -> Disks.rollBack(stage.folder(node))));
+  }
+
+  void damage(String fileNames, Role... roles) {
+    List<String> nodes = Stream.of(roles).map(role -> stage.all(role).getFirst()).toList();
+    // How many draws it takes depends on the files, and must not change the faults that follow.
+    SplittableRandom random = stage.random.split();
+    stage.kill(nodes);
+    stage.begin(
+        nodes.stream().map(node -> Disks.damage(stage.folder(node), fileNames, random)).toList());
+    stage.start(nodes);
+  }
+
+  void restartInTurn() {
+    stage.begin(stage.all());
+    for (String node : stage.all()) {
+      stage.kill(List.of(node));
+      stage.start(List.of(node));
+      stage.awaitHealth();
+    }
+  }
+
+  /** Adds a node, and drains an older one. The first stays, since it may be damaged. */
+  void replace(Role role) {
+    String old = stage.anyOf(stage.all(role).stream().skip(1).toList());
+    stage.begin(old);
+    stage.add(role);
+    stage.drain(old);
+  }
+
+  private void whileDead(List<String> nodes, Runnable meanwhile) {
+    stage.begin(nodes);
+    stage.kill(nodes);
+    meanwhile.run();
+    stage.start(nodes);
+  }
+}

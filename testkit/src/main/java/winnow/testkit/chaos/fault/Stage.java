@@ -1,0 +1,214 @@
+package winnow.testkit.chaos.fault;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Role;
+import winnow.server.local.ClusterFile;
+import winnow.server.local.LocalCluster;
+import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
+import winnow.testkit.Violation;
+import winnow.testkit.chaos.load.Wire;
+import winnow.testkit.chaos.record.Entry;
+import winnow.testkit.chaos.record.Recorder;
+import winnow.v1.StatusReply;
+
+/**
+ * The local cluster as faults act on it. Like a supervisor, it restarts a node that stops by
+ * itself.
+ */
+final class Stage {
+  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(5);
+
+  /** Longer than the ledger takes to notice that a node has gone. */
+  private static final Duration STEADY = Duration.ofSeconds(3);
+
+  final SplittableRandom random;
+  private final TestCluster cluster;
+  private final Wire wire;
+  private final Recorder recorder;
+  private final @Nullable Namespaces network;
+  private final Set<String> retired = new HashSet<>();
+  private String fault = "";
+
+  Stage(
+      TestCluster cluster,
+      Wire wire,
+      Recorder recorder,
+      @Nullable Namespaces network,
+      SplittableRandom random) {
+    this.cluster = cluster;
+    this.wire = wire;
+    this.recorder = recorder;
+    this.network = network;
+    this.random = random;
+  }
+
+  /** Returns whether the cluster was healthy again in time. */
+  boolean play(Fault next) {
+    fault = next.toString();
+    try {
+      next.strike(this);
+      recorder.note(Entry.Kind.REPAIRED, fault, "");
+      awaitHealth();
+      recorder.note(Entry.Kind.RECOVERED, fault, "");
+      return true;
+    } catch (Violation e) {
+      recorder.note(Entry.Kind.NOT_RECOVERED, fault, String.valueOf(e.getMessage()));
+      return false;
+    }
+  }
+
+  void begin(Object detail) {
+    recorder.note(Entry.Kind.FAULT, fault, detail.toString());
+  }
+
+  List<String> all() {
+    return cluster.nodes().stream()
+        .map(TestCluster.Node::name)
+        .filter(name -> !retired.contains(name))
+        .toList();
+  }
+
+  List<String> all(Role role) {
+    return all().stream().filter(name -> name.startsWith(role.word())).toList();
+  }
+
+  String any(Role role) {
+    return anyOf(all(role));
+  }
+
+  String anyOf(List<String> nodes) {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  String leader() {
+    return awaitStatus(status -> !status.getLeader().isEmpty()).getLeader();
+  }
+
+  /** A ledger member, which is the leader half of the time, a store and a collector. */
+  List<String> oneOfEach() {
+    return List.of(
+        random.nextBoolean() ? leader() : any(Role.LEDGER), any(Role.STORE), any(Role.COLLECTOR));
+  }
+
+  /** From a blip that nothing may notice to an absence that outlasts the window. */
+  void linger() {
+    Time.sleep(
+        Duration.ofMillis(
+            random.nextInt(4) == 0 ? random.nextInt(200, 2000) : random.nextInt(3000, 15_000)));
+  }
+
+  void kill(List<String> nodes) {
+    nodes.stream()
+        .flatMap(node -> cluster.local().process(node).stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    nodes.forEach(cluster.local()::kill);
+  }
+
+  void start(List<String> nodes) {
+    nodes.forEach(cluster.local()::start);
+  }
+
+  void signal(String signal, List<String> nodes) {
+    nodes.forEach(
+        node ->
+            cluster
+                .local()
+                .process(node)
+                .ifPresent(
+                    process -> Command.run("kill", "-" + signal, Long.toString(process.pid()))));
+  }
+
+  Path folder(String node) {
+    return cluster.local().folder(node);
+  }
+
+  Namespaces network() {
+    return Objects.requireNonNull(network);
+  }
+
+  void add(Role role) {
+    int count = cluster.nodes(role.word()).size() + 1;
+    var options =
+        role == Role.STORE
+            ? new LocalCluster.Options().stores(count)
+            : new LocalCluster.Options().collectors(count);
+    LocalCluster.up(cluster.local().dir(), network == null ? options : network.place(options));
+  }
+
+  /** Waits until the node holds nothing, and switches it off for good. */
+  void drain(String node) {
+    cluster.client().operator().drain(node);
+    awaitStatus(
+        status ->
+            status.getHealthy()
+                && status.getNodesList().stream()
+                    .noneMatch(each -> each.getName().equals(node) && each.getCopies() > 0));
+    retired.add(node);
+    kill(List.of(node));
+    Disks.wipe(folder(node));
+  }
+
+  void awaitHealth() {
+    long repaired = System.nanoTime();
+    awaitStatus(
+        status ->
+            Time.since(repaired).compareTo(STEADY) > 0
+                && status.getHealthy()
+                && status.getNodesList().stream()
+                    .filter(StatusReply.Node::getUp)
+                    .map(StatusReply.Node::getName)
+                    .toList()
+                    .containsAll(all()));
+  }
+
+  private StatusReply awaitStatus(Predicate<StatusReply> wanted) {
+    for (long start = System.nanoTime(); ; Time.sleep(Duration.ofMillis(200))) {
+      restartStopped();
+      Optional<StatusReply> status = wire.status();
+      if (status.filter(wanted).isPresent()) {
+        return status.get();
+      }
+      if (Time.since(start).compareTo(RECOVERY_LIMIT) > 0) {
+        throw new Violation(
+            "still, after %d minutes: %s"
+                .formatted(
+                    RECOVERY_LIMIT.toMinutes(),
+                    status.map(last -> last.getBlockersList().toString()).orElse("no status")));
+      }
+    }
+  }
+
+  private void restartStopped() {
+    for (ClusterFile.Node node : cluster.local().file().nodes()) {
+      if (!retired.contains(node.name()) && ProcessHandle.of(node.pid()).isEmpty()) {
+        recorder.note(Entry.Kind.NODE_STOPPED, node.name(), lastWords(node));
+        start(List.of(node.name()));
+      }
+    }
+  }
+
+  private static String lastWords(ClusterFile.Node node) {
+    try (Stream<String> printed =
+        Files.lines(Path.of(node.log()).resolveSibling(node.name() + ".out"))) {
+      return printed.limit(6).collect(Collectors.joining(" | "));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package winnow.testkit.chaos.load;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import winnow.testkit.Parallel;
+import winnow.testkit.Time;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.WinnowGrpc;
+import winnow.v1.Write;
+
+/** One application's calls, and what it means to do later. It judges nothing: the checker does. */
+final class Client {
+  /** A call that the client needed brought no usable answer, so it drops what it was doing. */
+  static final class NoAnswer extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NoAnswer(Message reply) {
+      super("the cluster answered " + reply);
+    }
+  }
+
+  /** What all clients share. {@code allocated} gathers the ids for the last look. */
+  record Shared(Wire wire, Duration window, Queue<IdsReply> allocated) {
+    Shared(Wire wire, Duration window) {
+      this(wire, window, new ConcurrentLinkedQueue<>());
+    }
+  }
+
+  private record Errand(long due, Runnable work) {}
+
+  private static final Duration LATEST_REPEAT = Duration.ofMinutes(4);
+
+  final SplittableRandom random;
+  final Shared shared;
+  private final String name;
+  private final PriorityQueue<Errand> errands =
+      new PriorityQueue<>(Comparator.comparingLong(Errand::due));
+  private long requests;
+  private long acknowledged;
+
+  Client(String name, Shared shared, SplittableRandom random) {
+    this.name = name;
+    this.shared = shared;
+    this.random = random;
+  }
+
+  /**
+   * Runs the errands that are due, and then {@code step} unless they made a commit. Returns how
+   * many commits were made.
+   */
+  long work(Runnable step) {
+    long before = acknowledged;
+    try {
+      while (!errands.isEmpty() && errands.peek().due - System.nanoTime() <= 0) {
+        errands.remove().work.run();
+      }
+      if (acknowledged == before) {
+        step.run();
+      }
+    } catch (NoAnswer e) {
+      Time.sleep(Duration.ofMillis(100));
+    }
+    return acknowledged - before;
+  }
+
+  /** Plans work for a random moment between the two delays. */
+  void later(Duration from, Duration to, Runnable work) {
+    errands.add(
+        new Errand(System.nanoTime() + random.nextLong(from.toNanos(), to.toNanos() + 1), work));
+  }
+
+  /** Plans work for about when an object that was used just now is reclaimed. */
+  void atWindowsEnd(Runnable work) {
+    later(shared.window.minusMillis(500), shared.window.plusMillis(1500), work);
+  }
+
+  boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  long allocate(int count) {
+    Message reply =
+        shared.wire.call(
+            WinnowGrpc.getIdsMethod(), IdsRequest.newBuilder().setCount(count).build());
+    if (!(reply instanceof IdsReply ids)) {
+      throw new NoAnswer(reply);
+    }
+    shared.allocated.add(ids);
+    return ids.getFirst();
+  }
+
+  /** Reads the newest state. Some snapshots are read again, inside the window or outside it. */
+  List<StoredObject> read(List<Long> ids) {
+    var request = ReadRequest.newBuilder().addAllIds(ids);
+    Message reply = shared.wire.call(WinnowGrpc.getReadMethod(), request.build());
+    if (!(reply instanceof ReadReply read) || read.getObjectsCount() != ids.size()) {
+      throw new NoAnswer(reply);
+    }
+    if (chance(8)) {
+      Runnable again =
+          () -> shared.wire.call(WinnowGrpc.getReadMethod(), request.setAt(read.getTid()).build());
+      if (chance(50)) {
+        atWindowsEnd(again);
+      } else {
+        later(Duration.ZERO, shared.window, again);
+      }
+    }
+    return read.getObjectsList();
+  }
+
+  Write write(long id, long version, List<Long> refs) {
+    int dice = random.nextInt(1000);
+    byte[] body =
+        new byte
+            [dice < 950
+                ? random.nextInt(16, 128)
+                : dice < 998 ? random.nextInt(1000, 5000) : 30_000];
+    random.nextBytes(body);
+    return Write.newBuilder()
+        .setId(id)
+        .setVersion(version)
+        .addAllRefs(refs)
+        .setData(ByteString.copyFrom(body))
+        .build();
+  }
+
+  Write rewrite(StoredObject object, List<Long> refs) {
+    return write(object.getId(), object.getVersion(), refs);
+  }
+
+  boolean commit(List<Write> writes) {
+    return commit(CommitRequest.newBuilder().addAllWrites(writes));
+  }
+
+  /**
+   * Some requests go through two gateways at once, some are given up on too soon, and some are sent
+   * again minutes later.
+   */
+  boolean commit(CommitRequest.Builder content) {
+    CommitRequest request = content.setRequestId(name + "/" + requests++).build();
+    CompletableFuture<Void> twin =
+        chance(2) ? Parallel.start(() -> send(request)) : CompletableFuture.completedFuture(null);
+    if (chance(1)) {
+      shared.wire.attempt(
+          WinnowGrpc.getCommitMethod(), request, Duration.ofMillis(random.nextInt(1, 20)));
+    }
+    boolean committed = send(request) instanceof CommitReply;
+    Parallel.join(twin);
+    if (committed) {
+      acknowledged++;
+      if (chance(2)) {
+        planRepeat(request);
+      }
+    }
+    return committed;
+  }
+
+  private void planRepeat(CommitRequest request) {
+    Write first = request.getWrites(0);
+    CommitRequest repeat =
+        chance(75)
+            ? request
+            : request.toBuilder()
+                .setWrites(0, write(first.getId(), first.getVersion(), first.getRefsList()))
+                .build();
+    long planned = System.nanoTime();
+    later(
+        Duration.ZERO,
+        chance(50) ? Duration.ofSeconds(10) : LATEST_REPEAT,
+        () -> {
+          if (Time.since(planned).compareTo(LATEST_REPEAT) < 0) {
+            send(repeat);
+          }
+        });
+  }
+
+  private Message send(CommitRequest request) {
+    return shared.wire.call(WinnowGrpc.getCommitMethod(), request);
+  }
+}

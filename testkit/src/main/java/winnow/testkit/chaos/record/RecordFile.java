@@ -1,0 +1,103 @@
+package winnow.testkit.chaos.record;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import winnow.v1.AuditReply;
+import winnow.v1.AuditRequest;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.ReferrersReply;
+import winnow.v1.ReferrersRequest;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusRequest;
+
+/** The record on disk: gzip of a format line, then the entries in the order in which they ended. */
+public final class RecordFile {
+  static final String FORMAT = "winnow chaos record 1";
+  static final int BUFFER = 1 << 16;
+
+  /** Stored by position. */
+  private static final List<Message> TYPES =
+      List.of(
+          Failure.getDefaultInstance(),
+          CommitRequest.getDefaultInstance(),
+          CommitReply.getDefaultInstance(),
+          ReadRequest.getDefaultInstance(),
+          ReadReply.getDefaultInstance(),
+          IdsRequest.getDefaultInstance(),
+          IdsReply.getDefaultInstance(),
+          ReferrersRequest.getDefaultInstance(),
+          ReferrersReply.getDefaultInstance(),
+          StatusRequest.getDefaultInstance(),
+          StatusReply.getDefaultInstance(),
+          AuditRequest.getDefaultInstance(),
+          AuditReply.getDefaultInstance());
+
+  private RecordFile() {}
+
+  public static void read(Path file, Consumer<Entry> each) {
+    try (var bytes = new GZIPInputStream(Files.newInputStream(file), BUFFER)) {
+      var in = CodedInputStream.newInstance(bytes, BUFFER);
+      if (!in.readString().equals(FORMAT)) {
+        throw new IOException("it is not a " + FORMAT);
+      }
+      while (!in.isAtEnd()) {
+        each.accept(readEntry(in));
+        in.resetSizeCounter();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the record " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static void write(Entry entry, CodedOutputStream out) throws IOException {
+    out.writeBoolNoTag(entry instanceof Entry.Call);
+    switch (entry) {
+      case Entry.Call call -> {
+        out.writeUInt32NoTag(call.gateway());
+        out.writeUInt64NoTag(call.sent());
+        out.writeUInt64NoTag(call.received() - call.sent());
+        writeMessage(call.request(), out);
+        writeMessage(call.reply(), out);
+      }
+      case Entry.Note note -> {
+        out.writeUInt64NoTag(note.at());
+        out.writeStringNoTag(note.kind().name());
+        out.writeStringNoTag(note.subject());
+        out.writeStringNoTag(note.detail());
+      }
+    }
+  }
+
+  private static Entry readEntry(CodedInputStream in) throws IOException {
+    if (!in.readBool()) {
+      return new Entry.Note(
+          in.readUInt64(), Entry.Kind.valueOf(in.readString()), in.readString(), in.readString());
+    }
+    int gateway = in.readUInt32();
+    long sent = in.readUInt64();
+    return new Entry.Call(gateway, sent, sent + in.readUInt64(), readMessage(in), readMessage(in));
+  }
+
+  private static void writeMessage(Message message, CodedOutputStream out) throws IOException {
+    out.writeUInt32NoTag(TYPES.indexOf(message.getDefaultInstanceForType()));
+    out.writeMessageNoTag(message);
+  }
+
+  private static Message readMessage(CodedInputStream in) throws IOException {
+    return TYPES.get(in.readUInt32()).getParserForType().parseFrom(in.readByteArray());
+  }
+}
