@@ -44,8 +44,8 @@ final class Rocks implements AutoCloseable {
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     options
         .setCreateIfMissing(true)
-        // A log that power loss tore ends at its last whole write. The table is then a true past
-        // state, and a replica that is behind catches up.
+        // A log that power loss tore ends at its last whole write. So does a damaged one, which
+        // HighWater tells apart.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
         .setMaxFileOpeningThreads(2);

@@ -27,12 +27,18 @@ final class RocksTable implements KeyValues {
   private static final int DELETED_ROW_BYTES = 64;
 
   private final RocksHandle handle;
+  private final HighWater highWater;
   private final Consumer<RocksTable> onClose;
   private final AtomicLong unflushedBytes = new AtomicLong();
 
   RocksTable(Path folder, Options options, Consumer<RocksTable> onClose) {
     handle = new RocksHandle(folder, options);
+    highWater = new HighWater(folder);
     this.onClose = onClose;
+    if (handle.use(RocksDB::getLatestSequenceNumber) < highWater.read()) {
+      handle.close();
+      throw new Damaged("the table in " + folder + " has lost writes that it had fsynced");
+    }
   }
 
   @Override
@@ -50,7 +56,7 @@ final class RocksTable implements KeyValues {
     unflushedBytes.addAndGet(handle.use(db -> write(db, changes)));
   }
 
-  private static long write(RocksDB db, List<Change> changes) throws RocksDBException {
+  private long write(RocksDB db, List<Change> changes) throws RocksDBException {
     try (WriteBatch batch = new WriteBatch();
         WriteOptions durably = new WriteOptions()) {
       long deleted = 0;
@@ -63,6 +69,7 @@ final class RocksTable implements KeyValues {
         }
       }
       db.write(durably.setSync(true), batch);
+      highWater.write(db.getLatestSequenceNumber());
       return batch.getDataSize() + deleted * DELETED_ROW_BYTES;
     }
   }

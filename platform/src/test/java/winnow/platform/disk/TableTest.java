@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -109,6 +111,35 @@ class TableTest extends Stored {
   }
 
   @Test
+  void aDamagedWriteAheadLogDoesNotRollTheTableBack() throws IOException {
+    Path log = writeAheadLog();
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(log, bytes);
+
+    assertThatThrownBy(() -> disk.openKeyValues("rows")).isInstanceOf(Damaged.class);
+    assertThatThrownBy(() -> disk.openKeyValues("rows")).as("again").isInstanceOf(Damaged.class);
+  }
+
+  @Test
+  void aWriteAheadLogThatLostFsyncedWritesIsDamage() throws IOException {
+    Path log = writeAheadLog();
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) - 1));
+
+    assertThatThrownBy(() -> disk.openKeyValues("rows")).isInstanceOf(Damaged.class);
+  }
+
+  @Test
+  void aWriteThatPowerLossToreIsDroppedAndIsNoDamage() throws IOException {
+    Path log = writeAheadLog();
+    byte[] torn = Arrays.copyOf(Arrays.copyOf(Files.readAllBytes(log), 40), 4096);
+    Files.write(log, torn, StandardOpenOption.APPEND);
+    Files.write(log.resolveSibling(HighWater.FILE), torn);
+
+    assertThat(rows(disk.openKeyValues("rows"), FIRST, END)).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void aMissingFileIsDamage() throws IOException {
     Files.delete(compactedFile());
 
@@ -154,8 +185,20 @@ class TableTest extends Stored {
       fill(table, 2000);
       table.compact(FIRST, END);
     }
+    return fileEndingIn(".sst");
+  }
+
+  /** Of a closed table, with three writes that are nowhere else. */
+  private Path writeAheadLog() throws IOException {
+    try (KeyValues table = disk.openKeyValues("rows")) {
+      IntStream.of(1, 2, 3).forEach(row -> table.write(List.of(put(row, 500))));
+    }
+    return fileEndingIn(".log");
+  }
+
+  private Path fileEndingIn(String suffix) throws IOException {
     try (Stream<Path> files = Files.list(folder.resolve("data/rows"))) {
-      return files.filter(file -> file.toString().endsWith(".sst")).findAny().orElseThrow();
+      return files.filter(file -> file.toString().endsWith(suffix)).findAny().orElseThrow();
     }
   }
 
