@@ -238,7 +238,7 @@ final class Scene {
         IntStream.range(0, PARTITIONS)
             .mapToObj(at -> new int[] {at % 3, (at + 1) % 3, (at + 2) % 3})
             .toList();
-    return new Topology(++topologies, PARTITIONS, nodes, List.of(), placement);
+    return new Topology(1, ++topologies, PARTITIONS, nodes, List.of(), placement);
   }
 
   private static Member member(String node) {

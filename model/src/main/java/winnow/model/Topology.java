@@ -7,13 +7,19 @@ import java.util.List;
 /**
  * The cluster's nodes and which of them hold each partition.
  *
+ * @param founded the TID of the database's first topology, which tells its log from any other
  * @param version the TID of the record that set it
  * @param stores for each partition, positions in {@code nodes}. Empty until enough stores have
  *     joined, and one longer than usual while a copy is being moved
  * @param collectors the same for the index. The first copy that is up runs the partition's sweeps
  */
 public record Topology(
-    long version, int partitions, List<Node> nodes, List<int[]> stores, List<int[]> collectors) {
+    long founded,
+    long version,
+    int partitions,
+    List<Node> nodes,
+    List<int[]> stores,
+    List<int[]> collectors) {
 
   /** A member and what the ledger last decided about it. */
   public record Node(Member member, boolean up, boolean draining) {}
@@ -35,14 +41,14 @@ public record Topology(
     return nodes.stream().filter(node -> node.member().role() == role).toList();
   }
 
-  /** A topology with no nodes. */
+  /** A new database's topology, with no nodes. */
   public static Topology unplaced(long version, int partitions) {
     List<int[]> none = Collections.nCopies(partitions, new int[0]);
-    return new Topology(version, partitions, List.of(), none, none);
+    return new Topology(version, version, partitions, List.of(), none, none);
   }
 
   public Topology withVersion(long tid) {
-    return new Topology(tid, partitions, nodes, stores, collectors);
+    return new Topology(founded, tid, partitions, nodes, stores, collectors);
   }
 
   /** Whether the node is the first of its role that is up, which gives it the role's chores. */

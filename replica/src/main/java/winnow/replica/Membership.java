@@ -93,9 +93,12 @@ public final class Membership {
     watcher.execute(task);
   }
 
-  /** Adopts the topology, unless a newer one is known. */
+  /** Adopts the topology, unless a newer one is known. Throws if it is another database's. */
   public synchronized void learn(Topology topology) {
     Topology known = topology();
+    if (known != null) {
+      Origin.require(known.founded(), topology);
+    }
     if (known == null || topology.version() > known.version()) {
       view = new View(topology, ledgersIn(topology), relaysIn(topology));
       loop.execute(() -> announced.set(topology));

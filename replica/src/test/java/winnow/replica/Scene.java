@@ -78,6 +78,13 @@ final class Scene {
     return topology;
   }
 
+  /** Restarts the ledger as if all its disks had been emptied. */
+  void foundAgain() {
+    long tid = topology.version() + 1;
+    ledger.foundAgain(
+        new Topology(tid, tid, partitions, topology.nodes(), topology.stores(), List.of()));
+  }
+
   Topology topology() {
     return topology;
   }
@@ -182,7 +189,7 @@ final class Scene {
     stores.forEach(name -> nodes.add(node(name, Role.STORE)));
     relays.forEach(name -> nodes.add(node(name, Role.RELAY)));
     List<int[]> placement = IntStream.range(0, partitions).mapToObj(holders).toList();
-    return new Topology(version, partitions, nodes, placement, List.of());
+    return new Topology(1, version, partitions, nodes, placement, List.of());
   }
 
   private static Topology.Node node(String name, Role role) {

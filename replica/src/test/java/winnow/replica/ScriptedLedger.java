@@ -129,6 +129,12 @@ final class ScriptedLedger {
     restartAll();
   }
 
+  /** Restarts the members with the empty log of a new database. */
+  void foundAgain(Topology first) {
+    topology = first;
+    forgetAfter(0);
+  }
+
   Heartbeat heartbeatOf(String node) {
     return heartbeats.get(node);
   }

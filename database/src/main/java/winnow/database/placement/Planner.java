@@ -99,6 +99,7 @@ public final class Planner {
     kept.forEach(node -> positions.put(node.member().name(), positions.size()));
     Topology next =
         new Topology(
+            last.founded(),
             last.version(),
             last.partitions(),
             kept,
