@@ -11,8 +11,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.WinnowGrpc;
 
 /** Spreads calls over the gateways, and repeats each unchanged until it has a verdict. */
 final class Gateways {
@@ -21,10 +26,16 @@ final class Gateways {
   /** An attempt gets a millisecond more for each so many bytes of its request. */
   private static final int BYTES_PER_MS = 2_000;
 
+  private static final int READS_REMEMBERED = 8_191;
+
   private final List<Gateway> gateways;
   private final Duration timeout;
   private final Duration attemptTimeout;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  /** The turn of each id's latest read, or 0. Ids may share a slot: it is only a hint. */
+  private final AtomicIntegerArray readAt = new AtomicIntegerArray(READS_REMEMBERED);
+
   private volatile boolean closed;
 
   Gateways(WinnowClient.Builder settings) {
@@ -34,14 +45,44 @@ final class Gateways {
   }
 
   <Q extends Message, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, turn.getAndIncrement());
+  }
+
+  CompletableFuture<ReadReply> read(ReadRequest request) {
+    int first = turn.getAndIncrement();
+    for (int i = 0; i < request.getIdsCount(); i++) {
+      readAt.setOpaque(slot(request.getIds(i)), first);
+    }
+    return call(WinnowGrpc.getReadMethod(), request, first);
+  }
+
+  /** Tries first where the objects were read: that gateway can validate without asking a store. */
+  CompletableFuture<CommitReply> commit(CommitRequest request) {
+    int first =
+        request.getWritesList().stream()
+            .filter(write -> write.getVersion() != 0)
+            .findFirst()
+            .map(write -> readAt.getAndSet(slot(write.getId()), 0))
+            .filter(read -> read != 0)
+            .orElseGet(turn::getAndIncrement);
+    return call(WinnowGrpc.getCommitMethod(), request, first);
+  }
+
+  private static int slot(long id) {
+    return Math.floorMod(id, READS_REMEMBERED);
+  }
+
+  private <Q extends Message, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, int first) {
     long attemptMs = attemptTimeout.toMillis() + request.getSerializedSize() / BYTES_PER_MS;
-    return new Call<>(method, request, attemptMs, Duration.ZERO).start();
+    return new Call<>(method, request, first, attemptMs, Duration.ZERO).start();
   }
 
   /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
   <Q extends Message, R> CompletableFuture<R> callSlow(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    return new Call<>(method, request, patience.toMillis(), patience).start();
+    return new Call<>(method, request, turn.getAndIncrement(), patience.toMillis(), patience)
+        .start();
   }
 
   /** Waits for a call, and throws its failure with the caller's own stack. */
@@ -90,9 +131,10 @@ final class Gateways {
     private long attemptMs;
     private int failures;
     private String cause = "";
-    private int current = turn.getAndIncrement();
+    private int current;
 
-    Call(MethodDescriptor<Q, R> method, Q request, long attemptMs, Duration patience) {
+    Call(MethodDescriptor<Q, R> method, Q request, int first, long attemptMs, Duration patience) {
+      this.current = first;
       this.method = method;
       this.request = request;
       this.attemptMs = attemptMs;

@@ -79,7 +79,7 @@ public final class WinnowClient implements AutoCloseable {
   }
 
   public CompletableFuture<ReadReply> readAsync(ReadRequest request) {
-    return gateways.call(WinnowGrpc.getReadMethod(), request);
+    return gateways.read(request);
   }
 
   public ReadReply read(ReadRequest request) {
@@ -97,7 +97,7 @@ public final class WinnowClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(requestPrefix + requests.incrementAndGet()).build()
             : request;
-    return gateways.call(WinnowGrpc.getCommitMethod(), named);
+    return gateways.commit(named);
   }
 
   public long commit(CommitRequest request) {

@@ -246,6 +246,14 @@ public final class RatisConsensus implements Consensus, Closeable {
   }
 
   @Override
+  public long term() {
+    if (!proven()) {
+      throw new Unavailable("this ledger member restarted, and is not proven yet");
+    }
+    return log().term();
+  }
+
+  @Override
   public long epochAbove() {
     return member.epochAbove();
   }

@@ -12,6 +12,7 @@ import winnow.collector.bootstrap.GraphSender;
 import winnow.collector.index.Limits;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
+import winnow.database.gateway.Sightings;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Founding;
 import winnow.database.ledger.LedgerMember;
@@ -97,11 +98,12 @@ public final class Roles {
   /** Returns one database for each of the host's lanes. */
   public static List<Database> startGateway(Host host, Peers peers) {
     Membership membership = new Membership(host, peers);
+    Sightings sightings = new Sightings();
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
               Loop loop = host.newLoop("gateway-" + lane);
-              return new Gateway(loop, host.network(loop), membership.cluster(loop));
+              return new Gateway(loop, host.network(loop), membership.cluster(loop), sightings);
             })
         .toList();
   }

@@ -19,11 +19,13 @@ final class Commits {
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
+  private final Sightings sightings;
 
-  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
+    this.sightings = sightings;
   }
 
   long commit(Api.Transaction transaction) {
@@ -34,8 +36,11 @@ final class Commits {
     while (loop.millis() < deadline) {
       Validation validation =
           fresh == null
-              ? new Validation(loop, cluster, transaction, firstNeed(transaction), Long.MAX_VALUE)
-              : new Validation(loop, cluster, transaction, fresh.position(), fresh.nextId());
+              ? firstValidation(transaction)
+              : new Validation(
+                  new Inspector(loop, cluster, sightings, fresh.position(), _ -> null),
+                  transaction,
+                  fresh.nextId());
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
@@ -72,6 +77,18 @@ final class Commits {
       }
     }
     throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** It takes whatever answers come soonest, so its refusal is not final. */
+  private Validation firstValidation(Api.Transaction transaction) {
+    Inspector inspector =
+        new Inspector(
+            loop,
+            cluster,
+            sightings,
+            firstNeed(transaction),
+            id -> sightings.find(id, newestPosition.known()));
+    return new Validation(inspector, transaction, Long.MAX_VALUE);
   }
 
   /**

@@ -26,13 +26,13 @@ public final class Gateway implements Database {
   private final SnapshotReads reads;
   private final Commits commits;
 
-  public Gateway(Loop loop, Network network, Cluster cluster) {
+  public Gateway(Loop loop, Network network, Cluster cluster, Sightings sightings) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     newestPosition = new NewestPosition(loop, cluster);
-    reads = new SnapshotReads(loop, cluster, newestPosition);
-    commits = new Commits(loop, cluster, newestPosition);
+    reads = new SnapshotReads(loop, cluster, newestPosition, sightings);
+    commits = new Commits(loop, cluster, newestPosition, sightings);
   }
 
   @Override

@@ -1,38 +1,52 @@
 package winnow.database.gateway;
 
-import org.jspecify.annotations.Nullable;
-import winnow.model.message.LedgerCalls;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
+import winnow.database.ledger.CommitCalls;
+import winnow.database.ledger.Rounds;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
-import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /**
- * Asks the ledger where the log ends, once for many callers. A caller never shares a question that
- * left before it came, because that answer could miss a commit that was acknowledged meanwhile.
+ * Asks the ledger where the log ends, and when some objects last changed, once for many callers.
  */
 final class NewestPosition {
-  private static final int MAX_IN_FLIGHT = 2;
+  /** More ids than this cost the leader more than waiting costs the stores. */
+  private static final int MAX_IDS = 64;
 
-  private final Loop loop;
+  /**
+   * The end of the log.
+   *
+   * @param settled for each id asked about, a position since which it has not changed
+   */
+  record Located(Newest newest, IntToLongFunction settled) {}
+
   private final Cluster cluster;
-  private @Nullable Promise<Newest> unsent;
-  private int inFlight;
+  private final Rounds<CommitCalls.Changes> rounds;
+  private final LongArrayList unsentIds = new LongArrayList();
   private long known;
 
   NewestPosition(Loop loop, Cluster cluster) {
-    this.loop = loop;
     this.cluster = cluster;
+    rounds = new Rounds<>(loop, this::send);
   }
 
   /** In a fiber. */
   Newest ask() {
-    if (unsent == null) {
-      unsent = new Promise<>();
-      loop.spawn(this::send);
+    return rounds.await().newest();
+  }
+
+  /** In a fiber. */
+  Located locate(long[] ids) {
+    if (ids.length > MAX_IDS) {
+      Newest newest = ask();
+      return new Located(newest, _ -> newest.position());
     }
-    return unsent.await();
+    int first = unsentIds.size();
+    unsentIds.addElements(first, ids);
+    CommitCalls.Changes changes = rounds.await();
+    return new Located(changes.newest(), i -> changes.settled()[first + i]);
   }
 
   /** The newest committed position that this loop has heard of. */
@@ -44,20 +58,11 @@ final class NewestPosition {
     known = Math.max(known, position);
   }
 
-  private void send() {
-    while (unsent != null && inFlight < MAX_IN_FLIGHT) {
-      Promise<Newest> callers = unsent;
-      unsent = null;
-      inFlight++;
-      try {
-        Newest newest = cluster.askLedger(new LedgerCalls.GetNewest());
-        heardOf(newest.position());
-        callers.complete(newest);
-      } catch (Unavailable e) {
-        callers.fail(e);
-      } finally {
-        inFlight--;
-      }
-    }
+  private CommitCalls.Changes send() {
+    var question = new CommitCalls.GetChanges(unsentIds.toLongArray());
+    unsentIds.clear();
+    CommitCalls.Changes changes = cluster.askLedger(question);
+    heardOf(changes.newest().position());
+    return changes;
   }
 }

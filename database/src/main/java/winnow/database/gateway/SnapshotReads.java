@@ -1,6 +1,8 @@
 package winnow.database.gateway;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import winnow.model.Role;
@@ -18,16 +20,19 @@ final class SnapshotReads {
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
+  private final Sightings sightings;
 
-  SnapshotReads(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+  SnapshotReads(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
+    this.sightings = sightings;
   }
 
   Api.Snapshot read(long[] ids, long at) {
     Limits.checkRead(ids, at);
-    Newest newest = newestPosition.ask();
+    NewestPosition.Located located = newestPosition.locate(ids);
+    Newest newest = located.newest();
     if (at > newest.position()) {
       throw new Refusal(
           Refusal.Code.INVALID,
@@ -37,10 +42,17 @@ final class SnapshotReads {
       if (at < newest.oldestSnapshot()) {
         throw tooOld(at, newest.oldestSnapshot());
       }
-      return read(ids, at, newest.position());
+      return read(ids, at, located.settled());
     }
     try {
-      return read(ids, newest.lastCommit(), newest.position());
+      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located.settled());
+      for (Stored object : snapshot.objects()) {
+        var head =
+            new StoreCalls.Head(
+                object.state(), object.version(), object.body().length, object.refs());
+        sightings.note(new Sightings.Sighting(object.id(), newest.position(), head, true));
+      }
+      return snapshot;
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.SNAPSHOT_TOO_OLD) {
         throw new Unavailable("the read took longer than the grace window");
@@ -49,7 +61,8 @@ final class SnapshotReads {
     }
   }
 
-  private Api.Snapshot read(long[] ids, long at, long need) {
+  /** A copy that has each object's last change can answer, however far it is from {@code at}. */
+  private Api.Snapshot read(long[] ids, long at, IntToLongFunction settled) {
     int partitions = cluster.topology().partitions();
     // Partitions that need more than an even share of the limit are asked again, one at a time.
     long share = Api.MAX_READ_BYTES / Math.clamp(ids.length, 1, partitions);
@@ -60,7 +73,8 @@ final class SnapshotReads {
             loop,
             partitions,
             ids,
-            (partition, own, _) -> {
+            (partition, own, positions) -> {
+              long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
               LongFunction<StoreCalls.ReadResult> ask =
                   maxBytes ->
                       cluster.askCopy(

@@ -10,36 +10,27 @@ import winnow.database.ledger.CommitCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
-import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
-import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Head;
 import winnow.model.message.StoreCalls.State;
-import winnow.replica.Cluster;
-import winnow.runtime.Loop;
 
 /**
  * One attempt to validate a commit against the stores. A replica may be behind, so a refusal from
- * here is final only if {@code need} is as new as the newest acknowledged TID.
+ * here is final only if all its answers are as new as the newest acknowledged TID.
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
 
-  private final Loop loop;
-  private final Cluster cluster;
+  private final Inspector inspector;
   private final Api.Transaction transaction;
-  private final long need;
   private final long nextId;
   private final Map<Code, IdSet> faults = new EnumMap<>(Code.class);
-  private long validatedAt = Long.MAX_VALUE;
 
-  Validation(Loop loop, Cluster cluster, Api.Transaction transaction, long need, long nextId) {
-    this.loop = loop;
-    this.cluster = cluster;
+  Validation(Inspector inspector, Api.Transaction transaction, long nextId) {
+    this.inspector = inspector;
     this.transaction = transaction;
-    this.need = need;
     this.nextId = nextId;
   }
 
@@ -55,9 +46,9 @@ final class Validation {
         versions,
         i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
 
-    List<Head> heads = inspect(expected, puts.size());
+    Head[] heads = inspector.inspect(expected, versions, puts.size());
     for (int i = 0; i < expected.length; i++) {
-      compare(expected[i], versions[i], heads.get(i), i < puts.size());
+      compare(expected[i], versions[i], heads[i], i < puts.size());
     }
     refuseOnFaults();
 
@@ -67,7 +58,7 @@ final class Validation {
     long growth = 0;
     for (int i = 0; i < puts.size(); i++) {
       Api.Put put = puts.get(i);
-      Head head = heads.get(i);
+      Head head = heads[i];
       writes.add(
           put.version() == 0
               ? Write.creating(put.id(), put.refs(), put.body())
@@ -88,37 +79,15 @@ final class Validation {
 
     puts.forEach(put -> added.remove(put.id())); // These exist, and the ledger watches them anyway.
     long[] linked = added.toArray();
-    List<Head> targets = inspect(linked, 0);
+    Head[] targets = inspector.inspect(linked, new long[0], 0);
     for (int i = 0; i < linked.length; i++) {
-      if (targets.get(i).state() != State.PRESENT) {
+      if (targets[i].state() != State.PRESENT) {
         fault(Code.DANGLING_REFERENCE, linked[i]);
       }
     }
     refuseOnFaults();
     return new CommitCalls.Propose(
-        new Commit(key, writes), validatedAt, expected, versions, linked, growth > 0);
-  }
-
-  /** The first {@code withRefs} heads come with their references. */
-  private List<Head> inspect(long[] ids, int withRefs) {
-    return Scatter.ask(
-        loop,
-        cluster.topology().partitions(),
-        ids,
-        (partition, own, positions) -> {
-          int found = Arrays.binarySearch(positions, withRefs);
-          int split = found < 0 ? -found - 1 : found;
-          StoreCalls.Inspected answer =
-              cluster.askCopy(
-                  Role.STORE,
-                  new StoreCalls.Inspect(
-                      partition,
-                      need,
-                      Arrays.copyOf(own, split),
-                      Arrays.copyOfRange(own, split, own.length)));
-          validatedAt = Math.min(validatedAt, answer.position());
-          return answer.heads();
-        });
+        new Commit(key, writes), inspector.position(), expected, versions, linked, growth > 0);
   }
 
   private void compare(long id, long version, Head head, boolean written) {

@@ -50,6 +50,16 @@ public final class CommitCalls {
   @Tag(4)
   public record Overloaded(String reason) implements Verdict {}
 
+  /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
+  public record GetChanges(long[] ids) implements Request<Changes> {}
+
+  /**
+   * The end of the log.
+   *
+   * @param settled for each id, a position between which and the end the object did not change
+   */
+  public record Changes(LedgerCalls.Newest newest, long[] settled) {}
+
   public record Allocate(long count) implements Request<Allocated> {}
 
   public record Allocated(long first) {}

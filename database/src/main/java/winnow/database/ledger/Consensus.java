@@ -59,6 +59,12 @@ public interface Consensus {
   /** Whether this member has been proven since it started. */
   boolean proven();
 
+  /**
+   * No lower than any term in which this member has voted. One that is not proven may have
+   * forgotten a vote, and throws {@link Unavailable}.
+   */
+  long term();
+
   /** The TID that the newest forced recovery must start above, or 0 if there has been none. */
   default long epochAbove() {
     return 0;

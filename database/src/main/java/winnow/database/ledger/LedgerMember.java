@@ -6,6 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.database.ledger.Consensus.Place;
 import winnow.database.ledger.leader.Leader;
+import winnow.database.ledger.leader.Mandate;
 import winnow.database.ledger.leader.Sequencer;
 import winnow.database.ledger.state.LedgerFolder;
 import winnow.database.ledger.state.LedgerState;
@@ -27,6 +28,7 @@ public final class LedgerMember implements Consensus.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerMember.class);
 
   private final Loop loop;
+  private final Network network;
   private final Consensus consensus;
   private final Peers peers;
   private final Founding founding;
@@ -45,20 +47,23 @@ public final class LedgerMember implements Consensus.Listener {
       Function<History, StreamSink> feed) {
     LedgerFolder folder = new LedgerFolder(loop, network, disk, consensus);
     LedgerMember member =
-        new LedgerMember(loop, consensus, peers, founding, folder, feed.apply(folder));
+        new LedgerMember(loop, network, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, member::leader);
+    Mandate.serve(network, peers, consensus);
     member.restartStream();
     consensus.start(folder.table().place(), member);
   }
 
   private LedgerMember(
       Loop loop,
+      Network network,
       Consensus consensus,
       Peers peers,
       Founding founding,
       LedgerFolder folder,
       StreamSink stream) {
     this.loop = loop;
+    this.network = network;
     this.consensus = consensus;
     this.peers = peers;
     this.founding = founding;
@@ -92,7 +97,12 @@ public final class LedgerMember implements Consensus.Listener {
     LedgerState state = folder.table().state();
     leader =
         new Leader(
-            loop, new Sequencer(loop, consensus, term, state.position()), state, peers, founding);
+            loop,
+            network,
+            new Sequencer(loop, consensus, term, state.position()),
+            state,
+            peers,
+            founding);
     stream.leading(true);
   }
 

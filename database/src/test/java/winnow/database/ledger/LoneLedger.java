@@ -124,6 +124,11 @@ final class LoneLedger {
     }
 
     @Override
+    public long term() {
+      return ownTerm;
+    }
+
+    @Override
     public boolean proven() {
       return true;
     }

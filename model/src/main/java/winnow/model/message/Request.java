@@ -15,6 +15,11 @@ public interface Request<R> {
     return NODE;
   }
 
+  /** Whether it usually takes so little work that asking twice is better than waiting. */
+  default boolean brief() {
+    return false;
+  }
+
   /** The reply that says nothing but "received". */
   record Done() {}
 }

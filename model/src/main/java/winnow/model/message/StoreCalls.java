@@ -5,6 +5,8 @@ import winnow.model.codec.Tag;
 
 /** What gateways ask a store. It answers once it has applied the log through {@code need}. */
 public final class StoreCalls {
+  private static final int BRIEF_IDS = 64;
+
   private StoreCalls() {}
 
   /** Whether an id names an object. */
@@ -17,9 +19,14 @@ public final class StoreCalls {
   /** An object at one snapshot. Unless it is present, all but its id and state is zero or empty. */
   public record Stored(long id, State state, long version, long[] refs, byte[] body) {}
 
-  /** Reads the snapshot {@code at}, which is no newer than {@code need}. */
+  /** Reads the snapshot {@code at}. The objects did not change between {@code need} and it. */
   public record Read(int partition, long need, long at, long[] ids, long maxBytes)
-      implements Request<ReadResult> {}
+      implements Request<ReadResult> {
+    @Override
+    public boolean brief() {
+      return ids.length <= BRIEF_IDS;
+    }
+  }
 
   /** The answer to a {@link Read}. */
   public sealed interface ReadResult {}
@@ -40,7 +47,12 @@ public final class StoreCalls {
    * references.
    */
   public record Inspect(int partition, long need, long[] withRefs, long[] withoutRefs)
-      implements Request<Inspected> {}
+      implements Request<Inspected> {
+    @Override
+    public boolean brief() {
+      return withRefs.length + withoutRefs.length <= BRIEF_IDS;
+    }
+  }
 
   /** The heads in the order asked, {@code withRefs} first, all as of {@code position}. */
   public record Inspected(long position, List<Head> heads) {}

@@ -24,6 +24,9 @@ import winnow.runtime.Promise;
  * unanswered too, or finds the copy behind, does the request go to a second copy. From then on the
  * first gets probes instead of requests, until it answers one well. When all are in doubt the cause
  * is overload, and a second call would only add to it.
+ *
+ * <p>A brief request costs no more than a probe, so {@link Hedges} lets it go to a second copy
+ * sooner.
  */
 final class CopyRoute {
   private static final long FIRST_CHECK_MS = 10;
@@ -38,6 +41,7 @@ final class CopyRoute {
   private final Supplier<Topology> topology;
   private final LongAdder hedges;
   private final Map<String, Node> nodes = new HashMap<>();
+  private final Hedges early = new Hedges();
   private double usualProbeMs;
 
   CopyRoute(
@@ -57,10 +61,13 @@ final class CopyRoute {
     Race.Finished<R> failed = null;
     Copy asked = null;
     long askedAt = start;
+    long hedgeAt = request.brief() ? start + early.delayMs() : NEVER;
     for (long now = start; now < deadline; now = loop.millis()) {
       // A copy that answers probes may still have lost this one request.
       boolean mustAsk = asked == null || now - askedAt > timeoutMillis / 2;
-      if (mustAsk || (asked != null && asked.isDoubted(now))) {
+      boolean hedging = now >= hedgeAt && early.take();
+      hedgeAt = now >= hedgeAt ? NEVER : hedgeAt;
+      if (mustAsk || hedging || (asked != null && asked.isDoubted(now))) {
         Copy next = choose(role, request.partition(), tried, now);
         if (next == null) {
           tried.removeIf(address -> !race.isRunning(address));
@@ -73,12 +80,15 @@ final class CopyRoute {
         }
       }
       long wait = Math.clamp((now - start) / 2, FIRST_CHECK_MS, SLOWEST_CHECK_MS);
-      Race.Finished<R> finished = race.next(Math.min(wait, deadline - now));
+      Race.Finished<R> finished = race.next(Math.min(wait, Math.min(hedgeAt, deadline) - now));
       if (finished == null) {
         if (asked != null) {
           asked.probe(FIRST_CHECK_MS);
         }
       } else if (finished.outcome().succeeded()) {
+        if (request.brief()) {
+          early.answered(loop.millis() - start);
+        }
         return finished.outcome().await();
       } else {
         failed = finished;

@@ -121,6 +121,7 @@ public final class Quorum {
     }
     leader = winner;
     winner.elected(++term);
+    inTouchWith(winner.seat()).forEach(voter -> voter.votedIn = term);
     tail.add(new Slot(term, null));
     timeoutAt = world.millis() + 200;
     trace.note(

@@ -14,6 +14,7 @@ public final class Seat {
   long first;
   long last = -1;
   long deafUntil;
+  long votedIn;
 
   Seat(Quorum quorum, Machine machine) {
     this.quorum = quorum;

@@ -58,6 +58,14 @@ final class Session implements Consensus {
     return proven;
   }
 
+  @Override
+  public long term() {
+    if (!proven) {
+      throw new Unavailable(seat.address() + " is not proven");
+    }
+    return seat.votedIn;
+  }
+
   Seat seat() {
     return seat;
   }

@@ -28,9 +28,9 @@ final class Mutants {
           new Mutant(
               "oldest_answer",
               swap(
-                  "database/gateway/Validation",
-                  "Math.min(validatedAt, answer.position())",
-                  "Math.max(validatedAt % Long.MAX_VALUE, answer.position())")),
+                  "database/gateway/Inspector",
+                  "Math.min(position, answer.position())",
+                  "Math.max(position % Long.MAX_VALUE, answer.position())")),
           new Mutant(
               "check_after_wait",
               swap(
@@ -176,9 +176,20 @@ final class Mutants {
           new Mutant(
               "request_ids_saved",
               drop("database/ledger/state/LedgerTable", "requests.restore(row.entries());")),
+          new Mutant("confirmed_leader", drop(LEADER, "mandate.confirm();")),
           new Mutant(
-              "confirmed_leader",
-              swap(LEADER, "sequencer.confirm(); return newest;", "return newest;")),
+              "successor_term",
+              swap(
+                  "database/ledger/leader/Mandate",
+                  "answer.await().term() <= sequencer.term()",
+                  "true")),
+          new Mutant(
+              "read_after_write",
+              swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
+          new Mutant(
+              "sighting_position",
+              swap(
+                  "database/gateway/Inspector", "Math.min(position, seen.position())", "position")),
           new Mutant(
               "monotonic_clock",
               swap(

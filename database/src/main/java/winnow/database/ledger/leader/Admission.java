@@ -1,5 +1,6 @@
 package winnow.database.ledger.leader;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import winnow.database.ledger.CommitCalls;
@@ -85,6 +86,15 @@ final class Admission {
     nextId = first + request.count();
     sequencer.append(new LedgerRecord.Allocate(nextId)).await();
     return new CommitCalls.Allocated(first);
+  }
+
+  CommitCalls.Changes changes(long[] ids) {
+    long end = state.position();
+    // An import changes objects without a record for each.
+    long least = importing ? end : Math.min(end, staleThrough + 1);
+    long[] settled = new long[ids.length];
+    Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end)));
+    return new CommitCalls.Changes(state.newest(), settled);
   }
 
   Verdict propose(Propose proposal) {

@@ -37,6 +37,7 @@ public final class Leader {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Peers peers;
+  private final Mandate mandate;
   private final Roster roster;
   private final OpenSweeps sweeps;
   private final Admission admission;
@@ -74,7 +75,16 @@ public final class Leader {
         network, current, ImportCalls.Finish.class, (leader, step) -> leader.imports.finish(step));
     route(network, current, LedgerCalls.Submit.class, Leader::submit);
     route(network, current, LedgerCalls.Heartbeats.class, Leader::hear);
-    route(network, current, LedgerCalls.GetNewest.class, (leader, _) -> leader.newest());
+    route(
+        network,
+        current,
+        LedgerCalls.GetNewest.class,
+        (leader, _) -> leader.confirmed(leader.state.newest()));
+    route(
+        network,
+        current,
+        CommitCalls.GetChanges.class,
+        (leader, request) -> leader.confirmed(leader.admission.changes(request.ids())));
     route(network, current, Status.Get.class, (leader, _) -> leader.status());
   }
 
@@ -89,7 +99,13 @@ public final class Leader {
         });
   }
 
-  public Leader(Loop loop, Sequencer sequencer, LedgerState state, Peers peers, Founding founding) {
+  public Leader(
+      Loop loop,
+      Network network,
+      Sequencer sequencer,
+      LedgerState state,
+      Peers peers,
+      Founding founding) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -103,6 +119,7 @@ public final class Leader {
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
     Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
+    mandate = new Mandate(loop, network, sequencer, peers);
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent);
     if (forced) {
@@ -164,10 +181,9 @@ public final class Leader {
   }
 
   /** The state at the question is new enough, and stores have had longer to reach it. */
-  private LedgerCalls.Newest newest() {
-    LedgerCalls.Newest newest = state.newest();
-    sequencer.confirm();
-    return newest;
+  private <T> T confirmed(T answer) {
+    mandate.confirm();
+    return answer;
   }
 
   private Outcome submit(LedgerCalls.Submit request) {

@@ -62,6 +62,11 @@ final class RecentChanges {
     return true;
   }
 
+  /** A position after which the object was neither written nor reclaimed, up to {@code end}. */
+  long settled(long id, long end) {
+    return wasReclaimed(id) ? end : Math.min(end, Math.max(lastWrite(id), older.after()));
+  }
+
   private long lastWrite(long id) {
     long tid = newer.written().get(id);
     return tid != 0 ? tid : older.written().get(id);

@@ -20,10 +20,11 @@ import winnow.runtime.Unavailable;
  *
  * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
  * That holds because a term's batches commit as a prefix, and the deciding state ends with the
- * term. Only a few batches are in flight, so batches grow with the load and no timer is needed.
+ * term. Batches leave a millisecond apart and only a few are in flight, so they grow with the load.
  */
 public final class Sequencer {
-  private static final int MAX_IN_FLIGHT = 2;
+  private static final int MAX_IN_FLIGHT = 4;
+  private static final long SPACING_MS = 1;
   private static final long BATCH_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 192 << 20;
 
@@ -55,6 +56,7 @@ public final class Sequencer {
   private long newest;
   private long queuedBytes;
   private long slowestNanos;
+  private boolean resting;
   private boolean stopped;
 
   public Sequencer(Loop loop, Consensus consensus, long term, long position) {
@@ -156,12 +158,19 @@ public final class Sequencer {
   }
 
   private void send() {
-    while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT) {
+    if (!queued.isEmpty() && !resting && inFlight.size() < MAX_IN_FLIGHT) {
+      resting = true;
+      loop.after(SPACING_MS, this::endRest);
       Pending next = queued.remove();
       next.sentNanos = loop.nanos();
       inFlight.add(next);
       consensus.append(term, next.batch.encode());
     }
+  }
+
+  private void endRest() {
+    resting = false;
+    send();
   }
 
   private static Unavailable deposed() {

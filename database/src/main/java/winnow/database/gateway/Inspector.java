@@ -1,0 +1,95 @@
+package winnow.database.gateway;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.database.gateway.Sightings.Sighting;
+import winnow.model.Role;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.Head;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+
+/** Finds the heads for one {@link Validation}, and keeps the oldest position among the answers. */
+final class Inspector {
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Sightings sightings;
+  private final long need;
+  private final LongFunction<@Nullable Sighting> recent;
+  private long position = Long.MAX_VALUE;
+
+  /** Stores are asked at or past {@code need}, for whatever {@code recent} does not supply. */
+  Inspector(
+      Loop loop,
+      Cluster cluster,
+      Sightings sightings,
+      long need,
+      LongFunction<@Nullable Sighting> recent) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.sightings = sightings;
+    this.need = need;
+    this.recent = recent;
+  }
+
+  long position() {
+    return position;
+  }
+
+  /**
+   * In a fiber. The first {@code withRefs} heads come with their references. A sighting is used
+   * only if it has the version given here, where one is.
+   */
+  Head[] inspect(long[] ids, long[] versions, int withRefs) {
+    Head[] heads = new Head[ids.length];
+    IntArrayList unseen = new IntArrayList();
+    int unseenWithRefs = 0;
+    for (int i = 0; i < ids.length; i++) {
+      Sighting seen = recent.apply(ids[i]);
+      if (seen != null
+          && (i >= withRefs || seen.withRefs())
+          && (i >= versions.length || seen.head().version() == versions[i])) {
+        heads[i] = seen.head();
+        position = Math.min(position, seen.position());
+      } else {
+        unseen.add(i);
+        unseenWithRefs += i < withRefs ? 1 : 0;
+      }
+    }
+    long[] unseenIds = new long[unseen.size()];
+    Arrays.setAll(unseenIds, i -> ids[unseen.getInt(i)]);
+    List<Head> answers = askStores(unseenIds, unseenWithRefs);
+    for (int i = 0; i < unseenIds.length; i++) {
+      heads[unseen.getInt(i)] = answers.get(i);
+    }
+    return heads;
+  }
+
+  private List<Head> askStores(long[] ids, int withRefs) {
+    return Scatter.ask(
+        loop,
+        cluster.topology().partitions(),
+        ids,
+        (partition, own, positions) -> {
+          int found = Arrays.binarySearch(positions, withRefs);
+          int split = found < 0 ? -found - 1 : found;
+          StoreCalls.Inspected answer =
+              cluster.askCopy(
+                  Role.STORE,
+                  new StoreCalls.Inspect(
+                      partition,
+                      need,
+                      Arrays.copyOf(own, split),
+                      Arrays.copyOfRange(own, split, own.length)));
+          position = Math.min(position, answer.position());
+          // Those that are about to be written would be out of date at once.
+          for (int i = split; i < own.length; i++) {
+            sightings.note(new Sighting(own[i], answer.position(), answer.heads().get(i), false));
+          }
+          return answer.heads();
+        });
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.database.ledger.leader;
+
+import winnow.database.ledger.Consensus;
+import winnow.database.ledger.Rounds;
+import winnow.model.message.Request;
+import winnow.replica.Peers;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Proves that this member still leads, without a write to the log and without trusting a clock.
+ *
+ * <p>A successor needs the votes of a majority, and a vote raises the voter's term. So if a
+ * majority is asked after some moment and none has a later term, no successor had been elected by
+ * then.
+ */
+public final class Mandate {
+  private static final long PATIENCE_MS = 100;
+
+  /** Asks for {@link Consensus#term}. It names the member, so that none is counted twice. */
+  public record GetTerm(String member) implements Request<Term> {}
+
+  public record Term(long term) {}
+
+  private final Network network;
+  private final Sequencer sequencer;
+  private final Peers peers;
+  private final Rounds<Boolean> rounds;
+
+  /** Every member answers, whether or not it leads. */
+  public static void serve(Network network, Peers peers, Consensus consensus) {
+    network.serve(
+        GetTerm.class,
+        request -> {
+          if (!request.member().equals(peers.self().address())) {
+            throw new Unavailable("this is not the ledger member at " + request.member());
+          }
+          return new Term(consensus.term());
+        });
+  }
+
+  Mandate(Loop loop, Network network, Sequencer sequencer, Peers peers) {
+    this.network = network;
+    this.sequencer = sequencer;
+    this.peers = peers;
+    rounds = new Rounds<>(loop, this::prove);
+  }
+
+  /** In a fiber: waits for proof that this member led after the call. */
+  void confirm() {
+    rounds.await();
+  }
+
+  private boolean prove() {
+    if (!new Poll().won.doneWithin(PATIENCE_MS)) {
+      // The members may be unproven, and can then still commit.
+      sequencer.confirm();
+    }
+    return true;
+  }
+
+  private final class Poll {
+    final Promise<Boolean> won = new Promise<>();
+    private int agreed;
+
+    Poll() {
+      for (String member : peers.ledgers()) {
+        Promise<Term> answer = network.call(member, new GetTerm(member), PATIENCE_MS);
+        answer.whenDone(() -> count(answer));
+      }
+    }
+
+    private void count(Promise<Term> answer) {
+      if (answer.succeeded() && answer.await().term() <= sequencer.term()) {
+        agreed++;
+      }
+      if (2 * agreed > peers.ledgers().size()) {
+        won.complete(true);
+      }
+    }
+  }
+}
