@@ -1,0 +1,311 @@
+package winnow.testkit.chaos.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.testkit.chaos.check.Story.DETACH;
+import static winnow.testkit.chaos.check.Story.NEWEST;
+import static winnow.testkit.chaos.check.Story.body;
+import static winnow.testkit.chaos.check.Story.healthy;
+import static winnow.testkit.chaos.check.Story.present;
+import static winnow.testkit.chaos.check.Story.reclaimed;
+import static winnow.testkit.chaos.check.Story.request;
+import static winnow.testkit.chaos.check.Story.write;
+import static winnow.v1.Failure.Error.CONFLICT;
+import static winnow.v1.Failure.Error.DANGLING_REFERENCE;
+import static winnow.v1.Failure.Error.INVALID;
+import static winnow.v1.Failure.Error.SNAPSHOT_TOO_OLD;
+import static winnow.v1.Failure.Error.UNAVAILABLE;
+
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import winnow.testkit.chaos.record.Entry;
+import winnow.v1.AuditReply;
+import winnow.v1.Check;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadRequest;
+import winnow.v1.ReferrersReply;
+import winnow.v1.ReferrersRequest;
+
+/** Each test tells one story twice: as a sound database would, and with a violation planted. */
+class CheckerTest {
+  @Test
+  void aSoundRunBreaksNothing() {
+    assertThat(new Story().end(2, reclaimed(3)).check().broken()).isEmpty();
+  }
+
+  @Test
+  void aRecordWithNoLastLookDoesNotPass() {
+    assertThat(new Story().check().broken())
+        .contains(Promise.NOTHING_SKIPPED, Promise.COUNTED_ONCE);
+  }
+
+  @Test
+  void reclaimedInsideTheWindow() {
+    catches(
+        Promise.KEPT_IN_WINDOW,
+        lie -> new Story().after(lie ? 4 : 5).read(NEWEST, 20, reclaimed(3)));
+  }
+
+  @Test
+  void reclaimedWhileReachable() {
+    catches(
+        Promise.KEPT_IN_WINDOW,
+        lie -> new Story().after(60).read(NEWEST, 20, reclaimed(lie ? 1 : 2)));
+  }
+
+  @Test
+  void reclaimedThoughAnOrphanAboveItWasUsed() {
+    catches(
+        Promise.KEPT_IN_WINDOW,
+        lie ->
+            new Story()
+                .after(3)
+                .commit(request("use", write(2, 10, 3)), 30)
+                .after(lie ? 3 : 5)
+                .read(NEWEST, 30, reclaimed(3)));
+  }
+
+  @Test
+  void refusedAsDanglingInsideTheWindow() {
+    catches(
+        Promise.KEPT_IN_WINDOW,
+        lie ->
+            new Story()
+                .after(lie ? 4 : 5)
+                .refuse(request("undo", write(1, 20, 2)), DANGLING_REFERENCE, 2));
+  }
+
+  @Test
+  void aSurvivorRefersToTheDead() {
+    catches(
+        Promise.WHOLE_BELOW,
+        lie ->
+            new Story()
+                .after(6)
+                .read(NEWEST, 20, lie ? present(2, 10, 3) : reclaimed(2), reclaimed(3)));
+  }
+
+  @Test
+  void aSnapshotExpiresEarly() {
+    catches(
+        Promise.SNAPSHOT_READABLE,
+        lie ->
+            new Story()
+                .after(lie ? 4 : 5)
+                .refuse(ReadRequest.newBuilder().setAt(10).addIds(1).build(), SNAPSHOT_TOO_OLD));
+  }
+
+  @Test
+  void aLinkToAReclaimedObjectIsAccepted() {
+    var link = request("link", write(1, 20, 2));
+    catches(
+        Promise.DEAD_REFUSED,
+        lie -> {
+          Story story = new Story().after(6).read(NEWEST, 20, reclaimed(2));
+          return lie ? story.commit(link, 30) : story.refuse(link, DANGLING_REFERENCE, 2);
+        });
+  }
+
+  @Test
+  void aLinkToAnUncreatedObjectIsAccepted() {
+    catches(
+        Promise.DEAD_REFUSED,
+        lie -> new Story().commit(request("link", write(1, 20, lie ? 9 : 2)), 30));
+  }
+
+  @Test
+  void anAcknowledgedCommitIsLost() {
+    catches(
+        Promise.READS_EXACT,
+        lie -> new Story().read(NEWEST, 20, lie ? present(1, 10, 2) : present(1, 20)));
+  }
+
+  @Test
+  void aBodyIsDamaged() {
+    catches(
+        Promise.READS_EXACT,
+        lie ->
+            new Story()
+                .read(10, 10, present(3, 10).toBuilder().setData(body(lie ? "b" : "a")).build()));
+  }
+
+  @Test
+  void anUnansweredCommitMayShowButARefusedOneMayNot() {
+    catches(
+        Promise.READS_EXACT,
+        lie ->
+            new Story()
+                .refuse(request("edit", write(1, 20)), lie ? CONFLICT : UNAVAILABLE)
+                .read(NEWEST, 30, present(1, 30)));
+  }
+
+  @Test
+  void theNewestStateIsStale() {
+    catches(Promise.READS_FRESH, lie -> new Story().read(lie ? NEWEST : 10, 10, present(1, 10, 2)));
+  }
+
+  @Test
+  void aLaterCommitGetsAnEarlierTid() {
+    catches(
+        Promise.TID_ORDER, lie -> new Story().commit(request("edit", write(3, 10)), lie ? 15 : 30));
+  }
+
+  @Test
+  void aStaleWriteIsAccepted() {
+    catches(
+        Promise.SERIAL, lie -> new Story().commit(request("edit", write(1, lie ? 10 : 20)), 30));
+  }
+
+  @Test
+  void aStaleCheckIsAccepted() {
+    catches(
+        Promise.SERIAL,
+        lie ->
+            new Story()
+                .commit(
+                    request("edit", write(3, 10)).toBuilder()
+                        .addChecks(Check.newBuilder().setId(1).setVersion(lie ? 10 : 20))
+                        .build(),
+                    30));
+  }
+
+  @Test
+  void aRepeatCommitsAgainOrIsRefused() {
+    catches(Promise.AT_MOST_ONCE, lie -> new Story().commit(DETACH, lie ? 30 : 20));
+    catches(Promise.AT_MOST_ONCE, lie -> new Story().refuse(DETACH, lie ? CONFLICT : UNAVAILABLE));
+  }
+
+  @Test
+  void aRequestIdIsAcceptedWithOtherContent() {
+    var other = request(DETACH.getRequestId(), write(3, 10));
+    catches(
+        Promise.AT_MOST_ONCE,
+        lie -> lie ? new Story().commit(other, 20) : new Story().refuse(other, INVALID));
+  }
+
+  @Test
+  void aConflictHasNoCause() {
+    catches(
+        Promise.REFUSALS_JUSTIFIED,
+        lie -> new Story().refuse(request("edit", write(1, lie ? 20 : 10)), CONFLICT, 1));
+  }
+
+  @Test
+  void anIdIsHandedOutTwice() {
+    var ten = IdsRequest.newBuilder().setCount(10).build();
+    var block = IdsReply.newBuilder().setCount(10);
+    catches(
+        Promise.IDS_UNIQUE,
+        lie ->
+            new Story()
+                .call(ten, block.setFirst(100).build())
+                .call(ten, block.setFirst(lie ? 91 : 90).build()));
+  }
+
+  @Test
+  void theIndexMissesAnAdditionOrARemoval() {
+    var ofTwo = ReferrersRequest.newBuilder().setId(2).build();
+    catches(
+        Promise.ANALYSED_ONCE,
+        lie ->
+            new Story()
+                .call(ofTwo, ReferrersReply.newBuilder().setAnalysedTid(lie ? 10 : 20).build()));
+    catches(
+        Promise.ANALYSED_ONCE,
+        lie ->
+            new Story()
+                .call(
+                    ofTwo,
+                    ReferrersReply.newBuilder()
+                        .setAnalysedTid(lie ? 20 : 10)
+                        .addReferrers(1)
+                        .build()));
+  }
+
+  @Test
+  void aReclaimedObjectComesBack() {
+    catches(
+        Promise.STAYS_RECLAIMED,
+        lie ->
+            new Story()
+                .after(6)
+                .read(NEWEST, 20, reclaimed(3))
+                .read(NEWEST, 20, lie ? present(3, 10) : reclaimed(3)));
+  }
+
+  @Test
+  void anOrphanIsSkipped() {
+    assertThat(new Story().end(2, present(3, 10)).check().broken())
+        .containsExactly(Promise.NOTHING_SKIPPED);
+  }
+
+  @Test
+  void anObjectIsCountedTwiceOrNotAtAll() {
+    assertThat(new Story().end(3, reclaimed(3)).check().broken())
+        .containsExactly(Promise.COUNTED_ONCE);
+    assertThat(new Story().end(1, reclaimed(3)).check().broken())
+        .containsExactly(Promise.COUNTED_ONCE);
+  }
+
+  @Test
+  void theAnalysedTidGoesBackWithNoRebuild() {
+    var back = healthy(20).setAnalysedTid(10);
+    catches(
+        Promise.NEVER_BACK,
+        lie ->
+            new Story()
+                .status(healthy(20))
+                .status(lie ? back : back.clone().addBlockers("the index is being built")));
+  }
+
+  @Test
+  void anAuditFindsAMismatch() {
+    catches(
+        Promise.AUDITS_CLEAN,
+        lie ->
+            new Story()
+                .audit(AuditReply.newBuilder().setReachable(2).setIndexMismatches(lie ? 1 : 0)));
+  }
+
+  @Test
+  void theCollectorLagsInSilence() {
+    catches(
+        Promise.TIMELY,
+        lie ->
+            new Story()
+                .statusEachSecond(60, healthy(20).setReclaimLagMs(lie ? 0 : 30_000))
+                .read(NEWEST, 20, present(3, 10)));
+  }
+
+  @Test
+  void theStatusClaimsAPromiseThatIsMissed() {
+    catches(
+        Promise.TIMELY,
+        lie ->
+            new Story()
+                .statusEachSecond(620, healthy(20).setReclaimLagMs(30_000).setPromiseKept(lie))
+                .read(NEWEST, 20, present(3, 10)));
+  }
+
+  @Test
+  void theClusterDoesNotRecover() {
+    catches(
+        Promise.RECOVERS,
+        lie ->
+            new Story()
+                .note(Entry.Kind.FAULT)
+                .note(Entry.Kind.REPAIRED)
+                .note(lie ? Entry.Kind.NOT_RECOVERED : Entry.Kind.RECOVERED));
+  }
+
+  /**
+   * These stories stop short of a last look, so the sound one is judged without its three promises.
+   */
+  private static void catches(Promise promise, Function<Boolean, Story> story) {
+    List<Promise> needAnEnd =
+        List.of(Promise.NOTHING_SKIPPED, Promise.COUNTED_ONCE, Promise.AUDITS_CLEAN);
+    assertThat(story.apply(false).check().broken()).isSubsetOf(needAnEnd).doesNotContain(promise);
+    assertThat(story.apply(true).check().broken()).contains(promise);
+  }
+}
