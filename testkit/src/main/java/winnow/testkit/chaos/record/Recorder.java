@@ -65,9 +65,10 @@ public final class Recorder implements AutoCloseable {
     try (var bytes = new QuickGzip(file)) {
       var out = CodedOutputStream.newInstance(bytes, RecordFile.BUFFER);
       out.writeStringNoTag(RecordFile.FORMAT);
-      for (Optional<Entry> next;
-          (next = Uninterruptibles.takeUninterruptibly(queue)).isPresent(); ) {
+      Optional<Entry> next = Uninterruptibles.takeUninterruptibly(queue);
+      while (next.isPresent()) {
         RecordFile.write(next.get(), out);
+        next = Uninterruptibles.takeUninterruptibly(queue);
       }
       out.flush();
     } catch (IOException e) {
