@@ -46,6 +46,10 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (frame.readableBytes() < HEADER_BYTES
+        || frame.getUnsignedByte(frame.readerIndex()) >= KINDS.size()) {
+      throw new Malformed("a frame has no header, or an unknown kind");
+    }
     Message.Kind kind = KINDS.get(frame.readByte());
     long call = frame.readLong();
     long type = frame.readLong();
@@ -59,6 +63,9 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
         whole
             ? ByteBuffer.allocate(length)
             : unfinished.computeIfAbsent(call, _ -> ByteBuffer.allocate(length));
+    if (length != body.capacity() || frame.readableBytes() > length - body.position()) {
+      throw new Malformed("a frame does not fit the message that it continues");
+    }
     frame.readBytes(body.limit(body.position() + frame.readableBytes()));
     if (body.position() == body.capacity()) {
       if (!whole) {
