@@ -72,7 +72,7 @@ final class Commits {
                 Refusal.Code.NO_SPACE,
                 "the disk of "
                     + full.node()
-                    + " is full; only commits that add no data are taken until space is reclaimed or added");
+                    + " is full; only commits that detach or empty objects are taken until space is reclaimed or added");
         case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
       }
     }

@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import winnow.database.gateway.Refusal.Code;
 import winnow.database.ledger.CommitCalls;
-import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
 import winnow.model.log.Commit;
@@ -22,11 +22,14 @@ import winnow.model.message.StoreCalls.State;
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
+  private static final long NO_ID = -1;
 
   private final Inspector inspector;
   private final Api.Transaction transaction;
   private final long nextId;
-  private final Map<Code, IdSet> faults = new EnumMap<>(Code.class);
+
+  /** No IdSet: that is slow for ids far apart, and these are still whatever the client sent. */
+  private final Map<Code, LongArrayList> faults = new EnumMap<>(Code.class);
 
   Validation(Inspector inspector, Api.Transaction transaction, long nextId) {
     this.inspector = inspector;
@@ -53,9 +56,11 @@ final class Validation {
     refuseOnFaults();
 
     List<Write> writes = new ArrayList<>(puts.size());
-    IdSet added = new IdSet();
+    LongArrayList added = new LongArrayList();
+    boolean drops = false;
+    long writtenBytes = 0;
+    long replacedBytes = 0;
     long replacedRefs = 0;
-    long growth = 0;
     for (int i = 0; i < puts.size(); i++) {
       Api.Put put = puts.get(i);
       Head head = heads[i];
@@ -63,22 +68,21 @@ final class Validation {
           put.version() == 0
               ? Write.creating(put.id(), put.refs(), put.body())
               : Write.replacing(put.id(), head.refs(), put.refs(), put.body()));
-      for (long id : ReferenceDiff.of(put.id(), head.refs(), put.refs()).added()) {
-        added.add(id);
-      }
+      ReferenceDiff diff = ReferenceDiff.of(put.id(), head.refs(), put.refs());
+      added.addElements(added.size(), diff.added());
+      drops |= diff.dropped().length > 0;
       replacedRefs += head.refs().length;
-      growth +=
-          Write.bytes(put.refs(), put.body().length)
-              - Write.bytes(head.refs(), head.size())
-              + (put.version() == 0 ? 1 : 0);
+      writtenBytes += Write.bytes(put.refs(), put.body().length) + (put.version() == 0 ? 1 : 0);
+      replacedBytes += Write.bytes(head.refs(), head.size());
     }
     Limits.atMost(
         replacedRefs,
         Api.MAX_REPLACED_REFS,
         "references in the versions that this commit replaces");
 
-    puts.forEach(put -> added.remove(put.id())); // These exist, and the ledger watches them anyway.
-    long[] linked = added.toArray();
+    // What the commit writes exists, and the ledger watches it anyway.
+    long[] linked =
+        ReferenceDiff.minus(ascending(added), ascending(LongArrayList.wrap(expected, puts.size())));
     Head[] targets = inspector.inspect(linked, new long[0], 0);
     for (int i = 0; i < linked.length; i++) {
       if (targets[i].state() != State.PRESENT) {
@@ -86,8 +90,15 @@ final class Validation {
       }
     }
     refuseOnFaults();
+    // A replaced version stays for a window, so even a rewrite of the same size takes space.
+    boolean grows = writtenBytes > (drops ? replacedBytes : replacedBytes / 2);
     return new CommitCalls.Propose(
-        new Commit(key, writes), inspector.position(), expected, versions, linked, growth > 0);
+        new Commit(key, writes), inspector.position(), expected, versions, linked, grows);
+  }
+
+  /** Each once. */
+  private static long[] ascending(LongArrayList ids) {
+    return ReferenceDiff.referents(NO_ID, ids.toLongArray());
   }
 
   private void compare(long id, long version, Head head, boolean written) {
@@ -101,19 +112,18 @@ final class Validation {
   }
 
   private void fault(Code code, long id) {
-    faults.computeIfAbsent(code, _ -> new IdSet()).add(id);
+    faults.computeIfAbsent(code, _ -> new LongArrayList()).add(id);
   }
 
   private void refuseOnFaults() {
     // A conflict is the one fault that is worth retrying, so any other is named first.
     for (Code code :
         List.of(Code.INVALID, Code.RECLAIMED, Code.DANGLING_REFERENCE, Code.CONFLICT)) {
-      IdSet ids = faults.get(code);
-      if (ids != null) {
+      LongArrayList found = faults.get(code);
+      if (found != null) {
+        long[] ids = ascending(found);
         String which =
-            "object "
-                + ids.next(0)
-                + (ids.size() > 1 ? " (and " + (ids.size() - 1) + " more)" : "");
+            "object " + ids[0] + (ids.length > 1 ? " (and " + (ids.length - 1) + " more)" : "");
         throw new Refusal(
             code,
             switch (code) {
@@ -125,7 +135,7 @@ final class Validation {
               default ->
                   which + " does not have the version that the commit expects; read it again";
             },
-            ids.take(MAX_IDS_NAMED).toArray());
+            Arrays.copyOf(ids, Math.min(ids.length, MAX_IDS_NAMED)));
       }
     }
   }

@@ -44,9 +44,9 @@ class SpaceStoriesTest {
       disk.setTotalBytes(disk.allocatedBytes("") * 100 / 98);
     }
     story.world.runFor(2_000);
-    assertThatThrownBy(() -> story.folder(1, 100_000))
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.NO_SPACE));
+    assertNoSpace(() -> story.folder(1, 100_000));
+    assertNoSpace(() -> story.commit(100_000, draft -> draft.write(folder[1])));
+    story.commit(0, draft -> draft.write(folder[1]));
 
     story.unlink(ROOT, folder[0]);
     story.settle();
@@ -54,6 +54,12 @@ class SpaceStoriesTest {
     story.world.runFor(2_000);
 
     assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
+  }
+
+  private static void assertNoSpace(Runnable commit) {
+    assertThatThrownBy(commit::run)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.NO_SPACE));
   }
 
   /**
