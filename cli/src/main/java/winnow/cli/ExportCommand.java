@@ -19,12 +19,9 @@ final class ExportCommand extends TransferCommand {
 
   @Override
   public void run() {
-    try (Visit cluster = visit()) {
-      boolean binary = !jsonLines && !file.toString().endsWith(".jsonl");
-      Export.Result result = Export.write(cluster, file, binary, this);
-      say(
-          "Exported %,d objects (%,d bytes) as of TID %d."
-              .formatted(result.objects(), result.bytes(), result.tid()));
-    }
+    Visit cluster = visit();
+    boolean binary = !jsonLines && !file.toString().endsWith(".jsonl");
+    Export.Result result = Export.write(cluster, file, binary, this);
+    say("Exported %,d objects as of TID %d.".formatted(result.objects(), result.tid()));
   }
 }

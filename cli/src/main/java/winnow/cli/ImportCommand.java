@@ -23,14 +23,13 @@ final class ImportCommand extends TransferCommand {
               .formatted(ImportFile.check(file, this).objects()));
       return;
     }
-    try (Visit cluster = visit()) {
-      ImportFile checked = ImportFile.check(file, this);
-      checked.loadInto(cluster);
-      say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
-      say(
-          checked.restores()
-              ? "Reclaiming is paused, as after every restore. Start it with 'winnow resume'."
-              : "Objects that the root does not reach will be reclaimed after one grace window.");
-    }
+    Visit cluster = visit();
+    ImportFile checked = ImportFile.check(file, this);
+    checked.loadInto(cluster);
+    say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
+    say(
+        checked.restores()
+            ? "Reclaiming is paused, as after every restore. Start it with 'winnow resume'."
+            : "Objects that the root does not reach will be reclaimed after one grace window.");
   }
 }

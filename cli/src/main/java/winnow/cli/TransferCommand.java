@@ -32,6 +32,7 @@ abstract class TransferCommand implements Runnable, Progress {
     }
   }
 
+  /** It is left open: the process ends next, and closing amid connects only makes noise. */
   Visit visit() {
     if (nodes == null) {
       throw new ParameterException(

@@ -1,6 +1,7 @@
 package winnow.database.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,19 @@ final class HeaderPage {
   static HeaderPage read(KeyValueReader rows, long number) {
     byte[] row = rows.get(key(number));
     return row == null ? new HeaderPage(number) : decode(number, row);
+  }
+
+  /** Consecutive pages, empty ones included, by one scan. */
+  static HeaderPage[] read(KeyValueReader rows, long first, int count) {
+    HeaderPage[] pages = new HeaderPage[count];
+    Arrays.setAll(pages, i -> new HeaderPage(first + i));
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + count))) {
+      while (scan.next()) {
+        long number = Keys.number(scan.key(), 0);
+        pages[(int) (number - first)] = decode(number, scan.value());
+      }
+    }
+    return pages;
   }
 
   /** Up to {@code limit} headers of wanted ids, ascending from {@code from}. */

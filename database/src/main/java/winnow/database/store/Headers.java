@@ -1,7 +1,6 @@
 package winnow.database.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
@@ -16,9 +15,17 @@ final class Headers {
 
   private static final int CACHED_PAGES = 256;
 
+  /** One scan costs about as much as two look-ups, so it takes over once misses run in order. */
+  private static final int READ_AHEAD_PAGES = 64;
+
+  private static final int MISSES_IN_ORDER = 2;
+  private static final int MAX_STEP_PAGES = 8;
+
   private final Rows rows;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
-  private final BitSet changed = new BitSet(CACHED_PAGES);
+  private final boolean[] changed = new boolean[CACHED_PAGES];
+  private long lastFetched;
+  private int missesInOrder;
 
   Headers(Rows rows) {
     this.rows = rows;
@@ -52,7 +59,7 @@ final class Headers {
   }
 
   void flush() {
-    for (int slot = changed.nextSetBit(0); slot >= 0; slot = changed.nextSetBit(slot)) {
+    for (int slot = 0; slot < CACHED_PAGES; slot++) {
       writeBack(slot);
     }
   }
@@ -67,30 +74,56 @@ final class Headers {
     HeaderPage page = page(id);
     Header previous = page.get(id);
     page.set(id, header);
-    changed.set(slot(page.number()));
+    changed[slot(page.number())] = true;
     return previous;
   }
 
   private HeaderPage page(long id) {
     long number = HeaderPage.numberOf(id);
-    int slot = slot(number);
-    HeaderPage page = cache[slot];
-    if (page == null || page.number() != number) {
-      writeBack(slot);
-      page = HeaderPage.read(rows, number);
-      cache[slot] = page;
+    if (!isCached(number)) {
+      fetch(number);
     }
-    return page;
+    return Objects.requireNonNull(cache[slot(number)]);
+  }
+
+  private void fetch(long number) {
+    long step = number - lastFetched;
+    missesInOrder = step > 0 && step <= MAX_STEP_PAGES ? missesInOrder + 1 : 0;
+    if (missesInOrder < MISSES_IN_ORDER) {
+      admit(HeaderPage.read(rows, number));
+      lastFetched = number;
+      return;
+    }
+    // These pages have distinct slots, so none is written back after it was scanned.
+    int count = (int) Math.min(READ_AHEAD_PAGES, CACHED_PAGES - number % CACHED_PAGES);
+    for (HeaderPage page : HeaderPage.read(rows, number, count)) {
+      if (!isCached(page.number())) {
+        admit(page);
+      }
+    }
+    lastFetched = number + count - 1;
+  }
+
+  private boolean isCached(long number) {
+    HeaderPage page = cache[slot(number)];
+    return page != null && page.number() == number;
+  }
+
+  private void admit(HeaderPage page) {
+    int slot = slot(page.number());
+    writeBack(slot);
+    cache[slot] = page;
   }
 
   private void writeBack(int slot) {
-    if (changed.get(slot)) {
+    if (changed[slot]) {
       Objects.requireNonNull(cache[slot]).write(rows);
-      changed.clear(slot);
+      changed[slot] = false;
     }
   }
 
+  /** Consecutive pages get consecutive slots, from a start that differs for each block of them. */
   private static int slot(long number) {
-    return (int) HashCommon.murmurHash3(number) & (CACHED_PAGES - 1);
+    return (int) (number + HashCommon.murmurHash3(number / CACHED_PAGES)) & (CACHED_PAGES - 1);
   }
 }

@@ -9,12 +9,12 @@ import winnow.replica.Replica;
  * an object is reclaimed a window after its last write, when those are due for pruning anyway.
  */
 final class Purge {
-  private static final int IDS_AN_ITEM = 8_192;
+  private static final int IDS_AN_ITEM = 32_768;
 
   /** Larger sets queue apart, so that everyday orphans do not wait behind a burst. */
   private static final int BULK_IDS = 1_024;
 
-  private static final int PAGES_A_SLICE = 128;
+  private static final int PAGES_A_SLICE = 512;
   private static final long GATHER_MS = 250;
 
   private final Replica replica;
@@ -58,17 +58,17 @@ final class Purge {
     }
     long[] ids = gathered.toArray();
     for (int next = 0; next < ids.length; ) {
-      replica.pace(replica.time().clockMs() - dueMs);
-      next = slice(ids, next, dueMs);
+      next = purgeSome(ids, next, dueMs);
     }
     backlog.removeOldest(items);
   }
 
   /** A header and its body go in one step, so an item that a crash cut short can be done again. */
-  private int slice(long[] ids, int next, long dueMs) {
+  private int purgeSome(long[] ids, int next, long dueMs) {
+    Slice slice = Slice.await(replica, dueMs, PAGES_A_SLICE);
     Ranges.Builder bodies = new Ranges.Builder();
     int removed = 0;
-    for (int pages = 0; pages < PAGES_A_SLICE && next < ids.length; pages++) {
+    do {
       long page = HeaderPage.numberOf(ids[next]);
       for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
         Header header = contents.headers().remove(ids[next]);
@@ -77,7 +77,7 @@ final class Purge {
           removed++;
         }
       }
-    }
+    } while (next < ids.length && slice.hasRoom());
     contents.space().free(bodies.build(), dueMs);
     contents.totals().objects -= removed;
     contents.totals().churn += removed;

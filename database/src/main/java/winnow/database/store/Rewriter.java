@@ -15,8 +15,7 @@ final class Rewriter {
   private static final long GATHER_MS = 5_000;
 
   private static final int MAX_ITEMS = 256;
-  private static final int REGIONS_A_SLICE = 16;
-  private static final int MOVES_A_SLICE = 200;
+  private static final int REGIONS_A_SLICE = 32;
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   private final Replica replica;
@@ -66,24 +65,20 @@ final class Rewriter {
       if (segments.unsavedBytes() > MAX_UNSAVED_BYTES) {
         replica.awaitSaved();
       }
-      replica.pace(nowMs() - dueMs);
-      int moved = 0;
-      for (int i = 0; i < REGIONS_A_SLICE && moved < MOVES_A_SLICE && next >= 0; i++) {
-        moved += rewrite(next);
+      Slice slice = Slice.await(replica, dueMs, REGIONS_A_SLICE);
+      do {
+        rewrite(next);
         next = regions.next(next + 1);
-      }
+      } while (next >= 0 && slice.hasRoom());
     }
     space.toRewrite.removeOldest(items);
   }
 
-  /**
-   * Returns how many bodies moved. Each keeps its checksum, so damage moves with it and is still
-   * found.
-   */
-  private int rewrite(long region) {
+  /** A body keeps its checksum, so damage moves with it and is found when it is read. */
+  private void rewrite(long region) {
     Space.Owners owners = space.owners(region);
     if (owners == null) {
-      return 0;
+      return;
     }
     Header[] movable = new Header[owners.ids().length];
     int[] chosen =
@@ -114,7 +109,6 @@ final class Rewriter {
     totals.churn += chosen.length;
     // Due now: dated back, these holes would pass for a lagging puncher and stop the next slice.
     space.free(left.build(), nowMs());
-    return chosen.length;
   }
 
   private long nowMs() {

@@ -26,7 +26,7 @@ public final class Export {
   private static final int READERS = 16;
 
   /** {@code objects} includes the orphans that were still inside their window. */
-  public record Result(long tid, long objects, long bytes) {}
+  public record Result(long tid, long objects) {}
 
   private final Format format;
   private final OutputStream file;
@@ -46,6 +46,9 @@ public final class Export {
       throw new TransferFailure(path + " exists; choose another name, or remove it");
     }
     Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
+    if (!Files.isDirectory(folder)) {
+      throw new TransferFailure("the folder " + folder + " does not exist; create it first");
+    }
     Format format = binary ? new BinaryFrames() : new JsonLines();
     try {
       Path partial = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
@@ -91,7 +94,7 @@ public final class Export {
             });
     Visit.await(all);
     append(List.of(new Part.End(objects.get())));
-    return new Result(snapshot.tid(), objects.get(), bytes);
+    return new Result(snapshot.tid(), objects.get());
   }
 
   private boolean read(Calls calls, Frozen snapshot, AtomicInteger nextPartition) {

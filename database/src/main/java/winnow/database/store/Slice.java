@@ -1,0 +1,33 @@
+package winnow.database.store;
+
+import winnow.replica.Replica;
+import winnow.runtime.Loop;
+
+/**
+ * One turn of background work. It is measured in time, because a step's cost differs tenfold
+ * between neighbouring ids and scattered ones, and a commit may be waiting behind it.
+ */
+final class Slice {
+  private static final long NANOS = 1_500_000;
+
+  private final Loop loop;
+  private final long endNanos;
+  private int stepsLeft;
+
+  private Slice(Loop loop, int maxSteps) {
+    this.loop = loop;
+    this.endNanos = loop.nanos() + NANOS;
+    this.stepsLeft = maxSteps;
+  }
+
+  /** In a fiber: waits for a turn, for work that fell due at {@code dueMs} on the log's clock. */
+  static Slice await(Replica replica, long dueMs, int maxSteps) {
+    replica.pace(replica.time().clockMs() - dueMs);
+    return new Slice(replica.loop(), maxSteps);
+  }
+
+  /** Counts a step that was just done, and says whether another fits. */
+  boolean hasRoom() {
+    return --stepsLeft > 0 && loop.nanos() < endNanos;
+  }
+}
