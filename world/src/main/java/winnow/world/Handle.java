@@ -26,6 +26,7 @@ final class Handle {
   }
 
   void check() {
+    disk.access();
     if (life != disk.life()) {
       throw new MemoryDisk.PowerCut();
     }

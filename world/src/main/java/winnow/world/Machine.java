@@ -16,6 +16,7 @@ public final class Machine {
   private long clockErrorMicros;
   private long slowestOffloadMicros = 2_000;
   private int lanes = 2;
+  private boolean preempts;
 
   Machine(String address, Scheduler scheduler, Wires wires, SplittableRandom random) {
     this.address = address;
@@ -80,6 +81,11 @@ public final class Machine {
     slowestOffloadMicros = millis * 1_000;
   }
 
+  /** Before the first start: lets other tasks run between the disk accesses of offloaded work. */
+  public void preemptOffloadedWork() {
+    preempts = true;
+  }
+
   public void setLanes(int lanes) {
     this.lanes = lanes;
   }
@@ -93,6 +99,10 @@ public final class Machine {
 
   @Nullable Program program() {
     return program;
+  }
+
+  boolean preempts() {
+    return preempts;
   }
 
   int lanes() {

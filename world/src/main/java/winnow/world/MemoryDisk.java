@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
@@ -47,6 +48,7 @@ public final class MemoryDisk implements Disk {
   private int stepsToCrash = -1;
   private int stepsToFailure = -1;
   private int life;
+  private @Nullable Runnable stall;
 
   MemoryDisk(RandomGenerator random, Runnable crashMachine) {
     this.random = random;
@@ -184,6 +186,27 @@ public final class MemoryDisk implements Disk {
     return life;
   }
 
+  /**
+   * Runs the work, with a call to {@code stall}, which may wait, before each access to the disk.
+   */
+  <T> T runOffloaded(Supplier<T> work, Runnable stall) {
+    this.stall = stall;
+    try {
+      return work.get();
+    } finally {
+      this.stall = null;
+    }
+  }
+
+  void access() {
+    Runnable own = stall;
+    if (own != null) {
+      stall = null;
+      own.run();
+      stall = own;
+    }
+  }
+
   /** Comes before each change to the disk: the points at which a planned fault can strike. */
   void step() {
     if (stepsToCrash >= 0 && stepsToCrash-- == 0) {
@@ -203,6 +226,7 @@ public final class MemoryDisk implements Disk {
   }
 
   private Stored open(String path, Supplier<Stored> create) {
+    access();
     if (!contents.containsKey(path)) {
       step();
       contents.put(path, create.get());

@@ -52,19 +52,20 @@ final class SeededLoop implements Loop {
     return alarm;
   }
 
-  /** The work happens in one instant, some time after this call and some time before its news. */
+  /** The work starts some time after this call, and its news comes some time after its end. */
   @Override
   public <T> Promise<T> offload(Supplier<T> work) {
     Promise<T> result = new Promise<>();
-    afterOffloadDelay(
+    Runnable job =
         () -> {
           try {
-            T value = work.get();
+            T value = program.machine().disk().runOffloaded(work, this::stall);
             afterOffloadDelay(() -> result.complete(value));
           } catch (RuntimeException e) {
             afterOffloadDelay(() -> result.fail(e));
           }
-        });
+        };
+    afterOffloadDelay(program.machine().preempts() ? () -> spawn(job) : job);
     return result;
   }
 
@@ -89,6 +90,15 @@ final class SeededLoop implements Loop {
         program.machine().kill();
       }
       askForTurn();
+    }
+  }
+
+  /** Stands for the operating system taking the processor from an offloaded thread. */
+  private void stall() {
+    if (program.machine().preempts() && random.nextInt(4) == 0) {
+      Promise<Boolean> resumed = new Promise<>();
+      afterOffloadDelay(() -> resumed.complete(true));
+      resumed.await();
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
@@ -84,6 +85,21 @@ class MemoryDiskTest {
 
     assertThat(keys(table)).containsExactlyElementsOf(expected);
     assertThat(keys(snapshot)).containsExactly(5L);
+  }
+
+  @Test
+  void theLoopCanSeePreemptedWorkHalfDone() {
+    machine.preemptOffloadedWork();
+    Loop loop = world.host("node").newLoop("main");
+    KeyValues table = disk.openKeyValues("table");
+    Set<Integer> sizes = new TreeSet<>();
+    loop.repeat(1, () -> sizes.add(keys(table).size()));
+
+    world.run(
+        loop,
+        () -> loop.awaitOffloaded(() -> LongStream.range(0, 50).forEach(key -> put(table, key))));
+
+    assertThat(sizes).anyMatch(size -> size > 0 && size < 50);
   }
 
   @Test

@@ -54,6 +54,7 @@ public final class Fleet {
     String name = name(role, number);
     Machine machine = world.machine(name);
     machine.setLanes(1 + dice.below(2));
+    machine.preemptOffloadedWork();
     Node node =
         new Node(
             world,

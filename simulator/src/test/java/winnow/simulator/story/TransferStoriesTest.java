@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ class TransferStoriesTest {
 
   private final Story story = new Story();
   private final Calls calls = visitor();
-  private final List<Item> items = chain(40);
+  private final List<Item> items = new ArrayList<>(chain(40));
 
   @Test
   void anImportKeepsItsIdsAndSurvivesCrashesOfEveryStoreAndLedger() {
@@ -91,6 +92,21 @@ class TransferStoriesTest {
     assertThatThrownBy(() -> call(() -> calls.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
     assertThatThrownBy(this::begin).hasMessageContaining("another import has begun");
+  }
+
+  @Test
+  void garbageThatArrivesWithAnImportIsFoundCycleAndAll() {
+    long one = 100L << Ids.BLOCK_BITS;
+    long other = 101L << Ids.BLOCK_BITS;
+    items.add(new Item(one, new long[] {other}, new byte[10]));
+    items.add(new Item(other, new long[] {one, items.get(5).id()}, new byte[10]));
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(calls, 42, NEXT_ID, new IdSet(), false));
+
+    story.settle();
+
+    assertThat(story.present(ids())).hasSize(40).doesNotContain(one, other);
   }
 
   @Test

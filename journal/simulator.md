@@ -1,0 +1,68 @@
+# The simulator
+
+**Problem.** The design was checked in an executable model, which leaves out restarts, truncation, request ids, snapshot
+reads and everything about how the code really does it. The faults that matter need three or four rare things at once,
+so real processes, at a few faults a minute, would not meet them.
+
+## Choices
+
+**Raft is replaced, not simulated.** Ratis has its own threads and clock. The other way was a Raft of our own, run over
+the seeded network; it would have tested a protocol that we do not ship. `Quorum` keeps one true log and takes the
+liberties that the `Consensus` interface allows. That also gives the oracle the true instant at which each record
+commits, which is what the window is checked against. The price is that the restart rule is outside the simulator.
+
+**The oracle reads the log, not the nodes.** It derives the candidate queue from the records, as the design defines it,
+and checks Coverage after each. So a leak shows at the record that causes it, not after ten virtual minutes of waiting,
+and the collector's storage changed from rows to pages without a change to the oracle. The real queue is checked
+separately, by audits and by the demand that all garbage goes.
+
+**Clients may cheat.** They take versions from the oracle and see sweeps as they commit, so they can write to a member a
+millisecond after its Seal. One cheat was unfair: reading at a TID that was in the log and not yet acknowledged is rightly
+refused as "in the future". Seven of the first 4,000 seeds failed on that, and the reader now keeps to TIDs that some
+answer has shown.
+
+**Each seed has only some kinds of fault**, and some last for the whole run. With every kind at once, we expected
+crashes to end most sweeps before a subtler race could finish; we did not measure the alternative.
+
+**Tiny limits.** With the standard limits a graph of 30 objects never spills a row, splits a job or condemns in chunks.
+The limits were already a parameter of the index, so 70% of the seeds set them to between 0 and 8.
+
+**Offloaded work** first ran in one instant, which hides every race between a loop and its own disk threads. It now runs
+in a fiber that may be held up before any disk access.
+
+## What it found
+
+| found | fault |
+| --- | --- |
+| seed 366, and one other of 5,000 | `referrers` labelled a page with an older commit than it showed. The gateway assumed that the leader's state is at least as new as any replica, but a replica that a follower feeds can be ahead of it |
+| message counts, below | every relay pulled every batch from the leader, and sweeps a second grew with the partitions |
+
+That is far less than we expected. The first 200 seeds, which were the first time that all the parts ran together, were
+clean. Each part had its own seeded tests on the same world, and the protocol had been through the model. A clean run
+could also mean a blind judge, which is what [the mutants](mutants.md) are for.
+
+## What it missed at first
+
+Line coverage (JaCoCo, one batch of under 2,000 seeds) was 93% of the collector, 97% of `replica`, 97% of the audit and
+89% of `database`. Most of the rest was import, export, preview and bad input, which have their own tests. But the lines
+that notice a lost index had never run, though some seeds wiped every collector. Feeds keep the log's tail in memory, and
+a simulated log is all tail, so a wiped copy just replayed it from the start. Half of the disk losses now come with a
+restart of every feed.
+
+The first check of space allowed two pages for each living object, which on these graphs is about all that was ever
+written. Those seeds now end by detaching everything.
+
+## Messages at 1,000 nodes
+
+`ScaleTest`: 40 editors, about 930 commits a second, each orphaning one object. Requests and replies at the leader, for
+each commit; Raft's own messages are not in it.
+
+| | 64 nodes, 4 relays, 64 partitions | 1,000 nodes, 16 relays, 512 partitions |
+| --- | --- | --- |
+| at first | 9.3 | 33.6 |
+| two relays pull from the ledger and feed the others; sweeps gather for longer when there are more partitions | 6.6 | 5.6 |
+
+In the second row the leader's bytes a commit are 1,070 and 1,890, the busiest relay handles 3,800 and 11,000 messages a
+second, and the whole cluster 19,000 and 70,000. Our first measurement after the change covered one second, in which the
+large cluster ran no sweep at all and looked better than it is (4.2). The test now insists that objects are reclaimed
+while it counts.
