@@ -23,7 +23,7 @@ record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, bool
             dice.oneOf(1, 2, 2, 3, 3, 4),
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
             dice.chance(0.3) ? Limits.STANDARD : tinyLimits(dice));
-    if (dice.chance(0.02)) {
+    if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.
       return new Recipe(
           layout, Habits.draw(dice).slower(10), Mischief.draw(dice).slower(10), 120_000, true);

@@ -40,8 +40,8 @@ final class NewestPosition {
   /** In a fiber. */
   Located locate(long[] ids) {
     if (ids.length > MAX_IDS) {
-      Newest newest = ask();
-      return new Located(newest, _ -> newest.position());
+      CommitCalls.Changes end = rounds.await();
+      return new Located(end.newest(), _ -> end.appended());
     }
     int first = unsentIds.size();
     unsentIds.addElements(first, ids);

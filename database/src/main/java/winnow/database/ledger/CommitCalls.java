@@ -58,7 +58,7 @@ public final class CommitCalls {
    *
    * @param settled for each id, a position between which and the end the object did not change
    */
-  public record Changes(LedgerCalls.Newest newest, long[] settled) {}
+  public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
 
   public record Allocate(long count) implements Request<Allocated> {}
 

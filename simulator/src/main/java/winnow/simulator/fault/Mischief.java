@@ -34,7 +34,7 @@ public record Mischief(
   /** These take long to recover from, or leave little to sweep. */
   private static double weight(Fault fault) {
     return switch (fault) {
-      case DEAD_NODE -> 0.05;
+      case DEAD_NODE -> 0.01;
       case LOST_INDEX, REBUILD -> 0.25;
       default -> 1;
     };

@@ -11,6 +11,8 @@ import winnow.simulator.Dice;
  * @param pounce the chance that a step of a sweep sets off a commit at once
  * @param backLinks the chance that a new object refers to its parent
  * @param retries the chance that a request is also sent a second time, unprompted
+ * @param reads the chance of a read just before, and of one just after, a change to the same
+ *     objects
  * @param bodyBytes the longest body
  */
 public record Habits(
@@ -21,6 +23,7 @@ public record Habits(
     double pounce,
     double backLinks,
     double retries,
+    double reads,
     int bodyBytes) {
   public static Habits draw(Dice dice) {
     return new Habits(
@@ -31,11 +34,12 @@ public record Habits(
         dice.oneOf(0.0, 0.2, 0.5, 0.9),
         dice.oneOf(0.0, 0.3, 1.0),
         dice.oneOf(0.0, 0.1, 0.4),
+        dice.oneOf(0.0, 0.2, 0.7),
         dice.oneOf(20, 200, 200, 20_000));
   }
 
   public Habits slower(int times) {
     return new Habits(
-        editors, objects, thinkMs * times, aim, pounce, backLinks, retries, bodyBytes);
+        editors, objects, thinkMs * times, aim, pounce, backLinks, retries, reads, bodyBytes);
   }
 }

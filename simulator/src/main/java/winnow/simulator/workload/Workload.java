@@ -73,6 +73,15 @@ public final class Workload {
     if (stopped || !tempting) {
       return;
     }
+    if (entry.record() instanceof SweepRecord.Execute && dice.chance(habits.reads() / 2)) {
+      long[] dying = oracle.condemned().stream().mapToLong(Life::id).toArray();
+      later(
+          dice.spread(5),
+          () -> {
+            client.read(dying, 0);
+            client.read(dying, 0);
+          });
+    }
     List<Life> targets =
         entry.record() instanceof Notice.Tick tick ? fallingDue(tick) : oracle.condemned();
     if (entry.record() instanceof SweepRecord.Condemn condemn) {
@@ -92,12 +101,26 @@ public final class Workload {
   }
 
   private void submit(Api.Transaction transaction) {
+    long[] named =
+        transaction.writes().stream()
+            .flatMapToLong(
+                put -> LongStream.concat(LongStream.of(put.id()), Arrays.stream(put.refs())))
+            .distinct()
+            .toArray();
+    if (dice.chance(habits.reads())) {
+      // A gateway validates from what it has just read, however stale that has become.
+      client.read(named, 0);
+      loop.sleep(dice.spread(100));
+    }
     if (dice.chance(habits.retries())) {
       later(dice.spread(3_000), () -> client.commit(transaction));
     }
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try {
         client.commit(transaction);
+        if (dice.chance(habits.reads())) {
+          later(0, () -> client.read(named, 0));
+        }
         if (dice.chance(habits.retries() / 4)) {
           client.commit(edits.impostor(transaction.requestId()));
         }

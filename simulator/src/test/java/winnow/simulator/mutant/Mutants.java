@@ -198,6 +198,9 @@ final class Mutants {
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
           new Mutant("segment_fsync", drop("database/store/SegmentFiles", "file.sync();")),
           new Mutant(
+              "read_last_write",
+              swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
+          new Mutant(
               "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
               "two_copies_before_cut",

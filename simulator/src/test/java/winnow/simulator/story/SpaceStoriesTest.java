@@ -23,7 +23,7 @@ class SpaceStoriesTest {
     long folder = documents[0];
     story.world.runFor(30_000);
     long stores = story.diskBytes(Role.STORE);
-    long index = story.diskBytes(Role.COLLECTOR);
+    long index = story.diskBytes(Role.COLLECTOR) - historyBytes();
 
     story.commit(draft -> draft.write(folder).removeIf(_ -> story.world.random().nextInt(4) > 0));
 

@@ -93,8 +93,8 @@ final class Admission {
     // An import changes objects without a record for each.
     long least = importing ? end : Math.min(end, staleThrough + 1);
     long[] settled = new long[ids.length];
-    Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end)));
-    return new CommitCalls.Changes(state.newest(), settled);
+    Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
+    return new CommitCalls.Changes(state.newest(), settled, sequencer.newest());
   }
 
   Verdict propose(Propose proposal) {

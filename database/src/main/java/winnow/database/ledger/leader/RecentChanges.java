@@ -62,9 +62,13 @@ final class RecentChanges {
     return true;
   }
 
-  /** A position after which the object was neither written nor reclaimed, up to {@code end}. */
-  long settled(long id, long end) {
-    return wasReclaimed(id) ? end : Math.min(end, Math.max(lastWrite(id), older.after()));
+  /**
+   * A position after which the object was neither written, up to {@code end}, nor reclaimed, up to
+   * {@code appended}. A copy can show an Execute before the leader has applied it, and no later
+   * read may take that back.
+   */
+  long settled(long id, long end, long appended) {
+    return wasReclaimed(id) ? appended : Math.min(end, Math.max(lastWrite(id), older.after()));
   }
 
   private long lastWrite(long id) {
