@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,16 @@ import winnow.v1.Write;
 
 /** The graph at every TID, made by running the committed requests one after another. */
 final class History {
+  /** Ascending ids, and the TID that created each. */
+  record Referrers(long[] ids, long[] created) {}
+
   final Timeline timeline;
   final long window;
   private final Verdict verdict;
   private final Long2ObjectOpenHashMap<Life> lives = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
       new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<long[]> sortedReferrers = new Long2ObjectOpenHashMap<>();
+  private final Map<Long, Referrers> sortedReferrers = new HashMap<>();
 
   /** {@code asked} are the objects whose referrers will be wanted. */
   History(
@@ -59,10 +64,14 @@ final class History {
     return life == null ? null : life.at(tid);
   }
 
-  /** Ascending. */
-  long[] everReferrers(long id) {
+  Referrers everReferrers(long id) {
     return sortedReferrers.computeIfAbsent(
-        id, _ -> everReferrers.get(id).longStream().sorted().distinct().toArray());
+        id,
+        _ -> {
+          long[] ids = everReferrers.get(id).longStream().sorted().distinct().toArray();
+          return new Referrers(
+              ids, LongStream.of(ids).map(source -> lives.get(source).created()).toArray());
+        });
   }
 
   /** The object may not be reclaimed sooner. NEVER if it is reachable in the end. */

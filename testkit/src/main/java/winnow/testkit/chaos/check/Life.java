@@ -35,6 +35,10 @@ final class Life {
     versions.add(version);
   }
 
+  long created() {
+    return versions.getFirst().tid;
+  }
+
   Version last() {
     return versions.getLast();
   }

@@ -118,13 +118,17 @@ final class ReadCheck {
 
   /** The page must have each referrer that cannot have been purged, and nothing but referrers. */
   void referrers(Entry.Call call, ReferrersRequest request, ReferrersReply reply) {
-    long[] ever = history.everReferrers(request.getId());
+    History.Referrers candidates = history.everReferrers(request.getId());
+    long[] ever = candidates.ids();
     long[] page = Longs.toArray(reply.getReferrersList());
     long last = page.length == 0 ? Long.MAX_VALUE : page[page.length - 1];
     var expected = new LongArrayList();
     for (int i = request.hasAfter() ? Timeline.countThrough(ever, request.getAfter()) : 0;
         i < ever.length && ever[i] <= last;
         i++) {
+      if (candidates.created()[i] > reply.getAnalysedTid()) {
+        continue;
+      }
       Life source = Objects.requireNonNull(history.life(ever[i]));
       Life.Version version = source.at(reply.getAnalysedTid());
       if (version != null

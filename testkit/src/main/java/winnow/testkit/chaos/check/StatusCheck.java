@@ -89,7 +89,7 @@ final class StatusCheck {
   }
 
   void finish() {
-    long reachable = history.lives().size() - windowEnds.length;
+    int reachable = history.lives().size() - windowEnds.length;
     verdict.test(Promise.COUNTED_ONCE, lookedAtLast, () -> "the last look got no status");
     verdict.test(
         Promise.AUDITS_CLEAN,

@@ -3,6 +3,7 @@ package winnow.testkit.chaos.record;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,6 +59,8 @@ public final class RecordFile {
         each.accept(readEntry(in));
         in.resetSizeCounter();
       }
+    } catch (EOFException _) {
+      // An interrupted run is checked as far as it got, and fails for want of a last look.
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the record " + file + ": " + e.getMessage(), e);
     }
