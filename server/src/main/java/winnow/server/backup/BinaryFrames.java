@@ -1,5 +1,7 @@
 package winnow.server.backup;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
 import winnow.model.codec.Malformed;
 
 /** The compact form: a signature and a version, then frames of (length, CRC-32C, records). */
@@ -18,6 +21,9 @@ final class BinaryFrames implements Format {
   private static final byte[] SIGNATURE = "WINNOW\0".getBytes(StandardCharsets.US_ASCII);
   private static final int VERSION = 1;
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
+
+  /** A record of four bytes takes over a hundred in memory. */
+  private static final int MAX_RECORDS = 100_000;
 
   record Frame(List<Part> parts) {}
 
@@ -50,6 +56,12 @@ final class BinaryFrames implements Format {
   @Override
   public List<Placed> parse(Chunk chunk) {
     try {
+      int records = new Decoder(chunk.bytes()).count();
+      if (records > MAX_RECORDS) {
+        throw new Flaw(
+            chunk.place(),
+            "a frame of %d records; the limit is %d".formatted(records, MAX_RECORDS));
+      }
       return FRAME.decode(chunk.bytes()).parts().stream()
           .map(part -> new Placed(chunk.place(), part))
           .toList();
@@ -71,6 +83,13 @@ final class BinaryFrames implements Format {
 
   @Override
   public byte[] encode(List<Part> parts) {
+    return Bytes.concat(
+        Lists.partition(parts, MAX_RECORDS).stream()
+            .map(BinaryFrames::frame)
+            .toArray(byte[][]::new));
+  }
+
+  private static byte[] frame(List<Part> parts) {
     byte[] records = FRAME.encode(new Frame(parts));
     return ByteBuffer.allocate(HEAD_BYTES + records.length)
         .putInt(records.length)

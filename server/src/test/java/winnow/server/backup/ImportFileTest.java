@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
+import winnow.model.codec.Codec;
 
 class ImportFileTest {
   private static final List<Part> EXPORT =
@@ -67,7 +69,7 @@ class ImportFileTest {
           {"refs": []}                           | "id" is missing
           {"id": 7.5}                            | whole numbers
           {"id": "-7"}                           | whole numbers
-          {"id": "281474976710656"}              | out of range
+          {"id": "4611686018427387904"}          | out of range
           {"id": "7", "refs": "0"}               | must be a list
           {"id": "7", "refs": [[0]]}             | whole numbers
           {"id": "7", "data": "not base64!"}     | base64
@@ -93,6 +95,45 @@ class ImportFileTest {
             .collect(Collectors.joining());
 
     assertThatThrownBy(() -> check(lines + "oops\n")).hasMessageContaining("line 300001: ");
+  }
+
+  @Test
+  void anExportWithTheIdsThatFollowAForcedRecoveryIsTaken() throws IOException {
+    ImportFile file =
+        check(
+            """
+            {"export": 1, "tid": "1799154007727313", "nextId": "1799154007145139"}
+            {"id": "0", "refs": ["1799154007145138"]}
+            {"id": "1799154007145138"}
+            {"objects": "2"}
+            """);
+
+    assertThat(file.objects()).isEqualTo(2);
+  }
+
+  @Test
+  void idsThatLookLikeHashesAreRefused() {
+    String lines =
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> "{\"id\":" + ((long) i << 40) + "}\n")
+            .collect(Collectors.joining());
+
+    assertThatThrownBy(() -> check(lines)).hasMessageContainingAll("line 4097: ", "densely");
+  }
+
+  @Test
+  void tooManyRecordsForOneFrameAreWrittenAsSeveralAndRefusedAsOne() throws IOException {
+    List<Part> parts = new ArrayList<>(List.of(EXPORT.get(1), EXPORT.get(2)));
+    IntStream.range(0, 100_000).forEach(i -> parts.add(new Part.Gone(10 + 2L * i, 1)));
+    BinaryFrames format = new BinaryFrames();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    format.writePreamble(file);
+    file.writeBytes(format.encode(parts));
+    byte[] asOne = Codec.of(BinaryFrames.Frame.class).encode(new BinaryFrames.Frame(parts));
+
+    assertThat(check(file.toByteArray()).objects()).isEqualTo(2);
+    assertThatThrownBy(() -> format.parse(new Format.Chunk(8, asOne)))
+        .hasMessageContaining("the limit is 100000");
   }
 
   @Test
