@@ -4,14 +4,14 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.platform.net.Address;
@@ -114,46 +114,15 @@ final class BenchCommand implements Runnable {
   Optional<Duration> window = Optional.empty();
 
   @Option(
-      names = "--scratch",
-      paramLabel = "DIR",
-      description =
-          "Where that cluster's folder is made, and deleted afterwards (the temporary folder).")
-  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = "--port",
-      paramLabel = "P",
-      description = "The first of that cluster's ports (free ones).")
-  int port;
-
-  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description = "Uses this running cluster instead, and leaves its objects there.")
   Optional<Path> dir = Optional.empty();
 
-  @Option(
-      names = "--url",
-      split = ",",
-      paramLabel = "URL",
-      description = "Likewise, the cluster with these gateways.")
-  List<String> urls = new ArrayList<>();
-
-  @Option(
-      names = "--token",
-      paramLabel = "TOKEN",
-      defaultValue = "${env:WINNOW_TOKEN:-}",
-      description = "Its operator's token (WINNOW_TOKEN).")
-  String token = "";
-
-  @Option(
-      names = "--authority",
-      paramLabel = "FILE",
-      description = "The PEM file of its authority, for https.")
-  @Nullable Path authority;
-
   @ArgGroup(exclusive = false)
   Nodes.@Nullable Fleet fleet;
+
+  @Mixin TestClusterOptions where = new TestClusterOptions();
 
   @Override
   public void run() {
@@ -184,22 +153,20 @@ final class BenchCommand implements Runnable {
   }
 
   private TestCluster cluster(Scenario scenario) {
-    if (dir.isEmpty() && urls.isEmpty()) {
-      var options = new LocalCluster.Options().port(port).grace(window.orElse(scenario.window()));
-      return TestCluster.throwaway(scratch, options);
-    }
-    if (window.isPresent() || (dir.isPresent() && !urls.isEmpty())) {
+    if (Stream.of(dir.isPresent(), where.isElsewhere(), window.isPresent())
+            .filter(given -> given)
+            .count()
+        > 1) {
       throw new IllegalArgumentException(
           "give only one of --dir, --url and --window: an existing cluster keeps its own window");
     }
-    return dir.map(TestCluster::in)
-        .orElseGet(
-            () -> TestCluster.at(new TestCluster.Access(urls, token, authority), this::visit));
+    var options = new LocalCluster.Options().grace(window.orElse(scenario.window()));
+    return dir.map(TestCluster::in).orElseGet(() -> where.open(options, this::visit));
   }
 
   private Visit visit() {
     if (fleet == null) {
-      throw new IllegalArgumentException("--import with --url also needs --ledgers and --secret");
+      throw new IllegalArgumentException("an import with --url also needs --ledgers and --secret");
     }
     return new Visit(
         fleet.ledgers.stream().map(Address::parse).toList(), Secret.read(fleet.secret));
