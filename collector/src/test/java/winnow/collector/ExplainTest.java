@@ -85,6 +85,26 @@ class ExplainTest {
   }
 
   @Test
+  void aSubtreeThatOverflowsTheHistoryKeepsItsTopAndGuessesNothing() {
+    long[] scattered =
+        LongStream.iterate(Ids.FIRST, id -> id + 2)
+            .filter(id -> Ids.partition(id, Scene.PARTITIONS) == 0)
+            .limit(100_000)
+            .toArray();
+    Scene.Edit edit = scene.edit().link(ROOT, scattered[0]);
+    for (int i = 1; i < scattered.length; i++) {
+      edit.link(scattered[(i - 1) / 10], scattered[i]).link(scattered[i]);
+    }
+    edit.commit();
+    long detach = detach(scattered[0]);
+    scene.settle();
+
+    assertThat(explain(scattered[0]).detachedBy()).isEqualTo(detach);
+    assertThat(explain(scattered[99_999]).reclaimedAt()).isGreaterThan(detach);
+    assertThat(explain(scattered[99_999]).detachedBy()).isZero();
+  }
+
+  @Test
   void aUseOfAnOrphanIsShownAsTheStartOfItsWindow() {
     long[] tree = scene.plant(ROOT, 20, 2, false);
     long detach = detach(tree[0]);

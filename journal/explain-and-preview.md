@@ -1,0 +1,46 @@
+# Explaining without slowing the collector
+
+**Problem.** `explain` must answer within a second, also for an object that is gone. `preview` must work while paused. Neither may add
+reads to a purge, or more than a few bytes an object to the index.
+
+## Its own walk
+
+Reusing the sweep's search was rejected on reading it. That search stops at any recent use, keeps bitmaps and no path, ends when reclaiming
+is paused, and leaves claims that make real sweeps wait. `Ascent` only reads: it follows hints, and tries four times as many other referrers
+each time that they disappoint. It gives up at 0.7 s and says `UNDECIDED`, with the newest dropped reference that it met.
+
+Rows are read at different moments, so a move can hide a path. `DETACHED` is said only if no row was used after the walk began.
+
+## Which commit detached it
+
+Only the top of a subtree has that TID, and one sweep serves the candidates of many commits.
+
+| option | cost, by reasoning |
+| --- | --- |
+| Keep the sweep's horizon | Nothing, but it is a bound and names no commit |
+| Carry a TID for each member through the search and the log | Breaks the bitmaps that large sweeps depend on |
+| Keep dead rows for a while | As large as the index; space comes back late |
+| As rows are purged, note each run of ids with the referrer that it hung from | 8 to 16 bytes a run, from rows that the purge reads anyway |
+
+The last was built, in three rings of 512 KiB a partition that are written in order and searched whole. Tops have their own ring: they are
+purged first, so a large subtree would push out the one entry that an operator most wants. If the way up is broken, the answer is "unknown".
+The newest loss found so far could be an old move.
+
+## Measured
+
+The default cluster on a machine at a load of 130 to 550, with 4M objects: a 3M tree whose leaves all refer to one hub, and a 1M tree with
+parent pointers. Four runs, three calls each, timed at the client. It was not run at 50M; the cost follows an object's depth.
+
+| question | time | answer |
+| --- | --- | --- |
+| a living leaf, the hub, a detached leaf of the plain tree | 17–368 ms | the path |
+| the hub once all its referrers are detached; a detached leaf with parent pointers | 718–889 ms | `UNDECIDED`, naming the right top and commit |
+| a reclaimed leaf or top, of either tree (one run) | 26–105 ms | the right commit |
+| preview of the 3M tree and its hub | 10–16 s | all 3,030,302 objects |
+| preview of the 1M tree with parent pointers | 3–6 s | "over 498,391" |
+
+**What failed.** The first preview did not remember a walk that gave up, so it would have walked the hub's referrers again for each batch of
+8,192 leaves. A doubtful object is now put off until the rest of the subtree is counted, when its referrers need no reading.
+
+**Limit.** With parent pointers, ruling out a path means reading the whole component. `Ascent` holds a map entry for each object and stops at
+500,000. Counting 50M of them would take the sweep's flood of bitmaps, made able to run while paused.
