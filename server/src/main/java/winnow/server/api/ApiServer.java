@@ -94,6 +94,9 @@ public final class ApiServer implements AutoCloseable {
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)
             .http2InitialStreamWindowSize(HTTP2_WINDOW_BYTES)
+            // Each call that times out is a reset. The default, 400 a minute, makes a stall close
+            // the connection under all its other calls. The budget already bounds their work.
+            .http2MaxResetFramesPerWindow(100_000, 10)
             .gracefulShutdownTimeout(Duration.ofMillis(50), Duration.ofSeconds(1))
             .connectionDrainDuration(Duration.ofMillis(100))
             .disableServerHeader();

@@ -3,6 +3,10 @@ package winnow.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,6 +23,7 @@ import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
 
 class ClientFailoverTest {
@@ -67,6 +72,32 @@ class ClientFailoverTest {
         WinnowClient client = connect("http://127.0.0.1:" + frozen.getLocalPort(), second.url())) {
       assertThat(client.commit(COMMIT)).isLessThan(client.commit(COMMIT));
     }
+  }
+
+  @Test
+  void callsThatAreGivenUpDoNotCloseTheConnectionUnderTheRest() throws Exception {
+    ManagedChannel channel =
+        ManagedChannelBuilder.forAddress("127.0.0.1", first.server.port()).usePlaintext().build();
+    Metadata token = new Metadata();
+    token.put(
+        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
+        "Bearer " + TestGateway.APPLICATION);
+    var stub =
+        WinnowGrpc.newFutureStub(channel)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(token));
+    first.database.stall();
+    var calls = IntStream.range(0, 1_000).mapToObj(_ -> stub.commit(COMMIT)).toList();
+    first.database.stalledCalls.acquire(calls.size());
+
+    calls.stream().skip(1).forEach(call -> call.cancel(true));
+    var later = stub.commit(COMMIT);
+    while (!later.isDone() && first.database.stalledCalls.availablePermits() == 0) {
+      Thread.sleep(10);
+    }
+    first.database.release();
+
+    assertThat(calls.getFirst().get().getTid()).isPositive();
+    channel.shutdownNow();
   }
 
   @Test
