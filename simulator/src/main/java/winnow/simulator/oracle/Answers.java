@@ -24,14 +24,17 @@ public final class Answers {
   /**
    * What was true when a question was put.
    *
-   * @param known the newest TID that any answer had shown to be in the log
+   * @param known the newest commit that any answer had shown
+   * @param seenGone the newest Execute that any answer had shown, or {@code known} if that is
+   *     newer. It says nothing about unacknowledged commits before it
    */
-  public record Asked(long known, long clockMs) {}
+  public record Asked(long known, long seenGone, long clockMs) {}
 
   private final Oracle oracle;
   private final Graph graph;
   private final NavigableMap<Long, Long> allocated = new TreeMap<>(Map.of(0L, Ids.FIRST));
   private long known;
+  private long seenGone;
 
   public Answers(Oracle oracle) {
     this.oracle = oracle;
@@ -39,7 +42,7 @@ public final class Answers {
   }
 
   public Asked ask() {
-    return new Asked(known, oracle.window().time().clockMs());
+    return new Asked(known, Math.max(known, seenGone), oracle.window().time().clockMs());
   }
 
   public void allocated(long first, long count) {
@@ -74,7 +77,9 @@ public final class Answers {
       throw new Violation(
           WRONG_ANSWER, "a read of " + Arrays.toString(ids) + " shows other objects");
     }
-    snapshot.objects().forEach(object -> checkObject(object, tid, at == 0 ? asked.known() : tid));
+    snapshot
+        .objects()
+        .forEach(object -> checkObject(object, tid, at == 0 ? asked.seenGone() : tid));
     known = Math.max(known, tid);
   }
 
@@ -110,7 +115,7 @@ public final class Answers {
     Oracle.Total total = new Oracle.Total(status.objectsReclaimed(), status.bytesReclaimed());
     if (!isCurrent(asked, status.tid())
         || status.analysedTid() > oracle.position()
-        || !oracle.totalsSince(asked.known()).contains(total)) {
+        || !oracle.totalsSince(asked.seenGone()).contains(total)) {
       throw new Violation(
           WRONG_ANSWER,
           "the status shows TID %d, analysed %d and %s; %s, and the log has %s"
@@ -193,7 +198,7 @@ public final class Answers {
             RECLAIMED_IN_WINDOW,
             object.id() + " is reachable at " + tid + ", and unreadable there");
       }
-      known = Math.max(known, graph.get(object.id()).reclaimedAt);
+      seenGone = Math.max(seenGone, graph.get(object.id()).reclaimedAt);
     }
   }
 

@@ -201,6 +201,9 @@ final class Mutants {
               "read_last_write",
               swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
           new Mutant(
+              "reclaimed_stays_reclaimed",
+              swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
+          new Mutant(
               "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
               "two_copies_before_cut",

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.model.log.SweepRecord;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 
@@ -71,26 +70,6 @@ class RaceStoriesTest {
     }
 
     assertThat(counts).contains(1, 2);
-  }
-
-  @Test
-  void anObjectThatReadAsReclaimedStaysSoWhenAStoreIsAheadOfTheLeader() {
-    Story three = new Story();
-    letFollowersRunAhead(three, "store-1");
-    three
-        .world
-        .wires()
-        .delay(message -> message.to().equals("store-2") && message.reply() != null ? 200 : 0);
-    long[] doomed = new long[1];
-    three.client.loop().repeat(1, () -> three.client.read(doomed.clone(), 0));
-
-    for (int i = 0; i < 30; i++) {
-      doomed[0] = three.child(ROOT);
-      three.unlink(ROOT, doomed[0]);
-      three.runUntil(record -> record instanceof SweepRecord.Execute);
-      three.world.runFor(300);
-      assertThat(three.present(doomed)).isEmpty();
-    }
   }
 
   /** Members apply entries late, and the named nodes get the log only from followers. */
