@@ -39,21 +39,22 @@ public final class Roles {
       Founding founding,
       BiFunction<Loop, Network, Consensus> newConsensus) {
     Membership membership = new Membership(host, peers);
-    membership.ready(false);
+
     Loop loop = host.newLoop("ledger");
     Network network = host.network(loop);
     Consensus consensus = newConsensus.apply(loop, network);
     loop.execute(
         () -> {
-          LedgerMember.start(
-              loop,
-              network,
-              host.disk(),
-              consensus,
-              peers,
-              founding,
-              history -> Feed.serve(host, membership, kinds(), history));
-          loop.repeat(Heartbeat.INTERVAL_MS, () -> membership.ready(consensus.proven()));
+          LedgerMember member =
+              LedgerMember.start(
+                  loop,
+                  network,
+                  host.disk(),
+                  consensus,
+                  peers,
+                  founding,
+                  history -> Feed.serve(host, membership, kinds(), history));
+          loop.repeat(Heartbeat.INTERVAL_MS, () -> membership.report(member.progress()));
         });
   }
 

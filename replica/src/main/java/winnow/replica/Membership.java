@@ -39,7 +39,7 @@ public final class Membership {
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final Announcement<Topology> announced = new Announcement<>();
   private volatile View view;
-  private volatile boolean ready = true;
+
   private int polls;
 
   public Membership(Host host, Peers peers) {
@@ -61,11 +61,6 @@ public final class Membership {
 
   public Cluster cluster(Loop caller) {
     return new Routes(host, caller, this);
-  }
-
-  /** Sets what heartbeats say of this node. */
-  public void ready(boolean isReady) {
-    ready = isReady;
   }
 
   public Peers peers() {
@@ -113,10 +108,6 @@ public final class Membership {
 
   public void stopReporting(int partition) {
     progress.remove(partition);
-  }
-
-  boolean isReady() {
-    return ready;
   }
 
   List<Heartbeat.Progress> progress() {

@@ -48,7 +48,6 @@ final class Pulse {
                     membership.peers().self(),
                     incarnation,
                     ++sequence,
-                    membership.isReady(),
                     disk.isFull(),
                     disk.freeBytes(),
                     membership.progress(),

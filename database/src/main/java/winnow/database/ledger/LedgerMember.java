@@ -11,6 +11,8 @@ import winnow.database.ledger.leader.Sequencer;
 import winnow.database.ledger.state.LedgerFolder;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.log.Batch;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.Request;
 import winnow.replica.Peers;
 import winnow.replica.stream.History;
 import winnow.replica.stream.StreamSink;
@@ -37,7 +39,7 @@ public final class LedgerMember implements Consensus.Listener {
   private @Nullable Leader leader;
 
   /** Call on {@code loop}. {@code feed} makes the member's feed from the log on its disk. */
-  public static void start(
+  public static LedgerMember start(
       Loop loop,
       Network network,
       Disk disk,
@@ -52,6 +54,7 @@ public final class LedgerMember implements Consensus.Listener {
     Mandate.serve(network, peers, consensus);
     member.restartStream();
     consensus.start(folder.table().place(), member);
+    return member;
   }
 
   private LedgerMember(
@@ -69,6 +72,18 @@ public final class LedgerMember implements Consensus.Listener {
     this.founding = founding;
     this.folder = folder;
     this.stream = stream;
+  }
+
+  /** How far this member has applied the log, for its heartbeat. */
+  public Heartbeat.Progress progress() {
+    LedgerState state = folder.table().state();
+    return new Heartbeat.Progress(
+        Request.NODE,
+        consensus.proven(),
+        state.position(),
+        state.position(),
+        state.clockMs(),
+        state.clockMs());
   }
 
   @Override

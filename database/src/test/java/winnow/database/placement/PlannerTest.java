@@ -169,7 +169,6 @@ class PlannerTest {
                     member,
                     1,
                     world.millis(),
-                    true,
                     false,
                     0,
                     IntStream.range(0, PARTITIONS)

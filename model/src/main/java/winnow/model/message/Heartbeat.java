@@ -8,15 +8,14 @@ import winnow.model.Member;
  *
  * @param incarnation random for each start of the node
  * @param sequence rises within an incarnation
- * @param ready false while a ledger member is unproven or behind
  * @param full whether the disk is down to its reserve
- * @param replicas the partitions that the node holds or is copying
+ * @param replicas the partitions that the node holds or is copying. A ledger member reports its
+ *     copy of the log, as partition {@link Request#NODE}, serving once it is proven
  */
 public record Heartbeat(
     Member member,
     long incarnation,
     long sequence,
-    boolean ready,
     boolean full,
     long freeBytes,
     List<Progress> replicas,

@@ -14,6 +14,7 @@ import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.replica.Peers;
 
@@ -90,12 +91,16 @@ final class StatusReport {
     }
     List<Heartbeat> up = roster.up();
     note(
-        "ledger members that are down or not yet proven",
+        "ledger members that are down, behind or not yet proven",
         peers.ledgers().stream()
             .filter(
                 address ->
                     up.stream()
-                        .noneMatch(node -> node.ready() && node.member().address().equals(address)))
+                        .noneMatch(
+                            node ->
+                                node.member().address().equals(address)
+                                    && roster.caughtUp(
+                                        node.member().name(), Request.NODE, state.clockMs())))
             .map(
                 address ->
                     topology.nodes(Role.LEDGER).stream()

@@ -1,0 +1,36 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import winnow.model.Role;
+import winnow.model.message.Status;
+import winnow.simulator.cluster.Node;
+
+class HealthStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void aLedgerMemberThatIsUpButBehindIsNotHealthy() {
+    story.world.runFor(3_000);
+    assertThat(story.status().healthy()).isTrue();
+    String leader = story.status().leader();
+    Node follower =
+        story.fleet.nodes(Role.LEDGER).stream()
+            .filter(node -> !node.name().equals(leader))
+            .findFirst()
+            .orElseThrow();
+
+    story.world.wires().cut(leader, follower.name());
+    story.world.runFor(10_000);
+    Status status = story.status();
+    assertThat(status.nodes()).allMatch(Status.Node::up);
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.blockers())
+        .anyMatch(blocker -> blocker.contains("behind") && blocker.contains(follower.name()));
+
+    story.world.wires().heal();
+    story.world.runFor(10_000);
+    assertThat(story.status().healthy()).isTrue();
+  }
+}
