@@ -1,6 +1,7 @@
 package winnow.testkit.chaos.check;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -26,7 +27,8 @@ final class History {
   final Timeline timeline;
   final long window;
   private final Verdict verdict;
-  private final Long2ObjectOpenHashMap<Life> lives = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Life> lives =
+      new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
       new Long2ObjectOpenHashMap<>();
   private final Map<Long, Referrers> sortedReferrers = new HashMap<>();

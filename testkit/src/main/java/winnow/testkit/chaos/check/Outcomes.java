@@ -2,6 +2,7 @@ package winnow.testkit.chaos.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,9 @@ final class Outcomes {
   private final Verdict verdict;
   private final Map<String, Request> byId = new HashMap<>();
 
+  /** Nearly in the order of their TIDs, which makes sorting millions of them cheap. */
+  private final List<Request> all = new ArrayList<>();
+
   Outcomes(Verdict verdict) {
     this.verdict = verdict;
   }
@@ -70,6 +74,7 @@ final class Outcomes {
             .orElseGet(() -> new Request(content, newest));
     if (!earlier.contains(request)) {
       byId.put(sent.getRequestId(), request);
+      all.add(request);
     }
     request.firstSent = Math.min(request.firstSent, call.sent());
     long tid = call.reply() instanceof CommitReply reply ? reply.getTid() : 0;
@@ -107,7 +112,6 @@ final class Outcomes {
 
   /** Settles what is open, and returns the requests that committed, in the order of their TIDs. */
   List<Request> committed(Checker.Source record) {
-    List<Request> all = byId.values().stream().flatMap(Request::withNamesakes).toList();
     List<Request> open =
         all.stream().filter(request -> request.tid == 0 && !request.refused).toList();
     if (!open.isEmpty()) {
