@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
@@ -22,7 +23,7 @@ import winnow.testkit.chaos.fault.Namespaces;
     name = "chaos",
     sortOptions = false,
     description =
-        "Records what clients send and get back while nodes fail under load, and checks the record against each promise. Exits 0 only if all were kept. See docs/guarantees.md.")
+        "Records what clients send and get back while nodes fail under load, and checks the record against each promise. Exits 0 only if all were kept. With --url it needs a new database, and makes no faults. See docs/guarantees.md.")
 final class ChaosCommand implements Runnable {
   @Option(
       names = "--seed",
@@ -62,35 +63,7 @@ final class ChaosCommand implements Runnable {
   @Option(names = "--window", paramLabel = "TIME", description = "The grace window (5s).")
   Duration window = Duration.ofSeconds(5);
 
-  @Option(
-      names = "--scratch",
-      paramLabel = "DIR",
-      description =
-          "Where the cluster's folder is made, and deleted afterwards (the temporary folder).")
-  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(names = "--port", paramLabel = "P", description = "The first of its ports (free ones).")
-  int port;
-
-  @Option(
-      names = "--url",
-      split = ",",
-      paramLabel = "URL",
-      description = "Uses the new database behind these gateways instead, and makes no faults.")
-  List<String> urls = new ArrayList<>();
-
-  @Option(
-      names = "--token",
-      paramLabel = "TOKEN",
-      defaultValue = "${env:WINNOW_TOKEN:-}",
-      description = "Its operator's token (WINNOW_TOKEN).")
-  String token = "";
-
-  @Option(
-      names = "--authority",
-      paramLabel = "FILE",
-      description = "The PEM file of its authority, for https.")
-  @Nullable Path authority;
+  @Mixin TestClusterOptions where = new TestClusterOptions();
 
   @Option(
       names = "--record",
@@ -128,8 +101,8 @@ final class ChaosCommand implements Runnable {
               + ". Others need --cut-links or --relays, and no --url.");
     }
     var chaos = new Chaos(seed, rate, duration, faults.isEmpty() ? possible : faults);
-    Path file = record.orElse(scratch.resolve("chaos-" + seed + ".record"));
-    try (Namespaces network = cutLinks && urls.isEmpty() ? new Namespaces() : null;
+    Path file = record.orElse(where.scratch.resolve("chaos-" + seed + ".record"));
+    try (Namespaces network = cutLinks && !where.isElsewhere() ? new Namespaces() : null;
         TestCluster cluster = cluster(network)) {
       chaos.record(cluster, network, file, System.out::println);
     }
@@ -137,21 +110,17 @@ final class ChaosCommand implements Runnable {
   }
 
   private boolean isPossible(Fault fault) {
-    return urls.isEmpty()
+    return !where.isElsewhere()
         && (cutLinks || !fault.cutsLinks())
         && (relays > 0 || fault != Fault.KILL_RELAY);
   }
 
   private TestCluster cluster(@Nullable Namespaces network) {
-    if (!urls.isEmpty()) {
-      return TestCluster.at(
-          new TestCluster.Access(urls, token, authority),
-          () -> {
-            throw new IllegalStateException("chaos uses only the public API");
-          });
-    }
-    var options =
-        new LocalCluster.Options().port(port).grace(window).ledgers(ledgers).relays(relays);
-    return TestCluster.throwaway(scratch, network == null ? options : network.place(options));
+    var options = new LocalCluster.Options().grace(window).ledgers(ledgers).relays(relays);
+    return where.open(
+        network == null ? options : network.place(options),
+        () -> {
+          throw new IllegalStateException("chaos uses only the public API");
+        });
   }
 }

@@ -27,8 +27,7 @@ final class History {
   final Timeline timeline;
   final long window;
   private final Verdict verdict;
-  private final Long2ObjectLinkedOpenHashMap<Life> lives =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Life> lives = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
       new Long2ObjectOpenHashMap<>();
   private final Map<Long, Referrers> sortedReferrers = new HashMap<>();
