@@ -142,8 +142,10 @@ final class Stage {
     return Objects.requireNonNull(network);
   }
 
+  /** Makes it four of the role. Every node that was drained comes back too, empty. */
   void add(Role role) {
-    int count = cluster.nodes(role.word()).size() + 1;
+    int count = 4;
+    retired.clear();
     var options =
         role == Role.STORE
             ? new LocalCluster.Options().stores(count)
@@ -151,7 +153,7 @@ final class Stage {
     LocalCluster.up(cluster.local().dir(), network == null ? options : network.place(options));
   }
 
-  /** Waits until the node holds nothing, and switches it off for good. */
+  /** Waits until the node holds nothing, and switches it off. */
   void drain(String node) {
     cluster.client().operator().drain(node);
     awaitStatus(
