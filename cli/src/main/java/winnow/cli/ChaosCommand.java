@@ -34,9 +34,8 @@ final class ChaosCommand implements Runnable {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      description =
-          "The least time under load (5m). The run goes on until each fault has struck once.")
-  Duration duration = Duration.ofMinutes(5);
+      description = "Time under load (10m). With 0s, until each fault has struck once.")
+  Duration duration = Duration.ofMinutes(10);
 
   @Option(names = "--rate", paramLabel = "N", description = "Commits a second (4000).")
   int rate = 4_000;

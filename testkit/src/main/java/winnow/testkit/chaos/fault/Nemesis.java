@@ -27,11 +27,16 @@ public final class Nemesis {
     this.faults = List.copyOf(faults);
   }
 
-  /** Goes on until the time is up and each fault has struck, or the cluster fails to recover. */
+  /**
+   * Goes on for the duration, or for one round if that is zero, unless the cluster fails to
+   * recover.
+   */
   public void run(Duration duration) {
     long start = System.nanoTime();
     List<Fault> deck = new ArrayList<>(faults);
-    for (int dealt = 0; dealt < deck.size() || Time.since(start).compareTo(duration) < 0; dealt++) {
+    for (int dealt = 0;
+        duration.isZero() ? dealt < deck.size() : Time.since(start).compareTo(duration) < 0;
+        dealt++) {
       if (dealt % deck.size() == 0) {
         Collections.shuffle(deck, stage.random);
       }
