@@ -47,11 +47,16 @@ final class Evacuation {
     return false;
   }
 
-  /** Positions among the owners, ascending. {@code movable} is asked only about likely ones. */
-  int[] choose(IntPredicate movable) {
+  /**
+   * Positions among the owners, ascending.
+   *
+   * @param bytesAPunch the least that each run of pages must return, beyond paying for its moves
+   * @param movable asked only about likely ones
+   */
+  int[] choose(int bytesAPunch, IntPredicate movable) {
     BitSet asked = new BitSet();
     while (true) {
-      BitSet chosen = best();
+      BitSet chosen = best(bytesAPunch);
       boolean possible = true;
       for (int i = chosen.nextSetBit(0); i >= 0; i = chosen.nextSetBit(i + 1)) {
         if (!asked.get(i) && !movable.test(i)) {
@@ -66,8 +71,13 @@ final class Evacuation {
     }
   }
 
+  /** Whether a choice that ignored the cost of punches would have moved more than these. */
+  boolean leavesSome(int[] chosen) {
+    return best(0).cardinality() > chosen.length;
+  }
+
   /** The live bodies on the most profitable runs of full pages. */
-  private BitSet best() {
+  private BitSet best(int bytesAPunch) {
     int pages = (int) Math.min(PAGES, (bounds[costs.length] - base) / PAGE);
     long[] costBefore = new long[costs.length + 1];
     for (int i = 0; i < costs.length; i++) {
@@ -87,7 +97,10 @@ final class Evacuation {
       long costThrough = costBefore[ownerAt(start + PAGE - 1) + 1];
       for (int first = 0; first <= last; first++) {
         int freed = inUseBefore[last + 1] - inUseBefore[first];
-        long total = bestBefore[first] + profit(freed, costThrough - costBefore[firstOwner[first]]);
+        long total =
+            bestBefore[first]
+                - (long) bytesAPunch * MAX_COST
+                + profit(freed, costThrough - costBefore[firstOwner[first]]);
         if (total > bestBefore[last + 1]) {
           bestBefore[last + 1] = total;
           runStart[last] = first;

@@ -18,6 +18,11 @@ final class Rewriter {
   private static final int REGIONS_A_SLICE = 32;
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
+  /** When the disk cannot keep up with punches, moves that return little for one are put off. */
+  private static final long THRIFTY_FROM_PUNCH_LAG_MS = 4_000;
+
+  private static final int THRIFTY_BYTES_A_PUNCH = 4_096;
+
   private final Replica replica;
   private final Totals totals;
   private final Headers headers;
@@ -66,8 +71,9 @@ final class Rewriter {
         replica.awaitSaved();
       }
       Slice slice = Slice.await(replica, dueMs, REGIONS_A_SLICE);
+      boolean thrifty = nowMs() - space.toPunch.settledMs(nowMs()) > THRIFTY_FROM_PUNCH_LAG_MS;
       do {
-        rewrite(next);
+        rewrite(next, thrifty);
         next = regions.next(next + 1);
       } while (next >= 0 && slice.hasRoom());
     }
@@ -75,27 +81,31 @@ final class Rewriter {
   }
 
   /** A body keeps its checksum, so damage moves with it and is found when it is read. */
-  private void rewrite(long region) {
+  private void rewrite(long region, boolean thrifty) {
     Space.Owners owners = space.owners(region);
     if (owners == null) {
       return;
     }
     Header[] movable = new Header[owners.ids().length];
+    Evacuation evacuation = new Evacuation(region, owners, space.dead(region));
     int[] chosen =
-        new Evacuation(region, owners, space.dead(region))
-            .choose(
-                i -> {
-                  // An old version or a reclaimed object frees its bytes soon, and that brings the
-                  // region back here.
-                  Header header = headers.get(owners.ids()[i]);
-                  if (header == null
-                      || header.body().end() != owners.bounds()[i + 1]
-                      || replica.reclaimed().contains(header.id())) {
-                    return false;
-                  }
-                  movable[i] = header;
-                  return true;
-                });
+        evacuation.choose(
+            thrifty ? THRIFTY_BYTES_A_PUNCH : 0,
+            i -> {
+              // An old version or a reclaimed object frees its bytes soon, and that brings the
+              // region back here.
+              Header header = headers.get(owners.ids()[i]);
+              if (header == null
+                  || header.body().end() != owners.bounds()[i + 1]
+                  || replica.reclaimed().contains(header.id())) {
+                return false;
+              }
+              movable[i] = header;
+              return true;
+            });
+    if (thrifty && evacuation.leavesSome(chosen)) {
+      space.rewriteLater(region);
+    }
     byte[][] bytes =
         segments.readNow(Arrays.stream(chosen).mapToObj(i -> movable[i].body()).toList());
     Ranges.Builder left = new Ranges.Builder();

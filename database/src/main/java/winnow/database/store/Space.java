@@ -104,6 +104,10 @@ final class Space {
     }
   }
 
+  void rewriteLater(long region) {
+    ragged.add(region);
+  }
+
   boolean isLive(Body body) {
     long region = body.address() / REGION_BYTES;
     return owners(region) != null && dead(region).bytesWithin(body.address(), body.end()) == 0;

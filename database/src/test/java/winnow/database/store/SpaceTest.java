@@ -47,6 +47,22 @@ class SpaceTest {
   }
 
   @Test
+  void movesThatArePutOffWhilePunchesLagAreMadeLater() {
+    stores.fill(4_096, 512);
+    log.reclaim(LongStream.range(0, 2_048).filter(id -> id % 128 < 4));
+    stores.world.runFor(8_000);
+    stores.world.machine("a").setSlowestOffload(3_000);
+    log.reclaim(LongStream.range(2_048, 4_096).filter(id -> id % 16 < 8));
+    stores.world.runFor(12_000);
+    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+
+    stores.world.machine("a").setSlowestOffload(2);
+    stores.settle();
+    assertThat(stores.fileBytes()).isEqualTo(log.liveBytes());
+    stores.assertReadsAllBelow(4_096);
+  }
+
+  @Test
   void aSpeckOfGarbageIsNotWorthARewrite() {
     stores.fill(10_000, 100);
     log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 100 == 0));
