@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -163,19 +164,12 @@ public final class IdSet {
 
   /** Visits the ids in ascending runs, which end at block boundaries. */
   public void forEachRun(RunConsumer action) {
-    long[] run = {0, 0};
-    forEach(
-        id -> {
-          if (id != run[1] || Ids.block(id) != Ids.block(run[0])) {
-            if (run[1] != run[0]) {
-              action.accept(run[0], (int) (run[1] - run[0]));
-            }
-            run[0] = id;
-          }
-          run[1] = id + 1;
-        });
-    if (run[1] != run[0]) {
-      action.accept(run[0], (int) (run[1] - run[0]));
+    for (int i = 0; i < highs.length; i++) {
+      for (ContainerPointer at = lows[i].getContainerPointer();
+          at.getContainer() != null;
+          at.advance()) {
+        Runs.visit(at.getContainer(), ((long) highs[i] << 32) | ((long) at.key() << 16), action);
+      }
     }
   }
 

@@ -57,6 +57,25 @@ class IdSetTest {
     assertThat(a.toArray()).containsExactly(array(left.stream().skip(150)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 10_000})
+  void denseSetsComeBackAsTheirRuns(int longestRun) {
+    SplittableRandom random = new SplittableRandom(longestRun);
+    IdSet oneByOne = new IdSet();
+    for (long id = 0; id < 300_000; id += random.nextInt(3)) {
+      for (int left = 1 + random.nextInt(longestRun); left > 0; left--) {
+        oneByOne.add(id++);
+      }
+    }
+    IdSet fromRuns = new IdSet();
+    oneByOne.forEachRun(fromRuns::addRun);
+    assertThat(fromRuns).isEqualTo(oneByOne);
+    assertThat(Codec.of(IdSet.class).encode(fromRuns))
+        .isEqualTo(Codec.of(IdSet.class).encode(oneByOne));
+    assertThat(Codec.of(IdSet.class).decode(Codec.of(IdSet.class).encode(fromRuns)))
+        .isEqualTo(oneByOne);
+  }
+
   @Test
   void consecutiveBlocksSpreadEvenly() {
     int[] blocks = new int[24];
