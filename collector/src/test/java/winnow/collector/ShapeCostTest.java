@@ -7,6 +7,9 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
+import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Notice;
 
 /** The work for each hard shape stays near the garbage freed, counted in index rows read. */
 class ShapeCostTest {
@@ -109,6 +112,26 @@ class ShapeCostTest {
   }
 
   @Test
+  void aDeadTreeWhoseEveryObjectIsQueuedIsNotExtendedByEach() {
+    detachAndSuspectAll(scene.plant(ROOT, SIZE, 10, false));
+    assertCost(SIZE, 10 * SIZE);
+  }
+
+  @Test
+  void aDeadComponentWhoseEveryObjectIsQueuedIsNotClimbedByEach() {
+    detachAndSuspectAll(scene.plant(ROOT, SIZE, 10, true));
+    assertCost(SIZE, 10 * SIZE);
+  }
+
+  @Test
+  void aTreeThatIsMadeBeforeItIsLinkedIsKeptForAFewRowsAnObject() {
+    long top = scene.farId();
+    scene.plant(top, SIZE, 10, false);
+    scene.edit().link(ROOT, top).commit();
+    assertCost(0, 2 * SIZE);
+  }
+
+  @Test
   void aHubOutlivesNearlyAllItsReferrers() {
     long hub = scene.plant(scene.plant(ROOT, 1, 1, false)[0], 1, 1, false)[0];
     long[] ids = scene.plant(ROOT, SIZE, 10, false);
@@ -128,6 +151,14 @@ class ShapeCostTest {
       scene.edit().unlink(ids[0], ids[i * 1_000]).commit();
     }
     assertCost(10, 30);
+  }
+
+  private void detachAndSuspectAll(long[] tree) {
+    scene.ledger.append(new Notice.Pause("so that all falls due at once"));
+    detach(tree[0]);
+    scene.ledger.append(new CollectorRecord.Suspect(IdSet.of(tree)));
+    scene.world.runFor(2 * SmallLedger.GRACE_MS);
+    scene.ledger.append(new Notice.Resume());
   }
 
   private void detach(long... ids) {

@@ -117,7 +117,12 @@ final class Confirm {
   private void read(IdSet ids) {
     Viewpoint view = scout.view();
     for (SearchCalls.Sketches reply :
-        scout.copies().askEach(ids, view, (to, share) -> new SearchCalls.Read(to, view, share))) {
+        scout
+            .copies()
+            .askEach(
+                ids,
+                view,
+                (to, share) -> new SearchCalls.Read(to, view, scout.walker(false), share))) {
       for (SearchCalls.Sketch row : reply.rows()) {
         Node node = node(row.id());
         node.row = row;

@@ -44,15 +44,19 @@ final class Extend {
     flood = new Flood(scout, SearchCalls.Along.ORPHANS);
   }
 
-  /** Returns false if it stopped at {@code mostRows}. */
+  /** Returns false if it stopped at {@code mostRows}, or at an older sweep's claim. */
   static boolean run(Scout scout, Findings findings, long mostRows) {
     Extend extend = new Extend(scout, findings, mostRows);
-    while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
-      if (!extend.descend() || !extend.confirmShared()) {
-        return false;
+    try {
+      while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
+        if (!extend.descend() || !extend.confirmShared()) {
+          return false;
+        }
       }
+      return true;
+    } finally {
+      findings.claimedIn.addAll(extend.flood.claimedIn());
     }
-    return true;
   }
 
   private boolean descend() {
@@ -75,7 +79,7 @@ final class Extend {
     }
     IdSet next = reply.next().without(findings.members);
     next.remove(Ids.ROOT);
-    return isOverBudget(next.size()) ? null : next;
+    return reply.halt() == SearchCalls.Halt.CLAIMED || isOverBudget(next.size()) ? null : next;
   }
 
   private boolean confirmShared() {

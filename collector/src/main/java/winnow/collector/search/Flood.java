@@ -72,7 +72,9 @@ final class Flood {
   }
 
   private boolean claims() {
-    return along.isUpward() && rowsVisited > scout.limits().confirmRows();
+    return along.isContested()
+        && scout.view().background()
+        && rowsVisited > scout.limits().confirmRows();
   }
 
   /** In a fiber: all that these objects refer to. For use before the sweep condemns anything. */
@@ -155,8 +157,7 @@ final class Flood {
     int budget = (int) Math.min(Math.max(share, LEAST_BUDGET), scout.limits().followRows());
     IdSet leads = lane.leads.take(budget);
     IdSet ids = lane.pending.take(budget);
-    var walker =
-        new SearchCalls.Walker(scout.sweep(), scout.startedAt(), scout.queuedAt(), claims());
+    var walker = scout.walker(claims());
     var request =
         new SearchCalls.Follow(
             partition, scout.view(), walker, along, lane.trail, leads, ids, budget);

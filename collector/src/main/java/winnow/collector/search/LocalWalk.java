@@ -50,8 +50,8 @@ final class LocalWalk {
     request.leads().forEach(this::walkFrom);
     request.ids().forEach(this::walkFrom);
     if (halt == Halt.NONE
-        && request.along().isUpward()
-        && trails.claimed(request.walker(), visited)) {
+        && request.along().isContested()
+        && !trails.claimed(request.walker(), visited).isEmpty()) {
       halt = Halt.CLAIMED;
     }
     LongArrayList pairs = new LongArrayList();

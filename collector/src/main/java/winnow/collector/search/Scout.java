@@ -11,6 +11,7 @@ import winnow.runtime.Unavailable;
 /**
  * One sweep's view of the index: what all parts of its search share.
  *
+ * @param startedAt its age at the ledger, which it keeps from one attempt to the next
  * @param queuedAt the newest record that queued one of the sweep's candidates
  */
 public record Scout(
@@ -25,6 +26,11 @@ public record Scout(
 
   public Scout with(Viewpoint other) {
     return new Scout(replica, copies, stamps, limits, other, sweep, startedAt, queuedAt);
+  }
+
+  /** A claim goes to the sweep that began first, so one that is tried again displaces nobody. */
+  SearchCalls.Walker walker(boolean claims) {
+    return new SearchCalls.Walker(sweep, view.position(), queuedAt, claims);
   }
 
   /** Ends a long search whose result could not be used. */

@@ -1,6 +1,7 @@
 package winnow.collector.search;
 
 import winnow.model.IdSet;
+import winnow.runtime.Unavailable;
 
 /**
  * One sweep's search for dead objects. It may be as clever as it likes: nothing is reclaimed on its
@@ -32,27 +33,29 @@ public final class Search {
     return Confirm.run(scout, findings, candidates);
   }
 
-  /** Confirms candidates with any amount of work, and returns those that must wait their turn. */
-  public IdSet climb(IdSet candidates) {
+  /**
+   * Confirms and extends with any amount of work, and returns the candidates that must wait for an
+   * older sweep. Each is extended before the next is tried, which may well be among what it adds.
+   */
+  public IdSet exhaust(IdSet candidates) {
     IdSet parked = new IdSet();
-    candidates.forEach(
-        candidate -> {
-          if (parked.size() >= MOST_PARKED
-              || Climb.run(scout, findings, candidate) == Climb.Verdict.PARKED) {
-            parked.add(candidate);
-          }
-        });
+    for (long candidate : candidates.toArray()) {
+      if (parked.size() >= MOST_PARKED
+          || Climb.run(scout, findings, candidate) == Climb.Verdict.PARKED) {
+        parked.add(candidate);
+      } else if (!extend(Extend.UNBOUNDED)) {
+        throw new Unavailable("an older sweep is extending the same set");
+      }
+    }
     return parked.without(findings.members);
   }
 
-  /** Adds what dies with the members. Returns false if that takes more than {@code mostRows}. */
+  /**
+   * Adds what dies with the members. Returns false if that takes more than {@code mostRows}, or
+   * meets a claim.
+   */
   public boolean extend(long mostRows) {
     return Extend.run(scout, findings, mostRows);
-  }
-
-  /** Adds what dies with the members, however much that is. */
-  public void extend() {
-    Extend.run(scout, findings, Extend.UNBOUNDED);
   }
 
   /** Those of {@code condemned} that {@code used} reaches, itself included. */

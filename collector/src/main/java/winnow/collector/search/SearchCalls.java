@@ -10,12 +10,14 @@ final class SearchCalls {
   private SearchCalls() {}
 
   /** Reads single rows, for {@link Confirm}. */
-  record Read(int partition, Viewpoint view, IdSet ids) implements Request<Sketches> {}
+  record Read(int partition, Viewpoint view, Walker walker, IdSet ids)
+      implements Request<Sketches> {}
 
   record Sketches(List<Sketch> rows) {}
 
   /**
-   * As much of a row as is cheap to send. An anchor has no references.
+   * As much of a row as is cheap to send. An anchor has no references; nor has an object that an
+   * older sweep has claimed, which leaves all below it undecided.
    *
    * @param referrers the likeliest to lead to the root first
    */
@@ -44,13 +46,14 @@ final class SearchCalls {
     /** Referents in the sweep's open set. */
     CONDEMNED;
 
-    boolean isUpward() {
-      return this == HINTS || this == REFERRERS;
+    /** Whether two sweeps that meet on these edges are after the same set. */
+    boolean isContested() {
+      return this != CONDEMNED;
     }
   }
 
   /**
-   * The sweep that floods. The lower {@code (startedAt, sweep)} is the older.
+   * The sweep that asks. The lower {@code (startedAt, sweep)} is the older.
    *
    * @param queuedAt the oldest stamp that it can rely on
    * @param claims whether it has come so far that younger walks should leave its trail to it
@@ -77,7 +80,7 @@ final class SearchCalls {
       int budget)
       implements Request<Followed> {}
 
-  /** Why a flood toward the root ended early. */
+  /** Why a flood ended early. */
   enum Halt {
     NONE,
     ROOT,

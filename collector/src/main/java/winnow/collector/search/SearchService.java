@@ -12,6 +12,7 @@ import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -50,20 +51,29 @@ public final class SearchService {
   private SearchCalls.Sketches read(SearchCalls.Read request) {
     Reading reading = new Reading(replica, index, request.view());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
-    request.ids().forEach(id -> rows.add(sketch(id, reading.living(id), request.view())));
+    IdSet claimed = trails.claimed(request.walker(), request.ids());
+    claimed.forEach(id -> rows.add(bare(id, Anchor.NONE)));
+    request
+        .ids()
+        .without(claimed)
+        .forEach(id -> rows.add(sketch(id, reading.living(id), request.view())));
     return new SearchCalls.Sketches(rows);
   }
 
   private SearchCalls.Sketch sketch(long id, @Nullable Row row, Viewpoint view) {
     Anchor anchor = Anchor.of(row, view.horizon());
     if (row == null || anchor != Anchor.NONE) {
-      return new SearchCalls.Sketch(
-          id, anchor, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
+      return bare(id, anchor);
     }
     Links referents = row.referents();
     boolean allReferrers = row.referrers().isWhole();
     return new SearchCalls.Sketch(
         id, anchor, likeliestReferrers(row), allReferrers, referents.inline(), referents.isWhole());
+  }
+
+  private static SearchCalls.Sketch bare(long id, Anchor anchor) {
+    return new SearchCalls.Sketch(
+        id, anchor, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
   }
 
   private long[] likeliestReferrers(Row row) {

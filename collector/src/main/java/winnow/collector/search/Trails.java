@@ -1,5 +1,7 @@
 package winnow.collector.search;
 
+import java.util.Map;
+import java.util.HashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Objects;
 import winnow.model.IdSet;
@@ -34,6 +36,12 @@ final class Trails {
   private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
 
+  /**
+   * When each finished sweep was forgotten. Its last requests may still be on their way, and claims
+   * left by those would park the next attempt, whose own stragglers would park the one after.
+   */
+  private final Map<Long, Long> forgottenAtMs = new HashMap<>();
+
   Trails(Loop loop, Reclaimed reclaimed) {
     this.reclaimed = reclaimed;
     this.loop = loop;
@@ -43,27 +51,32 @@ final class Trails {
     Trail trail =
         Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
     trail.lastUsedMs = loop.millis();
-    trail.claims = request.walker().claims();
+    trail.claims = request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep());
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
     return new Open(name, trail.visited);
   }
 
-  /** Whether an older sweep has walked toward the root through any of the ids. */
-  boolean claimed(SearchCalls.Walker walker, IdSet ids) {
-    return trails.values().stream()
-        .anyMatch(
-            trail ->
-                trail.claims && trail.walker.olderThan(walker) && trail.visited.intersects(ids));
+  /** Those of the ids that an older sweep's long flood has visited. */
+  IdSet claimed(SearchCalls.Walker walker, IdSet ids) {
+    IdSet claimed = new IdSet();
+    for (Trail trail : trails.values()) {
+      if (trail.claims && trail.walker.olderThan(walker)) {
+        claimed.addAll(ids.and(trail.visited));
+      }
+    }
+    return claimed;
   }
 
   void forget(long sweep) {
+ forgottenAtMs.put(sweep, loop.millis());
     trails.values().removeIf(trail -> trail.walker.sweep() == sweep);
   }
 
   /** A sweep that is still open keeps its claims, however long ago it walked. */
   void expire() {
     long now = loop.millis();
+ forgottenAtMs.values().removeIf(at -> now - at > KEEP_MS);
     trails
         .values()
         .removeIf(

@@ -25,10 +25,10 @@ record Job(IdSet candidates, long queuedAt, boolean thorough, int failures) {
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
-  List<Job> split() {
-    int each = (int) Math.ceilDiv(candidates.size(), SPLIT_WAYS);
+  List<Job> split(IdSet ids) {
+    int each = (int) Math.ceilDiv(ids.size(), SPLIT_WAYS);
     List<Job> parts = new ArrayList<>();
-    for (IdSet rest = candidates.copy(); !rest.isEmpty(); ) {
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       parts.add(new Job(rest.take(each), queuedAt, thorough, failures));
     }
     return parts;

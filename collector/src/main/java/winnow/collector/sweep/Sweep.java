@@ -1,5 +1,6 @@
 package winnow.collector.sweep;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,22 +42,33 @@ final class Sweep {
   }
 
   private List<Job> quickly() {
-    boolean alone = job.candidates().size() == 1;
+
     IdSet undecided = search.confirm(candidates);
     if (!search.extend(scout.limits().quickRows())) {
-      return alone ? List.of(job.thoroughly(job.candidates())) : job.split();
+      return outgrown();
     }
     if (!settle(undecided)) {
-      return alone ? List.of(job.later(job.candidates())) : job.split();
+      return candidates.size() == 1 ? List.of(job.later(candidates)) : job.split(candidates);
     }
     return undecided.isEmpty() ? List.of() : List.of(job.thoroughly(undecided));
   }
 
+  /**
+   * Some of the candidates lead to a large set. Splitting finds them if they are few. If they are
+   * many, the one that goes ahead is likely to be among them, and its claims will stop the others.
+   */
+  private List<Job> outgrown() {
+    IdSet first = candidates.and(search.members()).take(1);
+    List<Job> jobs = new ArrayList<>(List.of(job.thoroughly(first)));
+    jobs.addAll(job.split(candidates.without(first)));
+    return jobs;
+  }
+
   private List<Job> thoroughly() {
     count("sweeps_thorough", 1);
-    IdSet parked = search.climb(candidates);
+    IdSet parked = search.exhaust(candidates);
     count("candidates_parked", parked.size());
-    search.extend();
+
     if (!settle(parked)) {
       return List.of(job.later(job.candidates()));
     }
