@@ -1,8 +1,8 @@
 package winnow.collector.search;
 
-import java.util.Map;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import winnow.model.IdSet;
 import winnow.replica.Reclaimed;
@@ -51,7 +51,8 @@ final class Trails {
     Trail trail =
         Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
     trail.lastUsedMs = loop.millis();
-    trail.claims = request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep());
+    trail.claims =
+        request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep());
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
     return new Open(name, trail.visited);
@@ -69,14 +70,14 @@ final class Trails {
   }
 
   void forget(long sweep) {
- forgottenAtMs.put(sweep, loop.millis());
+    forgottenAtMs.put(sweep, loop.millis());
     trails.values().removeIf(trail -> trail.walker.sweep() == sweep);
   }
 
   /** A sweep that is still open keeps its claims, however long ago it walked. */
   void expire() {
     long now = loop.millis();
- forgottenAtMs.values().removeIf(at -> now - at > KEEP_MS);
+    forgottenAtMs.values().removeIf(at -> now - at > KEEP_MS);
     trails
         .values()
         .removeIf(
