@@ -99,10 +99,17 @@ final class GatedTransport implements RaftServerRpc {
 
   private final GrpcServicesImpl grpc;
   private final Gate gate;
+  private final Redial redial;
 
   private GatedTransport(GrpcServicesImpl grpc, Gate gate) {
     this.grpc = grpc;
     this.gate = gate;
+    this.redial = new Redial(grpc);
+  }
+
+  /** For a leader, every so often. */
+  void redialIfSilent(FollowerInfo follower) {
+    redial.silentFor(follower.getId(), follower.getLastRpcResponseTime().elapsedTimeMs());
   }
 
   GrpcServicesImpl grpc() {
@@ -112,6 +119,15 @@ final class GatedTransport implements RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     gate.stand(request);
+    RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+    redial.asking(voter);
+    RequestVoteReplyProto reply = askVoter(voter, request);
+    redial.answered(voter);
+    return reply;
+  }
+
+  private RequestVoteReplyProto askVoter(RaftPeerId voter, RequestVoteRequestProto request)
+      throws IOException {
     try {
       return grpc.requestVote(request);
     } catch (StatusRuntimeException e) {
@@ -119,7 +135,7 @@ final class GatedTransport implements RaftServerRpc {
         throw e;
       }
       // After a peer's long absence its channel waits up to two minutes before it connects again.
-      grpc.handleException(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+      grpc.handleException(voter, e, true);
       return grpc.requestVote(request);
     }
   }

@@ -177,6 +177,12 @@ final class OpenLog implements Closeable {
     }
   }
 
+  void redialSilentFollowers() {
+    if (division.getInfo().isLeader()) {
+      retention.followers().forEach(((GatedTransport) server.getServerRpc())::redialIfSilent);
+    }
+  }
+
   /** Blocks; one call at a time. Removes the whole segments that hold nothing after the cut. */
   void release(Place saved, long cut, long nowMs) {
     delivery.saved(saved);

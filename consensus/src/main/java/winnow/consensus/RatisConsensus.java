@@ -140,6 +140,7 @@ public final class RatisConsensus implements Consensus, Closeable {
             open -> {
               run.attach(open);
               while (!run.endsWithin(UPKEEP_MS) && open.isAlive()) {
+                open.redialSilentFollowers();
                 purge(open, saved, cut);
               }
             });

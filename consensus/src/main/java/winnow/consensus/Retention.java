@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -18,6 +19,10 @@ final class Retention {
 
   void follow(FollowerInfo follower) {
     followers.put(follower.getId(), follower);
+  }
+
+  Collection<FollowerInfo> followers() {
+    return followers.values();
   }
 
   long limit(long cut, long nowMs) {

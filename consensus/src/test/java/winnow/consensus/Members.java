@@ -39,6 +39,10 @@ final class Members implements Closeable {
   final Secret secret;
   final List<String> addresses = new ArrayList<>();
   final List<String> acknowledged = new ArrayList<>();
+
+  /** Where the others reach a member, if not at its own address. */
+  final Map<String, String> fronts = new HashMap<>();
+
   IntFunction<RatisConsensus.Tls> tls = _ -> null;
   private final Path root;
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
@@ -88,9 +92,12 @@ final class Members implements Closeable {
   }
 
   Node start(int member) {
+    List<String> seen = new ArrayList<>(addresses);
+    seen.replaceAll(address -> fronts.getOrDefault(address, address));
+    seen.set(member, addresses.get(member));
     var settings =
         new RatisConsensus.Settings(
-            folder(member), "cluster", addresses.get(member), addresses, tls.apply(member));
+            folder(member), "cluster", addresses.get(member), seen, tls.apply(member));
     running.put(
         member,
         new Node(settings, secret, saved.getOrDefault(member, Node.State.NEW), this::stateOf));
