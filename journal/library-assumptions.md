@@ -1,0 +1,85 @@
+# What the code assumes of its libraries and disks
+
+The simulator runs on models of Raft, RocksDB, the network and the file system, so it cannot find a place where a model is
+kinder than the real thing. The finished code was read against Ratis 3.3.0's source (the log worker, the gRPC appender and
+its channels) and RocksDB's description of its recovery modes, and then tried on real processes and loop-mounted ext4. Netty,
+Armeria and `fallocate` were checked by reading our use of them and by trial, not against their source.
+
+## Faults found
+
+| assumed | in fact | now | test |
+| --- | --- | --- | --- |
+| A table that opens holds all that was fsynced | A damaged write-ahead log opens at an earlier state, with no error | `HighWater` | `TableTest` |
+| Empty ledger folders mean a new cluster | Or volumes that were not mounted. Stores then deleted their data | `Origin` | `OriginTest` |
+| Ratis replaces a dead connection | It sets no keepalive, and only logs a request that times out | `Redial` | `SilentLinkTest` |
+| A commit that does not grow takes no space | The old version stays for a window. 16 rewrites of 2 MB stopped a full store | Only detaching and emptying are taken | `SpaceStoriesTest` |
+| Ids stay below 2^48 | A forced recovery moves them to about 2^51, so no later backup could be restored | The limit is on their spread | `ImportFileTest` |
+| An `IdSet` takes any ids | It is quadratic in distinct high words. One commit with 1M random references held a gateway's lane until it was stopped, over a minute later | Sorted arrays: refused in 3 s | `BadInputStoriesTest` |
+| 80 MiB bounds an import frame | 20M records of 4 bytes exhausted a 1 GiB heap | 100,000 records a frame | `ImportFileTest` |
+
+The fifth was in no library. Each feature had its tests, and it showed only when the runbook's two procedures were set side by side.
+
+### A table that goes back
+
+The comment on `PointInTimeRecovery` said that an earlier state is a true past state, from which a copy catches up. That
+holds for rows, and not for the files beside them. A store has punched pages and deleted segments for the later state, and
+where the rewriter moves a body is not in the log, so replay does not bring it back. Checksums kept the holes from being
+served, but the copy counted as sound until the weekly scrub came by. The ledger was safe: a state that ends before its Raft
+log begins already counted as damage.
+
+| option | why not, or why |
+| --- | --- |
+| `TolerateCorruptedTailRecords` or `AbsoluteConsistency` | By RocksDB's description they refuse a log with a bad record, as power loss may leave on all three copies at once. Neither notices a log that is missing or cut at a record's end |
+| **The sequence number, in a file of its own** | Written after each fsync and never fsynced, so it can lag but not lead. One 16-byte write a save. It misses damage only to the last few seconds before a power loss |
+
+With four bytes overwritten in each of a store's write-ahead logs, it reported four damaged partitions and had copied them
+1.4 s later.
+
+### A ledger that starts again
+
+The guess was that stores were safe, since a position that the log never had makes a copy stop and keep its data. With three
+stores that is so. With a fourth, the new ledger gave it partitions, which it replayed as empty, and the others then had a
+"sound peer" to copy: their folders went from 3.2 MB to 260 KB.
+
+The ledger could ask the stores before it founds a database, but those that hold data may be the ones that start last. So the
+check is on each node: the topology carries the TID at which its database was founded, a disk keeps the first that it sees,
+and any other stops the node. The same trial now leaves the folders as they were, and the audit is clean once the ledger's
+folders are back.
+
+### Silent Raft connections
+
+After a cut of 15 s, a fault run saw a member wait 8 to 10 s more for Raft, while other links were back in 3. Ratis builds its
+gRPC channels itself, with no way to set a keepalive. `Redial` replaces a peer's channels after 3 s without an answer, to
+appends or to requests for votes. The old ones get 3 s to close, so the wait should be seconds, however long the cut
+was; that has not been timed on a real cut. Without it, neither test recovers in 90 s.
+
+## Checked, and sound
+
+| what | how it holds |
+| --- | --- |
+| Ratis ignores an I/O error in a task below its last written index, which includes every truncation | The next append fails Ratis's own index check and closes the server; the folder is reconciled and the member proves itself again |
+| Ratis swallows an error when it closes a segment | It flushes before any task that is not a write, and that error is reported |
+| Ratis does not fsync a truncation | A file that comes back longer overlaps the next, which counts as damage |
+| Ratis fsyncs no folder | `Delivery.flush` does, and Ratis waits for it before it counts an entry as durable |
+| Ratis interrupts an election's threads, which closes their channels | Not taken for a disk failure: `GateTest` |
+| Any garbling of a log file or of `raft-meta` | The member starts, with a prefix of its log: `LogFolderFuzzTest` |
+| A failed fsync | On a loop device whose backing store ran out, a store and a ledger member both stopped at their next fsync. Commits went on, and the audit was clean after both were replaced |
+| A full disk | A store and a ledger member each refused growth by name, took detaches and resumed; the store 4 s after them, with a window of 5 s |
+| Requests at and past the limits on ids, reads, commits and pages, with 2 GiB heaps | Each worked or was refused by name, and no node stopped. The slowest refusal, of 3M dangling references, took 11 s on a crowded machine |
+| Import files at and past each limit, with a 1 GiB heap | The same |
+
+Seeded fuzz tests cover the log's records (`BatchTest`), JSON and gRPC requests (`DecoderFuzzTest`), both import forms
+(`ImportFileTest`), the frames between nodes (`FramesFuzzTest`) and the ledger's files.
+
+## Left as it is
+
+- After a failed fsync, Linux may keep the lost pages in its cache, so a ledger member that restarts without a reboot can take
+  unwritten entries for durable. That is the one bad disk that the restart rule allows; the runbook says to replace it.
+- Ratis waits only 3 s for its log writer when it closes. An fsync that hangs longer, just as a member reopens its log, was not tried.
+- Nothing checks at the start that a file system can punch holes. One that cannot stops the store at its first punch.
+- Stores do not bound the memory of concurrent reads. Of twelve reads of 96 MiB at once, eleven were `UNAVAILABLE` after 5 s, and no node stopped.
+- With every ledger disk lost, the stores' data is kept but no tool exports it.
+
+Each procedure in the runbook was followed on a local cluster, except two: dropping a dangling reference, which only the
+simulator can plant, and the replacement of a dead node's copies after 5 minutes. An index mismatch and a replica mismatch
+were planted by swapping two partitions' folders.
