@@ -1,0 +1,27 @@
+# A seal reads no rows
+
+**Problem.** Commits that touch a sealed set wait, so a seal may last tens of milliseconds. Yet under it the sweep must learn
+which of 50M members were used, spare all that those reach, check the safety rule on evidence that the search did not gather,
+and know the members' exact size.
+
+Reading the rows under the seal costs about 0.6 µs each, or seconds for a burst, so it was not built.
+
+**Chosen.** Each partition's `Witness` reads its members once, as they are condemned, and from then on is shown each row that a
+commit is about to change. A report under the seal is three figures from memory. The state is soft: a copy that has not examined
+every member refuses to report, and the sweep starts again. A repeated request is harmless, because a row that was used
+meanwhile says so itself.
+
+**The rule after a repair.** One union of all members' referrers cannot show that a spared object no longer refers to what is
+left, and a union for each member would not fit. So the rows of the spared are read once more, by the witness, and the rule
+requires their referents to miss the set. If a seal lapses during a repair, that check can fail with no bug behind it. A breach
+after a repair therefore means "seal and look again"; only one that stands with nothing left to repair is an alarm.
+
+**Steady re-links.** A large sweep repairs before it seals, until a round is small. Under the seal it gets 40 ms, and unseals
+if that is not enough. With a fixed allowance, a slow cluster taking 1,000 re-links a second could overrun it every time, so it
+grows by half at each failure, up to a second. That risk was reasoned, not seen: with the fixed 40 ms, `bench rescue --size 5000000`
+took 11,819 re-links in time and reclaimed the rest in 13 s, on an overloaded machine.
+
+**The stall is at Execute.** At 50M, commit p99 while reclaiming was 3.5 times that with reclaiming paused. Profiles showed little
+work at the ledger, but each store turning its millions of ids into runs, one id at a time, on the loop that serves reads.
+`IdSet` now reads runs straight from its containers. That this was the main cause is an inference; the current figure is in
+`docs/performance.md`.
