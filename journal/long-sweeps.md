@@ -16,7 +16,7 @@ That much passed the trees at 2.0 rows an object. Four shapes then failed, each 
 | A dead 1M B-tree whose leaves are chained | Each leaf has three referrers, so Extend left it to Release. Then nearly every leaf was a candidate in one component | A thorough Extend climbs from referents that Confirm cannot decide | 45 → 3.3 an object; 32 → 4 s |
 | 5,000 live candidates on a 1M chain | Stamps stayed with each coordinator, so every partition walked the chain | Paths are stamped at the partitions that hold them; younger walks wait on claims | 23 → 2.7 times the chain |
 | A folder whose children point back, and whose hint was lost | A flood that reaches the root does not know its path, so nothing was repaired. Found by reasoning, then reproduced in `ShapeCostTest` | A short search from the root, within what the flood visited, repairs the hints | the folder's children once, in place of once a candidate |
-| 4M objects, loaded bottom-up and detached within the window | All were candidates. Each batch extended 50,000 rows, gave up and split, down to single candidates. Nothing was reclaimed in 200 s | Extend leaves claims too, quick sweeps respect them, and one candidate goes ahead as a thorough sweep | 3.6 an object for a 160,000-object tree, 6.4 with parent pointers (seeded cluster) |
+| 4M objects, loaded bottom-up and detached within the window | All were candidates. Each batch extended 50,000 rows, gave up and split, down to single candidates. Nothing was reclaimed in 200 s | Extend leaves claims too, quick sweeps respect them, and one candidate goes ahead as a thorough sweep | 4.0 an object, in two sweeps and 59 s on a badly overloaded machine. Seeded, at 160,000 objects: 3.6 for a tree, 6.4 with parent pointers |
 
 The wrong guess behind the last was that only walks *toward* the root can collide.
 
