@@ -14,7 +14,8 @@ them. The copy now includes that stretch of the log, with bodies. Found by reaso
 **Confirming leadership.** A read of the newest state needs a leader that still leads. Ratis offers a heartbeat round for
 that. We commit a batch instead, empty if need be. It costs an idle cluster an fsync for a read, but a loaded one nothing,
 since the read rides on a batch that was going anyway; and it needs no second path through the restart rule. The answer is
-the position when the question *arrived*, which stores have had a whole commit's time to reach.
+the position when the question *arrived*, which stores have had a whole commit's time to reach. "Nothing" was a wrong guess:
+under load a read then took longer than a commit, and [read-path.md](read-path.md) replaced this.
 
 **Validating again too often.** The plain rule is to validate again if an object was written after the oldest answer.
 With idle partitions that fires on the commonest case, a client writing what it has just written: the other partition's
