@@ -19,6 +19,7 @@ final class Fleet {
         bench.loadArchive(settings.parents() ? Shape.PARENTS : Shape.TREE, settings.size());
     long hub = Contention.loadHub(bench, Math.ceilDiv(settings.size() * 3, 50));
     Library library = bench.loadLibrary();
+    bench.reportDisk("disk once loaded");
     var space = new SpaceWatch(bench, archive);
     Pace everyday = Pace.everyday(settings.rate());
     try (Editors editors = bench.startEditors(library, everyday)) {
@@ -27,6 +28,7 @@ final class Fleet {
       plain.report(bench.report(), "editorial");
       bench.report().progress("phase hub");
       Contention.onHub(bench, editors, "hub", hub, plain);
+      Questions.explain(bench, archive, hub);
       bench.report().progress("phase race");
       Contention.race(bench, editors);
       editors.change(everyday);
