@@ -78,7 +78,10 @@ final class Bodies {
     String problem =
         "the body of object %d fails its checksum here and no other copy of partition %d supplied it"
             .formatted(header.id(), replica.partition());
-    LOG.error("{}; start the other copies, or restore from an export", problem);
+    LOG.error(
+        "{}. The others may have pruned that version already; if this repeats once the node has"
+            + " caught up, start the other copies, or restore from an export",
+        problem);
     throw new Unavailable(problem);
   }
 }
