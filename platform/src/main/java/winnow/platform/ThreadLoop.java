@@ -29,6 +29,9 @@ final class ThreadLoop implements Loop {
   private static final long LONGEST_WAIT_MS = TimeUnit.DAYS.toMillis(36_500);
   private static final long ORIGIN = System.nanoTime();
 
+  /** Waking costs more than most tasks, so a loop that gets many naps between turns instead. */
+  private static final long NAP_NANOS = 250_000;
+
   private final Thread thread;
   private final Executor blocking;
   // Seeded from the system: nodes that start in the same instant must not draw the same numbers.
@@ -41,6 +44,9 @@ final class ThreadLoop implements Loop {
   private volatile boolean stopped;
   private long alarmsSet;
   private int offloaded;
+  private int arrivals;
+  private long lastIdleAt;
+  private long usualGapNanos;
 
   ThreadLoop(Thread.Builder threads, Executor blocking) {
     this.blocking = blocking;
@@ -138,6 +144,7 @@ final class ThreadLoop implements Loop {
       }
       ringAlarms();
       if (ready.isEmpty()) {
+        napIfBusy();
         waitForWork();
       }
     }
@@ -146,6 +153,7 @@ final class ThreadLoop implements Loop {
   private void emptyInbox() {
     for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
       ready.add(task);
+      arrivals++;
     }
   }
 
@@ -153,6 +161,18 @@ final class ThreadLoop implements Loop {
     long now = nanos();
     while (!alarms.isEmpty() && alarms.first().due < now) {
       alarms.removeFirst().task.run();
+    }
+  }
+
+  /** Nothing wakes it from a nap. A lone chain of calls slows to below busy, and so gets few. */
+  private void napIfBusy() {
+    long now = nanos();
+    long awake = Math.min(now - lastIdleAt, 16 * NAP_NANOS);
+    usualGapNanos += (awake / Math.max(1, arrivals) - usualGapNanos) / 8;
+    arrivals = 0;
+    lastIdleAt = now;
+    if (usualGapNanos < NAP_NANOS && inbox.isEmpty()) {
+      LockSupport.parkNanos(this, NAP_NANOS);
     }
   }
 
