@@ -27,3 +27,8 @@ caller hold a small long poll at each other member, answered the moment that mem
 then, with the first call left open. Failover so costs the election plus about 20 ms, whether the old leader is dead, frozen
 or cut off. Polling each member in turn was rejected on paper: it sends large commits to followers, and a thousand nodes
 would do it at once, during the election.
+
+**Brief calls do go twice** (`c08f8dc`). The 40 ms above is more than the whole 25 ms target, and a store on one core stalls for
+that long whenever it collects garbage. A read of a few objects costs about what a probe does, so it now goes to a second copy
+after three times the usual latency. A budget of one call in ten keeps overload from feeding itself. On a crowded machine at
+6,000 commits/s, gateways hedged 53 of 5,735 calls a second. Its own effect on p99 was not measured apart.

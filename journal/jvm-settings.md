@@ -25,8 +25,16 @@ Two default clusters side by side, so that both met the same noise; one run of
 
 G1 was cheaper in CPU and memory, and the starved machine hid its pauses from the commit's p99. But those pauses alone are
 above the 25 ms target, so nodes with at least four cores use ZGC. Smaller ones use G1, since a concurrent collector with no
-core to spare stalls allocation in place of pausing; that threshold is reasoned, not measured. ZGC grows into whatever heap it is allowed,
-so resident memory shows the limit and not the live data.
+core to spare stalls allocation in place of pausing; that threshold is reasoned, not measured.
+
+## The heap's size
+
+We took it as harmless that ZGC grows into whatever heap it is allowed. But a default cluster reached 40 GB, a few at once ran
+the machine out of memory, and faulting in new pages was 14 to 18% of the ledger's and the collector's loops.
+
+A soft limit would be a cliff: the ledger's request ids alone are over 400 MB at 20,000 commits/s, and above the limit ZGC runs
+without rest. So nodes collect by the clock instead (`b30ea15`): the young generation every 2 s, the old every 20 s. The price
+is copying the feed's 10 s of batches, about 30 µs a commit over three ledger members.
 
 ## Starting on two cores
 

@@ -17,3 +17,8 @@ bytes left, so a few hostile bytes cannot allocate much; `BatchTest` fuzzes that
 
 **The price.** A record has no optional fields. Changing a stored record changes the format, so each stored thing starts
 with a format number, and changing a message changes the protocol version in the handshake.
+
+**Method handles did not pay.** Reflection was 45% of a profile of the leader's loop, so `RecordCodec` was rewritten to compose
+one method handle for each record. Encoding and decoding a commit of three writes went from about 2.2 to 1.7 µs, of some 1,000
+that a commit costs in all, and deriving the log's codecs at start from 124 to 340 ms. Much of what the profile charged to the
+codec was the heap growing under it ([jvm-settings.md](jvm-settings.md)). The rewrite was dropped.

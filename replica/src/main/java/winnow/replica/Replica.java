@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
@@ -63,6 +64,11 @@ public interface Replica {
    * @param overdueMs how long the work has been waiting, on the log's clock
    */
   void pace(long overdueMs);
+
+  /**
+   * In a fiber: like {@link #pace}, but runs a slice that waits for the disk, and counts that wait.
+   */
+  <T> T paceDisk(long overdueMs, Supplier<T> slice);
 
   /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
   Checkpoint checkpoint(long markerTid);

@@ -33,6 +33,14 @@ final class Notebook implements PartitionState<Notebook.Share> {
   /** Answers with all that the copy holds, after pausing for so long. */
   record Read(int partition, long need, long pauseMs) implements Request<Contents> {}
 
+  /** The same, for a caller that expects it to be quick. */
+  record Glance(int partition, long pauseMs) implements Request<Contents> {
+    @Override
+    public boolean brief() {
+      return true;
+    }
+  }
+
   record Contents(long writes, IdSet live, IdSet reclaimed) {}
 
   static final class Kind implements ReplicaKind<Share> {
@@ -80,6 +88,12 @@ final class Notebook implements PartitionState<Notebook.Share> {
     this.writes = count == null ? 0 : Keys.number(count, 0);
     this.file = replica.disk().openFile(replica.filesFolder() + "/pages");
     replica.network().serve(Read.class, replica.partition(), this::read);
+    replica
+        .network()
+        .serve(
+            Glance.class,
+            replica.partition(),
+            glance -> read(new Read(glance.partition(), 0, glance.pauseMs())));
     replica.loop().repeat(100, this::punch);
   }
 

@@ -24,7 +24,8 @@ class RoutingTest {
             message -> {
               boolean counted =
                   message.request() instanceof ScriptedLedger.Knock
-                      || message.request() instanceof Notebook.Read;
+                      || message.request() instanceof Notebook.Read
+                      || message.request() instanceof Notebook.Glance;
               if (counted && message.from().equals("client")) {
                 askedOf.add(message.to());
               }
@@ -126,6 +127,27 @@ class RoutingTest {
     }
 
     assertThat(Collections.frequency(askedOf, "store-1")).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aBriefCallThatIsLateGoesToASecondCopyButOnlyOneInTenMay() {
+    for (int i = 0; i < 100; i++) {
+      glance(0);
+    }
+    askedOf.clear();
+
+    glance(100);
+    assertThat(askedOf).hasSize(2).doesNotHaveDuplicates();
+
+    for (int i = 1; i < 100; i++) {
+      glance(100);
+    }
+    assertThat(askedOf).hasSizeLessThanOrEqualTo(100 + 200 / 10);
+  }
+
+  private void glance(long pauseMs) {
+    world.call(
+        scene.client, () -> scene.cluster.askCopy(Role.STORE, new Notebook.Glance(0, pauseMs)));
   }
 
   private Member knock(long pauseMs, long timeoutMs) {

@@ -2,6 +2,7 @@ package winnow.database.store;
 
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.DataFile;
@@ -70,8 +71,7 @@ final class Puncher {
         SegmentFiles.SEGMENT_BYTES,
         (segment, inside) -> {
           if (emptied.contains(segment)) {
-            awaitTurn(dueMs);
-            segments.delete(segment);
+            inTurn(dueMs, () -> segments.delete(segment));
           } else {
             punch(segment, inside, dueMs);
           }
@@ -85,8 +85,7 @@ final class Puncher {
     for (int done = 0; done < pages.count(); done += PUNCHES_A_SLICE) {
       int from = done;
       int to = Math.min(pages.count(), from + PUNCHES_A_SLICE);
-      awaitTurn(dueMs);
-      segments.offload(
+      Consumer<SegmentFiles> slice =
           files -> {
             DataFile file = files.file(segment);
             for (int i = from; i < to; i++) {
@@ -96,17 +95,25 @@ final class Puncher {
             if (to == pages.count()) {
               file.sync();
             }
-          });
+          };
+      inTurn(dueMs, () -> segments.offload(slice));
       punches.add(to - from);
     }
   }
 
-  /** A pin that comes after this check is for rows in which these pages are already dead. */
-  private void awaitTurn(long dueMs) {
-    replica.pace(overdueMs(dueMs));
-    while (pinned.getAsBoolean()) {
+  private void inTurn(long dueMs, Runnable work) {
+    while (!replica.paceDisk(overdueMs(dueMs), () -> runUnlessPinned(work))) {
       replica.loop().sleep(250);
     }
+  }
+
+  /** A pin that comes after this check is for rows in which these pages are already dead. */
+  private boolean runUnlessPinned(Runnable work) {
+    if (pinned.getAsBoolean()) {
+      return false;
+    }
+    work.run();
+    return true;
   }
 
   private long overdueMs(long dueMs) {

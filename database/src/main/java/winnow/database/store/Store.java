@@ -95,7 +95,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   private boolean freeingIsBehind() {
     long nowMs = replica.time().clockMs();
-    return nowMs - freedThroughMs(nowMs) > REWRITE_UNLESS_BEHIND_MS;
+    // The older work goes first, or a puncher that stays behind would stop rewriting for ever.
+    long rewriterLateMs = nowMs - contents.space().toRewrite.settledMs(nowMs);
+    return nowMs - freedThroughMs(nowMs) > Math.max(REWRITE_UNLESS_BEHIND_MS, rewriterLateMs);
   }
 
   private long freedThroughMs(long nowMs) {

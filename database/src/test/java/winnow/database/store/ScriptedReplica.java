@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -194,6 +195,12 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @Override
   public void pace(long overdueMs) {
     loop.sleep(1);
+  }
+
+  @Override
+  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+    pace(overdueMs);
+    return slice.get();
   }
 
   @Override

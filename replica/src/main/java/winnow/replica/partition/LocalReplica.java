@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Cluster;
@@ -29,6 +30,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private static final long ROOM_POLL_MS = 2;
   private static final long CHECKPOINT_LEASE_MS = 60_000;
   private static final long STALLED_MS = 50;
+
+  /** Background work leaves part of the unsaved limit free, so that the log never waits for it. */
+  private static final double BACKGROUND_ROOM = 2 / 3.0;
 
   /** Why a copy was stopped. */
   enum Stop {
@@ -113,7 +117,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
   void apply(StreamCalls.Records records, boolean stillBehind) {
-    awaitRoom();
+    awaitRoom(1);
     scope.run(
         () -> {
           rows.charge(records.bytesFor(partition()));
@@ -132,9 +136,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         });
   }
 
-  private void awaitRoom() {
+  private void awaitRoom(double share) {
     scope.run(saver::saveIfDue);
-    while (!isStopped() && saver.isCongested()) {
+    while (!isStopped() && saver.isFullerThan(share)) {
       lane.loop().sleep(ROOM_POLL_MS);
     }
   }
@@ -270,8 +274,13 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   @Override
   public void pace(long overdueMs) {
-    awaitRoom();
+    awaitRoom(BACKGROUND_ROOM);
     lane.pacer().pace(overdueMs);
+  }
+
+  @Override
+  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+    return lane.pacer().paceDisk(overdueMs, slice);
   }
 
   @Override

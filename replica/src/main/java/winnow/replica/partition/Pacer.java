@@ -1,6 +1,8 @@
 package winnow.replica.partition;
 
 import java.util.ArrayDeque;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
@@ -32,20 +34,24 @@ final class Pacer {
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
   private static final double FLAT_OUT_AT_MS = 480_000;
 
-  private record Turn(long overdueMs, Promise<Boolean> granted) {}
+  /** A slice whose copy was closed meanwhile never ends. */
+  private static final long LONGEST_DISK_SLICE_MS = 1_000;
+
+  private record Turn(DoubleSupplier share, Promise<Boolean> granted, Promise<Boolean> ended) {}
 
   private final Loop loop;
-  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+  private final int lanes;
+  private final Turns loopTurns = new Turns();
+  private final Turns diskTurns = new Turns();
   private double share = USUAL_SHARE;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
   private long latenessNanos;
   private long clockMs;
-  private long nextTurnNanos;
   private boolean diskFilling;
 
-  Pacer(Loop loop) {
+  Pacer(Loop loop, int lanes) {
     this.loop = loop;
-    this.nextTurnNanos = loop.nanos();
+    this.lanes = lanes;
   }
 
   void observe(Notice.Tick tick, boolean behind) {
@@ -61,7 +67,7 @@ final class Pacer {
     share = Math.clamp(strained ? share * 0.8 : share + STEP, LEAST_SHARE, USUAL_SHARE);
     // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
     usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
-    if (turns.isEmpty()) {
+    if (loopTurns.waiting.isEmpty()) {
       latenessNanos /= 2;
     }
   }
@@ -72,36 +78,63 @@ final class Pacer {
 
   /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
   void pace(long overdueMs) {
-    Turn turn = new Turn(overdueMs, new Promise<>());
-    turns.add(turn);
-    if (turns.size() == 1) {
-      loop.spawn(this::grantTurns);
-    }
-    turn.granted().await();
+    loopTurns.await(() -> Math.max(share, urgency(overdueMs)), Promise.of(true));
   }
 
-  /** A turn stays first in the queue until its slice has ended. */
-  private void grantTurns() {
-    for (Turn turn = turns.peek(); turn != null; turn = turns.peek()) {
-      rest();
+  /**
+   * In a fiber: runs a slice that waits for the disk. The lanes have one disk between them, so they
+   * divide the share.
+   */
+  <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+    Promise<Boolean> ended = new Promise<>();
+    diskTurns.await(() -> Math.max(share / lanes, urgency(overdueMs)), ended);
+    try {
+      return slice.get();
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private double urgency(long overdueMs) {
+    return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, 0, 1);
+  }
+
+  /** The slices that use one resource. A turn stays first in the queue until it has ended. */
+  private final class Turns {
+    final ArrayDeque<Turn> waiting = new ArrayDeque<>();
+    private long nextTurnNanos = Long.MIN_VALUE / 2;
+
+    void await(DoubleSupplier share, Promise<Boolean> ended) {
+      Turn turn = new Turn(share, new Promise<>(), ended);
+      waiting.add(turn);
+      if (waiting.size() == 1) {
+        loop.spawn(this::grant);
+      }
+      turn.granted().await();
+    }
+
+    private void grant() {
+      for (Turn turn = waiting.peek(); turn != null; turn = waiting.peek()) {
+        rest();
+        long start = loop.nanos();
+        turn.granted().complete(true);
+        loop.giveWay();
+        turn.ended().doneWithin(LONGEST_DISK_SLICE_MS);
+        long took = Math.max(SLICE_NANOS, loop.nanos() - start);
+        long rest = Math.min((long) (took / turn.share().getAsDouble()) - took, LONGEST_REST_NANOS);
+        nextTurnNanos = Math.max(nextTurnNanos, start - SLACK_NANOS) + took + rest;
+        waiting.remove();
+      }
+    }
+
+    private void rest() {
       long start = loop.nanos();
-      turn.granted().complete(true);
-      loop.giveWay();
-      long took = Math.max(SLICE_NANOS, loop.nanos() - start);
-      double granted = diskFilling ? 1 : Math.clamp(turn.overdueMs() / FLAT_OUT_AT_MS, share, 1);
-      long rest = Math.min((long) (took / granted) - took, LONGEST_REST_NANOS);
-      nextTurnNanos = Math.max(nextTurnNanos, start - SLACK_NANOS) + took + rest;
-      turns.remove();
-    }
-  }
-
-  private void rest() {
-    long start = loop.nanos();
-    long millis = Math.ceilDiv(nextTurnNanos - start, 1_000_000);
-    if (millis > 0) {
-      loop.sleep(millis);
-      long late = Math.min(loop.nanos() - start - millis * 1_000_000, LONGEST_REST_NANOS);
-      latenessNanos += (late - latenessNanos) / 8;
+      long millis = Math.ceilDiv(nextTurnNanos - start, 1_000_000);
+      if (millis > 0) {
+        loop.sleep(millis);
+        long late = Math.min(loop.nanos() - start - millis * 1_000_000, LONGEST_REST_NANOS);
+        latenessNanos += (late - latenessNanos) / 8;
+      }
     }
   }
 }

@@ -68,7 +68,7 @@ final class Saver {
     }
     long waited = loop.millis() - lastBegunAt;
     long fresh = overlay.freshBytes();
-    if (fresh > source.unsavedLimit() / 2
+    if (fresh > source.unsavedLimit() / 3
         || (awaited != null && waited >= AWAITED_INTERVAL_MS)
         || (fresh > 0 && waited >= BUSY_INTERVAL_MS)
         || (source.position() > durable && waited >= IDLE_INTERVAL_MS)) {
@@ -84,9 +84,9 @@ final class Saver {
     return next;
   }
 
-  /** Whether so much is unsaved that writers must wait. */
-  boolean isCongested() {
-    return overlay.unsavedBytes() > source.unsavedLimit();
+  /** Whether more than this share of the limit is unsaved. */
+  boolean isFullerThan(double share) {
+    return overlay.unsavedBytes() > share * source.unsavedLimit();
   }
 
   /** Saves at once, and gives the table as it is at this very moment. */

@@ -16,7 +16,7 @@ class PacerTest {
 
   private final World world = new World(1);
   private final SlowLoop loop = new SlowLoop(world.host("a").newLoop("lane"));
-  private final Pacer pacer = new Pacer(loop);
+  private final Pacer pacer = new Pacer(loop, 2);
   private long clockMs;
 
   @Test
@@ -79,6 +79,26 @@ class PacerTest {
     world.runFor(2_000);
 
     assertThat((double) loop.busyNanos / (loop.nanos() - start)).isBetween(0.55, 0.65);
+  }
+
+  @Test
+  void slicesThatWaitForTheDiskTakeTurnsAndTheLanesDivideItsTime() {
+    long[] busyMs = {0};
+    for (int fiber = 0; fiber < 10; fiber++) {
+      loop.repeat(
+          0,
+          () ->
+              pacer.paceDisk(
+                  0,
+                  () -> {
+                    loop.sleep(20);
+                    return busyMs[0] += 20;
+                  }));
+    }
+
+    world.runFor(10_000);
+
+    assertThat(busyMs[0] / 10_000.0).isBetween(0.25, 0.35);
   }
 
   private void tick(int times, long commitMicros, boolean behind) {

@@ -1,0 +1,49 @@
+# What a read and a commit wait for
+
+**Problem.** On a quiet 32-core machine, `bench editorial` at 4,000 commits/s (`e45f44d`) took p50 13.5 and p99 33 ms, of which the
+commit call was 5.9 and 15.9. A read cost more than a commit, and 8 to 14 ms even on an idle cluster. It waited for an empty
+batch to be fsynced by a quorum, then for a store to reach the end of the log. The commit then asked a store for what the
+gateway had read a moment before.
+
+Three waits were removed together, in `c08f8dc`, so the figures below do not tell them apart. The other options were rejected by
+reasoning, and not built.
+
+## Proving that the leader leads
+
+| option | round trips after the gateway's | why not |
+| --- | --- | --- |
+| Commit an empty batch (until `c08f8dc`) | one, an fsync, and the queue for a place in flight | Reads wait for the ledger's disk |
+| A lease | none | A machine whose monotonic clock stops, as on suspend, gives a stale read. It also adds the lease to each failover |
+| The gateway asks a majority itself | none | Three calls for each of every gateway's questions, and gateways must agree on who the members are |
+| **The leader asks the members for their terms** (`Mandate`) | one | Chosen. No clock, no disk, and at most 1,000 rounds a second whatever the number of gateways |
+
+A member that is not proven may have forgotten a vote, so it gives no answer. If no majority agrees within 100 ms, the empty
+batch decides.
+
+## Not waiting for the end of the log
+
+A store needs only the last change to the objects that are read, and the leader already remembers 10 to 20 s of changes for
+admission. So it returns a position for each id. Only reads of objects that have just changed wait for the stream, or make a
+store pull eagerly. Reading from the store while the leader is asked would save another round trip at the median. But the
+objects that have just changed would be read twice, and they are the p99.
+
+**What went wrong.** For a reclaimed object the first version named the leader's applied position. A copy fed by a follower can
+be ahead of that, so one read saw `RECLAIMED` and the next `PRESENT`. 500 seeds missed it; it took reads aimed at the moment of
+an Execute (seed 2018). The position is now the newest appended (`1fe68ba`).
+
+## Validating from what was just read
+
+The protocol already takes answers from copies that are behind, since the leader checks what has changed since their position.
+A remembered read is such an answer, so `Sightings` needs no invalidation, and a stale entry costs one more validation. It
+also spares a hub's partition a call for each commit that links it. The Java client sends a commit to the gateway that served
+its read; other clients get the saving only if they do likewise.
+
+## Figures
+
+| at 4,000 commits/s, with the read; quiet machine | p50 | p99 |
+| --- | --- | --- |
+| before (`e45f44d`) | 13.5 ms | 33 ms |
+| after, two runs of 12 s | 8.9 and 11.2 ms | 20 and 85 ms |
+
+The two runs differ in the loops' naps ([throughput.md](throughput.md)), and the host withheld some CPU during them.
+[docs/performance.md](../docs/performance.md) has runs of full length.
