@@ -13,8 +13,8 @@ the time, by the ledger's commit latency and the lane's own lag. On 16 one-core 
 
 **Now** slices run one at a time, and each is followed by a rest in proportion to its wall time, which includes time lost to
 other processes. The pacer also watches how late its own rests end: over 3 ms on average counts as strain. That needs nothing
-from the operating system, so it also runs in the simulator. A slice is still charged at least 1.5 ms, because punches and
-copies do their work on other threads.
+from the operating system, so it also runs in the simulator. A slice is still charged at least 1.5 ms, because copies
+do their work on other threads. Punches are charged their wait for the disk ([throughput.md](throughput.md)).
 
 The share never falls below the work's age divided by eight minutes, so a permanently crowded machine delays work and does not
 stop it. A disk with less than a tenth (or 8 GiB) free lifts the limit.

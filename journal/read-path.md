@@ -31,6 +31,11 @@ objects that have just changed would be read twice, and they are the p99.
 be ahead of that, so one read saw `RECLAIMED` and the next `PRESENT`. 500 seeds missed it; it took reads aimed at the moment of
 an Execute (seed 2018). The position is now the newest appended (`1fe68ba`).
 
+**An older fault, found by the 30-minute fault run.** Twice in 3.6M commits, one reply showed an object present and its children
+reclaimed: each copy said what was reclaimed at its own position. The simulator's judge took each object alone, and missed it.
+Reading again until no more are reclaimed would repeat large reads, and might not end during a burst. Instead a mixed reply
+costs one more question: the leader names, from memory, those of its ids that have gone, once that is committed.
+
 ## Validating from what was just read
 
 The protocol already takes answers from copies that are behind, since the leader checks what has changed since their position.
@@ -44,6 +49,7 @@ its read; other clients get the saving only if they do likewise.
 | --- | --- | --- |
 | before (`e45f44d`) | 13.5 ms | 33 ms |
 | after, two runs of 12 s | 8.9 and 11.2 ms | 20 and 85 ms |
+| with paced punches too: two runs of 10 and 24 s, on smaller graphs | 7.8 and 9.4 ms | 22 and 32 ms |
 
-The two runs differ in the loops' naps ([throughput.md](throughput.md)), and the host withheld some CPU during them.
+The first two runs differ in the loops' naps ([throughput.md](throughput.md)), and the host withheld some CPU during them.
 [docs/performance.md](../docs/performance.md) has runs of full length.

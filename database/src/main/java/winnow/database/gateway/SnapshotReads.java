@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import winnow.database.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.State;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -42,10 +44,10 @@ final class SnapshotReads {
       if (at < newest.oldestSnapshot()) {
         throw tooOld(at, newest.oldestSnapshot());
       }
-      return read(ids, at, located.settled());
+      return read(ids, at, located);
     }
     try {
-      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located.settled());
+      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located);
       for (Stored object : snapshot.objects()) {
         var head =
             new StoreCalls.Head(
@@ -61,30 +63,51 @@ final class SnapshotReads {
     }
   }
 
+  /**
+   * Each copy says what is reclaimed at its own position, so they may be on either side of an
+   * Execute. If one shows a reclaimed object, the leader says which of the others have gone too.
+   */
+  private Api.Snapshot read(long[] ids, long at, NewestPosition.Located located) {
+    List<Stored> objects = askStores(ids, at, located.settled());
+    long gone = objects.stream().filter(object -> object.state() == State.RECLAIMED).count();
+    if (gone > 0 && gone < ids.length) {
+      CommitCalls.Reclaimed since =
+          cluster.askLedger(new CommitCalls.GetReclaimed(located.newest().position(), ids));
+      if (at < since.oldestSnapshot()) {
+        throw tooOld(at, since.oldestSnapshot());
+      }
+      if (!since.known()) {
+        throw new Unavailable("the ledger's leader changed, or the read took too long; try again");
+      }
+      for (int i : since.which()) {
+        objects.set(i, new Stored(ids[i], State.RECLAIMED, 0, new long[0], new byte[0]));
+      }
+    }
+    return new Api.Snapshot(at, objects);
+  }
+
   /** A copy that has each object's last change can answer, however far it is from {@code at}. */
-  private Api.Snapshot read(long[] ids, long at, IntToLongFunction settled) {
+  private List<Stored> askStores(long[] ids, long at, IntToLongFunction settled) {
     int partitions = cluster.topology().partitions();
     // Partitions that need more than an even share of the limit are asked again, one at a time.
     long share = Api.MAX_READ_BYTES / Math.clamp(ids.length, 1, partitions);
     Budget budget = new Budget();
-    return new Api.Snapshot(
-        at,
-        Scatter.ask(
-            loop,
-            partitions,
-            ids,
-            (partition, own, positions) -> {
-              long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
-              LongFunction<StoreCalls.ReadResult> ask =
-                  maxBytes ->
-                      cluster.askCopy(
-                          Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes));
-              StoreCalls.ReadResult result = ask.apply(share);
-              if (result instanceof StoreCalls.TooLarge) {
-                return budget.inTurn(() -> budget.spend(ask.apply(budget.left), at));
-              }
-              return budget.spend(result, at);
-            }));
+    return Scatter.ask(
+        loop,
+        partitions,
+        ids,
+        (partition, own, positions) -> {
+          long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
+          LongFunction<StoreCalls.ReadResult> ask =
+              maxBytes ->
+                  cluster.askCopy(
+                      Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes));
+          StoreCalls.ReadResult result = ask.apply(share);
+          if (result instanceof StoreCalls.TooLarge) {
+            return budget.inTurn(() -> budget.spend(ask.apply(budget.left), at));
+          }
+          return budget.spend(result, at);
+        });
   }
 
   /** Bounds the bytes that one read brings into the gateway. */

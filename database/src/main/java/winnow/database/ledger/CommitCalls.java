@@ -60,6 +60,19 @@ public final class CommitCalls {
    */
   public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
 
+  /**
+   * Asks which of these objects were reclaimed after {@code since}. Older ones may be named too.
+   */
+  public record GetReclaimed(long since, long[] ids) implements Request<Reclaimed> {}
+
+  /**
+   * The answer, as of one committed position.
+   *
+   * @param known false if the leader's memory does not reach back that far
+   * @param which indexes into the ids asked about
+   */
+  public record Reclaimed(boolean known, int[] which, long oldestSnapshot) {}
+
   public record Allocate(long count) implements Request<Allocated> {}
 
   public record Allocated(long first) {}

@@ -77,9 +77,8 @@ public final class Answers {
       throw new Violation(
           WRONG_ANSWER, "a read of " + Arrays.toString(ids) + " shows other objects");
     }
-    snapshot
-        .objects()
-        .forEach(object -> checkObject(object, tid, at == 0 ? asked.seenGone() : tid));
+    long goneBy = Math.max(at == 0 ? asked.seenGone() : tid, newestExecute(snapshot));
+    snapshot.objects().forEach(object -> checkObject(object, tid, goneBy));
     known = Math.max(known, tid);
   }
 
@@ -166,6 +165,18 @@ public final class Answers {
 
   private boolean isCurrent(Asked asked, long tid) {
     return tid >= oracle.window().commitAt(asked.known()) && tid <= oracle.position();
+  }
+
+  /** An answer that shows part of an Execute must show all of it, and of those before it. */
+  private long newestExecute(Api.Snapshot snapshot) {
+    long newest = 0;
+    for (StoreCalls.Stored object : snapshot.objects()) {
+      Life life = graph.find(object.id());
+      if (object.state() == StoreCalls.State.RECLAIMED && life != null && life.isReclaimed()) {
+        newest = Math.max(newest, life.reclaimedAt);
+      }
+    }
+    return newest;
   }
 
   /** An object that was reclaimed by {@code goneBy} must show as such. */

@@ -190,6 +190,7 @@ final class Mutants {
               "sighting_position",
               swap(
                   "database/gateway/Inspector", "Math.min(position, seen.position())", "position")),
+          new Mutant("whole_execute", never("database/gateway/SnapshotReads", "gone > 0")),
           new Mutant(
               "monotonic_clock",
               swap(

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.StoreCalls;
 
 /** A commit lands inside a walk. Each story is told once for every moment of the walk. */
 class RaceStoriesTest {
@@ -70,6 +71,35 @@ class RaceStoriesTest {
     }
 
     assertThat(counts).contains(1, 2);
+  }
+
+  @Test
+  void aReadWhosePartitionsAnswerOnEitherSideOfAnExecuteShowsAllOfItOrNone() {
+    long[] folder = story.folder(8, 16);
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request() instanceof StoreCalls.Read read
+                        && message.reply() == null
+                        && read.partition() % 2 == 0
+                    ? 200
+                    : 0);
+    Set<Long> presentCounts = new TreeSet<>();
+    Runnable read =
+        () ->
+            presentCounts.add(
+                story.client.insist(() -> story.client.read(folder, 0)).objects().stream()
+                    .filter(object -> object.state() == StoreCalls.State.PRESENT)
+                    .count());
+    story.client.loop().repeat(20, () -> story.client.loop().spawn(read));
+
+    story.unlink(ROOT, folder[0]);
+    story.world.runUntil(() -> presentCounts.contains(0L));
+    story.world.runFor(500);
+
+    assertThat(presentCounts).containsExactly(0L, 9L);
   }
 
   /** Members apply entries late, and the named nodes get the log only from followers. */

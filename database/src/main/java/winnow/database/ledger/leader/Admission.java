@@ -3,6 +3,7 @@ package winnow.database.ledger.leader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.CommitCalls.Propose;
 import winnow.database.ledger.CommitCalls.Verdict;
@@ -95,6 +96,15 @@ final class Admission {
     long[] settled = new long[ids.length];
     Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
     return new CommitCalls.Changes(state.newest(), settled, sequencer.newest());
+  }
+
+  /** In a fiber. Its memory includes what is only appended, so it waits for that to commit. */
+  CommitCalls.Reclaimed reclaimed(CommitCalls.GetReclaimed request) {
+    long[] ids = request.ids();
+    boolean known = recent.reachesBackTo(request.since());
+    int[] which = IntStream.range(0, ids.length).filter(i -> recent.wasReclaimed(ids[i])).toArray();
+    sequencer.confirm();
+    return new CommitCalls.Reclaimed(known, which, state.newest().oldestSnapshot());
   }
 
   Verdict propose(Propose proposal) {

@@ -85,6 +85,11 @@ public final class Leader {
         current,
         CommitCalls.GetChanges.class,
         (leader, request) -> leader.confirmed(leader.admission.changes(request.ids())));
+    route(
+        network,
+        current,
+        CommitCalls.GetReclaimed.class,
+        (leader, request) -> leader.admission.reclaimed(request));
     route(network, current, Status.Get.class, (leader, _) -> leader.status());
   }
 

@@ -71,12 +71,16 @@ final class RecentChanges {
     return wasReclaimed(id) ? appended : Math.min(end, Math.max(lastWrite(id), older.after()));
   }
 
+  boolean reachesBackTo(long tid) {
+    return tid >= older.after();
+  }
+
   private long lastWrite(long id) {
     long tid = newer.written().get(id);
     return tid != 0 ? tid : older.written().get(id);
   }
 
-  private boolean wasReclaimed(long id) {
+  boolean wasReclaimed(long id) {
     return newer.reclaimed().contains(id) || older.reclaimed().contains(id);
   }
 }
