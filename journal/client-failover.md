@@ -19,7 +19,7 @@ all 12 nodes in turn under racing transactions, and finds each counted once.
 - gRPC's reconnect backoff grows to 2 minutes. The probe resets it, so a gateway that returns is used within a moment.
 - Each attempt that times out is an HTTP/2 reset, and Armeria closes a connection after 400 in a minute. Under `chaos`, any stall therefore
   failed the connection's other calls too. Gateways now allow 100,000 in 10 s.
-- "Nothing was stored" speaks of one attempt. If an attempt goes unanswered and its repeat gets `NO_SPACE` or `UNAUTHENTICATED`, the first
+- "Nothing was stored" speaks of one attempt. If an attempt goes unanswered and its repeat gets `UNAUTHENTICATED`, the first
   may still commit, so the client reports `UNAVAILABLE`.
 - A request id is remembered for 10 minutes, so the timeout may be at most 8. **Wrong at first:** the deadline was checked before the pause
   between attempts. A machine that ran out of memory froze a client for 3 minutes, which showed that a process could wake from that pause

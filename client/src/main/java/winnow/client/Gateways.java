@@ -194,9 +194,7 @@ final class Gateways {
 
     /** A refusal that is not about a commit's content says nothing of its earlier attempts. */
     private WinnowException verdict(Failure failure) {
-      boolean aboutThisAttempt =
-          failure.getError() == Failure.Error.UNAUTHENTICATED
-              || failure.getError() == Failure.Error.NO_SPACE;
+      boolean aboutThisAttempt = failure.getError() == Failure.Error.UNAUTHENTICATED;
       if (failures > 0 && aboutThisAttempt && request instanceof CommitRequest) {
         return new WinnowException(
             Failure.Error.UNAVAILABLE,

@@ -67,12 +67,6 @@ final class Commits {
                 "this requestId committed at "
                     + reused.tid()
                     + " with other content; give each commit its own");
-        case CommitCalls.NoSpace full ->
-            throw new Refusal(
-                Refusal.Code.NO_SPACE,
-                "the disk of "
-                    + full.node()
-                    + " is full; only commits that detach or empty objects are taken until space is reclaimed or added");
         case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
       }
     }

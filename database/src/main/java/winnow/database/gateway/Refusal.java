@@ -12,7 +12,6 @@ public final class Refusal extends RuntimeException {
     RECLAIMED,
     SNAPSHOT_TOO_OLD,
     TOO_LARGE,
-    NO_SPACE,
     UNAVAILABLE
   }
 

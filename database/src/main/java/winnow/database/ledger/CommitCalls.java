@@ -44,10 +44,8 @@ public final class CommitCalls {
   @Tag(2)
   public record IdReused(long tid) implements Verdict {}
 
+  /** It is not taken now. Another copy of the request may be taken later. */
   @Tag(3)
-  public record NoSpace(String node) implements Verdict {}
-
-  @Tag(4)
   public record Overloaded(String reason) implements Verdict {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */

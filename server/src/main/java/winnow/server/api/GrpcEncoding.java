@@ -126,7 +126,7 @@ record GrpcEncoding() implements Encoding {
       case CONFLICT -> Code.ABORTED;
       case DANGLING_REFERENCE, RECLAIMED -> Code.FAILED_PRECONDITION;
       case SNAPSHOT_TOO_OLD -> Code.OUT_OF_RANGE;
-      case TOO_LARGE, NO_SPACE -> Code.RESOURCE_EXHAUSTED;
+      case TOO_LARGE -> Code.RESOURCE_EXHAUSTED;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> Code.UNAVAILABLE;
     };
   }

@@ -84,7 +84,6 @@ final class Rejection extends RuntimeException {
       case CONFLICT, DANGLING_REFERENCE, RECLAIMED -> HttpStatus.CONFLICT;
       case SNAPSHOT_TOO_OLD -> HttpStatus.GONE;
       case TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
-      case NO_SPACE -> HttpStatus.INSUFFICIENT_STORAGE;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
     };
   }

@@ -133,21 +133,6 @@ class ClientFailoverTest {
   }
 
   @Test
-  void aFullDiskAfterAnUnansweredAttemptLeavesTheOutcomeOpen() throws InterruptedException {
-    first.database.stall();
-    try (WinnowClient client = connect(first.url())) {
-      var commit = client.commitAsync(COMMIT);
-      while (first.database.commits.size() < 2) {
-        first.database.stalledCalls.acquire();
-      }
-      first.database.refusal = new Refusal(Refusal.Code.NO_SPACE, "full");
-      first.database.release();
-
-      assertThatThrownBy(commit::join).cause().hasMessageStartingWith("UNAVAILABLE");
-    }
-  }
-
-  @Test
   void givingUpNamesTheGatewayAndTheCause() {
     first.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
     try (WinnowClient client =

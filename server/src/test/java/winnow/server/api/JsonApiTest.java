@@ -100,8 +100,13 @@ class JsonApiTest {
 
   @ParameterizedTest
   @CsvSource({
-    "INVALID,400", "CONFLICT,409", "DANGLING_REFERENCE,409", "RECLAIMED,409",
-    "SNAPSHOT_TOO_OLD,410", "TOO_LARGE,413", "UNAVAILABLE,503", "NO_SPACE,507"
+    "INVALID,400",
+    "CONFLICT,409",
+    "DANGLING_REFERENCE,409",
+    "RECLAIMED,409",
+    "SNAPSHOT_TOO_OLD,410",
+    "TOO_LARGE,413",
+    "UNAVAILABLE,503"
   })
   void refusalsKeepTheirNameAndIds(Refusal.Code code, int status) {
     gateway.database.refusal = new Refusal(code, "why", 0, 7);

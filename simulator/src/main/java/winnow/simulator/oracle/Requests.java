@@ -91,9 +91,6 @@ final class Requests {
           "request %s committed at %d, and is told %s"
               .formatted(transaction.requestId(), fate.tid, refusal.code()));
     }
-    if (refusal.code() == Refusal.Code.NO_SPACE) {
-      return;
-    }
     fate.refused = true;
     boolean justified =
         refusal.code() == Refusal.Code.INVALID

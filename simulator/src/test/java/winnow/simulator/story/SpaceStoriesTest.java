@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Refusal;
+import winnow.database.gateway.Api;
 import winnow.model.Role;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.workload.Draft;
 import winnow.world.MemoryDisk;
 
 /** Space must come back when nothing else stirs the disk, and when there is hardly any left. */
@@ -44,8 +46,9 @@ class SpaceStoriesTest {
       disk.setTotalBytes(disk.allocatedBytes("") * 100 / 98);
     }
     story.world.runFor(2_000);
-    assertNoSpace(() -> story.folder(1, 100_000));
-    assertNoSpace(() -> story.commit(100_000, draft -> draft.write(folder[1])));
+    long more = story.newId();
+    assertNoSpace(draft -> draft.create(more).link(ROOT, more));
+    assertNoSpace(draft -> draft.write(folder[1]));
     story.commit(0, draft -> draft.write(folder[1]));
 
     story.unlink(ROOT, folder[0]);
@@ -56,10 +59,9 @@ class SpaceStoriesTest {
     assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
   }
 
-  private static void assertNoSpace(Runnable commit) {
-    assertThatThrownBy(commit::run)
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.NO_SPACE));
+  private void assertNoSpace(Consumer<Draft> edit) {
+    Api.Transaction transaction = story.transaction(100_000, edit);
+    assertThatThrownBy(() -> story.tryOnce(transaction)).hasMessageContaining("is full");
   }
 
   /**

@@ -105,10 +105,19 @@ final class Story {
   }
 
   long commit(int bodyBytes, Consumer<Draft> edit) {
+    Api.Transaction transaction = transaction(bodyBytes, edit);
+    return ask(() -> client.commit(transaction));
+  }
+
+  Api.Transaction transaction(int bodyBytes, Consumer<Draft> edit) {
     Draft draft = new Draft(oracle.graph());
     edit.accept(draft);
-    Api.Transaction transaction = draft.finish("request-" + ++requests, () -> body(bodyBytes));
-    return ask(() -> client.commit(transaction));
+    return draft.finish("request-" + ++requests, () -> body(bodyBytes));
+  }
+
+  /** Sends a commit without repeating it. */
+  long tryOnce(Api.Transaction transaction) {
+    return rest.within("an answer", () -> client.commit(transaction));
   }
 
   void order(Order order) {

@@ -127,7 +127,12 @@ final class Admission {
     if (proposal.grows() && !fullNode.isEmpty()) {
       String node = fullNode;
       Verdict verdict = recall(key);
-      return verdict instanceof CommitCalls.NotCommitted ? new CommitCalls.NoSpace(node) : verdict;
+      return verdict instanceof CommitCalls.NotCommitted
+          ? new CommitCalls.Overloaded(
+              "the disk of "
+                  + node
+                  + " is full; only commits that detach or empty objects are taken until space is reclaimed or added")
+          : verdict;
     }
     if (sequencer.overloaded()) {
       return new CommitCalls.Overloaded("the ledger's queue is full");

@@ -132,10 +132,8 @@ final class Outcomes {
         .toList();
   }
 
-  /** A full disk says nothing about the request's other attempts. */
   static boolean leavesOpen(Failure failure) {
-    return failure.getError() == Failure.Error.UNAVAILABLE
-        || failure.getError() == Failure.Error.NO_SPACE;
+    return failure.getError() == Failure.Error.UNAVAILABLE;
   }
 
   private static void settleByReads(List<Request> open, Checker.Source record) {
