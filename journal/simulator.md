@@ -35,13 +35,34 @@ in a fiber that may be held up before any disk access.
 | found | fault |
 | --- | --- |
 | seed 366, and one other of 5,000 | `referrers` labelled a page with an older commit than it showed. The gateway assumed that the leader's state is at least as new as any replica, but a replica that a follower feeds can be ahead of it |
+| seed 2,018, once clients read around each Execute | an object read as reclaimed, and then as present. The same cause: the second read went to a copy at the leader's position, which was before the Execute |
+| 3 of 115,000 seeds; **open** | `NO_SPACE` is not final for a request that was sent twice. The other copy can be validated again and commit, under a new leader that has not heard of the full disk. The Java client reports such a case as `UNAVAILABLE`. A cure must log the refusal, or stop calling it final |
+| 1 of 115,000 seeds; **open** | if the only rebuilt copy of an index partition is lost before the seeding audit, the coordinator retries that audit for ten minutes before it builds again. The status says so, and nothing is deleted |
 | message counts, below | every relay pulled every batch from the leader, and sweeps a second grew with the partitions |
 
-That is far less than we expected. The first 200 seeds, which were the first time that all the parts ran together, were
+That is less than we expected. The first 200 seeds, which were the first time that all the parts ran together, were
 clean. Each part had its own seeded tests on the same world, and the protocol had been through the model. A clean run
 could also mean a blind judge, which is what [the mutants](mutants.md) are for.
 
-## What it missed at first
+## The long run
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `fbc32bd` | from 0, stopped after 70,000 clean ones | 38340 and 43446 (`NO_SPACE`), 63565 (the slow rebuild) |
+| `9a414a8` | 100,000 to 144,999 | 117005 (`NO_SPACE`) |
+| `e721fb9`, later | 200,000 to 204,999 | none |
+
+The first two rows are 115,000 seeds, 18 virtual days and 4.8 billion tasks, with no wrongful deletion and no lost or repeated commit. The
+oracle still fails on the two open faults, so about one seed in 30,000 will. A seed took about 0.2 s of CPU on a busy
+machine. An earlier attempt was stopped after 10,000 seeds, because two failed through a mistake in the oracle: it took a
+client that had seen an Execute to know of the unacknowledged commits before it.
+
+## What it missed
+
+Runs on real processes found two wrong answers that the oracle did not
+look for: one reply that showed part of an Execute's set reclaimed and part present, and `healthy` while a ledger member was
+far behind. The oracle now checks the first, but did not in those 115,000 seeds. It does not check the second.
+
 
 Line coverage (JaCoCo, one batch of under 2,000 seeds) was 93% of the collector, 97% of `replica`, 97% of the audit and
 89% of `database`. Most of the rest was import, export, preview and bad input, which have their own tests. But the lines
