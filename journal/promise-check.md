@@ -1,0 +1,99 @@
+# An independent check of the promises
+
+**Problem.** The simulator's oracle reads the ledger's log, and was written with the protocol in view. It runs on a
+stand-in for Raft, RocksDB and TCP. A fault in those, or a misreading that the oracle shares with the code, would pass.
+So `./winnow chaos` was written from the public documents alone, and sees only what clients see.
+
+## What the documents promise
+
+The five promises, the interface and the manual come to these. Each is a line of the checker's output (`Promise`).
+
+| from | promise | how the record tests it |
+| --- | --- | --- |
+| 1 | Nothing is reclaimed while reachable, or inside its window; a use restarts the window of all below it | each `RECLAIMED`, read or refused, against the clients' clock |
+| 1 | What is not reclaimed can be read with everything below it, from one snapshot | no reply has a present object that refers to a reclaimed one |
+| 1 | A snapshot is readable until a window after it was replaced | each `SNAPSHOT_TOO_OLD` |
+| 2 | A commit that links, writes or checks a reclaimed or uncreated id is refused | commits sent after the id was seen reclaimed. A link that wins a race must keep its target for a window |
+| 3 | Acknowledged commits survive, are atomic, and are read back exactly; refused ones store nothing | each object read, against the commits run in TID order |
+| 3 | The newest state has all that was acknowledged | reads and statuses, against the times of the answers |
+| 3 | TIDs increase in real-time order | sending and answering times |
+| 3 | Versions and checks are current at the commit's TID | the serial run |
+| 3 | A request id commits at most once, with one TID; other content is `INVALID` | twins through two gateways, abandoned attempts, repeats up to 4 minutes later |
+| 3 | An error has the cause that it names | each refusal |
+| 3 | Ids are never handed out twice | all allocations |
+| 3 | Each commit is analysed once: referrers are exact at `analysedTid` | pages, against the graph at that TID |
+| 4 | Reclaimed is for good | later reads |
+| 4 | Nothing is skipped | a last read of every id |
+| 4 | `objectsReclaimed` and `bytesReclaimed` are exact | never ahead of what is due, and equal in the end |
+| 4 | They never go back, nor does `analysedTid` except for a rebuild | four statuses a second |
+| 4 | Audits find nothing | one every 90 s, and one in the end |
+| 5 | Orphans go in 10 minutes, or the status says so | each sight of an overdue orphan. It may not outlast one more window and 30 s of statuses that show no lag |
+| manual | The cluster heals by itself | healthy within 5 minutes of each repair |
+
+Promised, and not checked here: space going back to the file system, the limits, tokens, the JSON mapping, holds and the
+other operators' commands, the Java client, and the last minutes of a request id's ten. Other tests have those. That
+`healthy` is true to its meaning is checked only by its effect on the next fault.
+
+## Decisions
+
+- **Judge afterwards, from a file.** A model inside the clients, as the benchmarks have, must know each outcome before it
+  goes on, and so avoids contention. Here the clients assume nothing, and a record can be checked again. The price is
+  memory and time: 725 MB and about nine minutes for 3.6 million commits on a crowded machine.
+- **No search for a serial order.** TIDs name the order, so the checker replays it and tests it against real time.
+- **Windows without a reachability pass for each commit.** An object's last protected moment is the newest use among all
+  that reach it in the *final* graph, dead objects keeping their last references. If a path had changed since, that
+  change would be a newer use further down it. One flood in order of use gives every window.
+- **Plain gRPC, not the Java client,** which hides its attempts.
+- **Links are cut in a router.** A rule on the sender would fail its calls at once. A namespace between the nodes drops
+  packets in silence, so TCP backs off as it does on a real network. The second finding below depends on that.
+
+## Runs
+
+All on one 32-core machine that builds and other tests kept at a load of 100 to 240, with a 5 s window, two relays and
+`--cut-links`. Each was asked for 4,000 commits/s. **None held that rate**: the clients share the machine, and the figure
+below includes the outages.
+
+| commit | seed | ledger members | under load | commits | rate held | faults | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2201eda | 101 | 3 | 30 min | 3,555,907 | 1,945/s | 50, of all 27 kinds | findings 1 to 5; nothing lost, and nothing reclaimed early |
+| cef5236 | 102 | 5 | 19 min | 1,950,108 | 1,712/s | 27, one of each kind | clean |
+
+In the first, 147,643 requests had an unanswered attempt, and repeats settled all of them. 77,381 commits named an id
+known to be reclaimed, and all were refused. No object was seen reclaimed sooner than 0.26 s after its window, and no
+orphan later than 111 s after it.
+
+**Not made: the run on separate machines.** None could be had on three attempts. So real power loss and clock jumps have
+been tried only in the simulator; `kill -9` keeps the page cache, and does not test fsync.
+
+## Findings
+
+1. **A read was torn across an Execute.** Two replies of 2,001 ids showed an object as present and its children as
+   reclaimed. Each store answered `RECLAIMED` from its own newest position, so partitions on either side of the Execute
+   disagreed. The oracle judged objects one at a time, and missed it. Fixed in bcd178f, with a story and a mutant. A run
+   meets this too seldom to prove the fix, so a throwaway probe had 16 readers poll a dying component of 4,000 objects: 2
+   of 6 components gave a torn reply before, and 0 of 25 after. With 80 objects it had found nothing in 17.
+2. **`healthy` was true while a ledger member was far behind.** No line of the checker failed; the table of costs showed
+   it. Twice a fault on the leader alone stopped commits for 8 s, because a member that had been cut off earlier was still
+   copying. Operators are told to wait for `healthy` before they touch the next member. Fixed in 6864efa.
+3. **Raft took 8 to 10 s to reach a member after a cut had healed,** which looked like TCP backing off on the old stream.
+   It now dials again after 3 s of silence (`SilentLinkTest`).
+4. **In any stall a gateway closed healthy connections.** Each expired call is an HTTP/2 reset, and the server's guard
+   against floods of those allowed 400 a minute. Fixed in ed0db1a.
+5. **A false alarm.** A store with a damaged body logged "restore from an export" while both peers were sound. Probably
+   they had pruned that version; this was not confirmed. Only the wording has changed (3a920d6).
+
+The check had faults of its own:
+
+- `up` restarted a drained collector that the run took to be off. From the eighth minute of the first run, the faults meant
+  for every collector missed that one. Fixed before the second run.
+- It missed two wrong answers that the simulator found. An object could read as present just after it had read as
+  reclaimed (1fe68ba): the checker has that rule, but these clients seldom read again within milliseconds. And a request
+  that was sent twice to a full cluster could be refused, and yet commit: chaos fills no disk.
+
+## Tests that were changed after they failed
+
+| test | verdict |
+| --- | --- |
+| `LedgerTest.aNewLeaderTrustsNoOlderValidation` | Right, and as strict. It had demanded a refusal though nothing had changed, which nothing promises. It now has a conflicting commit before the restart, which only the rule under test can notice |
+| `SpaceStoriesTest.coldScattered…` | The first change was looser: it took the explain history off one side only, and nothing bounded that history. As strict now that both sides leave it out and `RingTest` asserts the bound |
+| The oracle's `Answers` (fbc32bd) | Right. It drops only the inference that whoever saw an object reclaimed must also see earlier commits that nobody was told of. It still catches a reclaimed object that comes back |
