@@ -36,7 +36,7 @@ in a fiber that may be held up before any disk access.
 | --- | --- |
 | seed 366, and one other of 5,000 | `referrers` labelled a page with an older commit than it showed. The gateway assumed that the leader's state is at least as new as any replica, but a replica that a follower feeds can be ahead of it |
 | seed 2,018, once clients read around each Execute | an object read as reclaimed, and then as present. The same cause: the second read went to a copy at the leader's position, which was before the Execute |
-| 3 of 115,000 seeds; **open** | `NO_SPACE` is not final for a request that was sent twice. The other copy can be validated again and commit, under a new leader that has not heard of the full disk. The Java client reports such a case as `UNAVAILABLE`. A cure must log the refusal, or stop calling it final |
+| 3 of 115,000 seeds | `NO_SPACE` was not final for a request that was sent twice. A full disk now answers `UNAVAILABLE`; see [full-disk-error.md](full-disk-error.md) |
 | 1 of 115,000 seeds; **open** | if the only rebuilt copy of an index partition is lost before the seeding audit, the coordinator retries that audit for ten minutes before it builds again. The status says so, and nothing is deleted |
 | message counts, below | every relay pulled every batch from the leader, and sweeps a second grew with the partitions |
 

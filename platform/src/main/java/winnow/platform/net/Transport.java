@@ -11,9 +11,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -67,6 +70,7 @@ public final class Transport implements AutoCloseable {
   private final Routes routes;
   private final Optional<Encryption> encryption;
   private final EventLoopGroup threads;
+  private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final AtomicLong callNumbers = new AtomicLong();
@@ -99,6 +103,8 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    // The port must be free on return, whichever way the threads end.
+    listeners.close().awaitUninterruptibly();
     threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -121,6 +127,7 @@ public final class Transport implements AutoCloseable {
       throw new SetupFailure(
           "cannot listen on " + self + ": " + bound.cause().getMessage(), bound.cause());
     }
+    listeners.add(bound.channel());
   }
 
   private Link link(String address) {
