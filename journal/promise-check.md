@@ -58,6 +58,7 @@ below includes the outages.
 | 2201eda | 101 | 3 | 30 min | 3,555,907 | 1,945/s | 50, of all 27 kinds | findings 1 to 5; nothing lost, and nothing reclaimed early |
 | cef5236 | 102 | 5 | 19 min | 1,950,108 | 1,712/s | 27, one of each kind | clean |
 | bcd178f | 101 again | 3 | 10 min | 1,962,150 | 3,133/s | 25, of 25 kinds | clean. The two stops of finding 2 fell from 8.7 and 7.9 s to 2.8 and 1.3 s, and no connection was closed |
+| 0213ed8 | 103 | 3 | 75 s | 289,553 | 3,872/s | 3, among them the two kinds that the run above did not reach; no relays or cuts | clean. One pause of 3.2 s in commits, around the killing of every collector, is unexplained: there was no election, and the other runs show at most 0.4 s |
 
 In the first, 147,643 requests had an unanswered attempt, and repeats settled all of them. 77,381 commits named an id
 known to be reclaimed, and all were refused. No object was seen reclaimed sooner than 0.26 s after its window, and no
