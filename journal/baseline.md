@@ -34,3 +34,10 @@ is done and checked; the latencies mostly show the queue for a core.
 | index rows read for each object reclaimed | 2.25 | 2.05 |
 
 Every run passed its check against the model, and its audit.
+
+## Timed against it
+
+`e721fb9` and the baseline ran a 3M burst alternately, three times each, on a machine that ran nothing else; the table is
+in [performance.md](../docs/performance.md). Reclaiming is 3.6 times as fast, and time to space fell from 28 s to 22 s.
+Purging did not gain. `editorial` was not compared alternately. On that machine the baseline's p99 with reclaiming paused
+was 34 and 41 ms in two of its three runs, so the seconds above were indeed the shared machine's.
