@@ -70,3 +70,10 @@ so `LateMessageTest` scripts them. `LostDiskTest` runs the main stories on real 
 
 With three members, one dead plus any restart stops commits until the dead one runs again. An empty
 machine at its address is enough, so forced recovery is needed only when two disks are gone.
+
+## A proven majority that cannot elect
+
+A shut member used to wait for a leader whenever a majority was proven. Then the TLS test, in which one member's Raft port
+is unreachable, once found no leader in 90 s. Our reading of the code, not confirmed by a log: that member and one other
+were proven first, could not elect, and the third waited for them for ever. A shut member now compares logs after 5 s
+without a leader, whoever is proven. Comparing was always safe; waiting only spared a running election from the fence.

@@ -32,6 +32,9 @@ public final class RestartRule {
   private static final long VOUCH_TIMEOUT_MS = 3000;
   private static final long COMPLAIN_MS = 10_000;
 
+  /** How long a proven majority gets to elect a leader by itself. Its members may be cut apart. */
+  private static final long ELECTION_PATIENCE_MS = 5_000;
+
   private final Loop loop;
   private final Network network;
   private final String self;
@@ -41,6 +44,7 @@ public final class RestartRule {
   private volatile @Nullable Admission admission;
   private boolean proven;
   private long complainAt;
+  private long leaderlessSince;
 
   /** Counts {@link #forget}, since evidence gathered before a loss says nothing about it. */
   private int life;
@@ -56,6 +60,7 @@ public final class RestartRule {
 
   public void start() {
     complainAt = loop.millis() + COMPLAIN_MS;
+    leaderlessSince = loop.millis();
     network.serve(MemberCalls.Ask.class, _ -> participant.standing(proven));
     network.serve(MemberCalls.Vouch.class, _ -> participant.commitFresh());
     network.serve(
@@ -88,6 +93,7 @@ public final class RestartRule {
   /** The running member has lost part of its log: it is shut again. */
   public void forget() {
     life++;
+    leaderlessSince = loop.millis();
     admission = null;
     proven = false;
   }
@@ -108,6 +114,9 @@ public final class RestartRule {
     }
     Survey survey = Survey.take(network, members, new MemberCalls.Ask());
     Optional<String> leader = survey.leader();
+    if (leader.isPresent()) {
+      leaderlessSince = loop.millis();
+    }
     if (held == null && leader.isPresent()) {
       Place fresh = network.call(leader.get(), new MemberCalls.Vouch(), VOUCH_TIMEOUT_MS).await();
       admit(new Admission(fresh.term(), fresh), survey.epochAbove(), began);
@@ -119,8 +128,8 @@ public final class RestartRule {
   }
 
   /** An admitted member compares again only if the log that set its bar is gone. */
-  private static boolean needsComparison(Survey survey, @Nullable Admission held) {
-    return !survey.hasProvenMajority()
+  private boolean needsComparison(Survey survey, @Nullable Admission held) {
+    return (!survey.hasProvenMajority() || loop.millis() - leaderlessSince > ELECTION_PATIENCE_MS)
         && (held == null || !Places.reaches(survey.newest(), held.bar()));
   }
 
