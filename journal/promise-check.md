@@ -92,6 +92,9 @@ The check had faults of its own:
   reclaimed (1fe68ba): the checker has that rule, but these clients seldom read again within milliseconds. And a request
   that was sent twice to a full cluster could be refused, and yet commit: chaos fills no disk.
 
+The restart rule changed once more after those runs. The same tool, run by the author of that change on `be0996a` with seed 101
+for 100 s, found no broken promise.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
