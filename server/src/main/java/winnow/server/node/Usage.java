@@ -1,9 +1,13 @@
 package winnow.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import winnow.platform.Folders;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -21,6 +25,7 @@ final class Usage {
         () -> {
           set(host.counters().get("process_cpu_ms"), system.getProcessCpuTime() / 1_000_000);
           set(host.counters().get("heap_bytes"), heap.totalMemory() - heap.freeMemory());
+          set(host.counters().get("resident_bytes"), residentBytes());
         });
     loop.repeat(
         2000,
@@ -32,6 +37,17 @@ final class Usage {
           // A folder of very many files is measured less often.
           loop.sleep(100 * Math.min(loop.millis() - start, 600));
         });
+  }
+
+  private static long residentBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void set(LongAdder counter, long value) {

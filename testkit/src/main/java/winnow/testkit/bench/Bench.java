@@ -168,11 +168,7 @@ final class Bench {
   }
 
   void reportMemory(String name) {
-    if (cluster.isLocal()) {
-      report.add(name, "resident %s", Footprint.inMegabytes(Footprint.memory(cluster)));
-    } else {
-      report.add(name, "heap %s", Footprint.inMegabytes(Footprint.heap(cluster)));
-    }
+    report.add(name, "resident %s", Footprint.inMegabytes(Footprint.memory(cluster)));
   }
 
   void finish() {

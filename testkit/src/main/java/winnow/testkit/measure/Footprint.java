@@ -3,6 +3,7 @@ package winnow.testkit.measure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.TreeMap;
@@ -21,23 +22,14 @@ public final class Footprint {
     }
     var bytes = new TreeMap<String, Long>();
     for (TestCluster.Node node : cluster.nodes()) {
-      bytes.merge(node.role(), kibibytes("du", "-sk", node.folder().toString()), Long::sum);
+      bytes.merge(node.role(), du(node.folder()), Long::sum);
     }
     return bytes;
   }
 
   /** The resident memory of each role's largest node. */
   public static Map<String, Long> memory(TestCluster cluster) {
-    var bytes = new TreeMap<String, Long>();
-    for (TestCluster.Node node : cluster.nodes()) {
-      bytes.merge(node.role(), kibibytes("ps", "-o", "rss=", "-p", "" + node.pid()), Math::max);
-    }
-    return bytes;
-  }
-
-  /** The heap in use on each role's fullest node, garbage included. */
-  public static Map<String, Long> heap(TestCluster cluster) {
-    return reported(cluster, "heap_bytes", Math::max);
+    return reported(cluster, "resident_bytes", Math::max);
   }
 
   private static Map<String, Long> reported(
@@ -56,16 +48,18 @@ public final class Footprint {
         + " MB";
   }
 
-  /** du fails whenever a file is deleted under it, and still counts. A dead node has no memory. */
-  private static long kibibytes(String... command) {
+  /** du fails whenever a file is deleted under it, and still counts. */
+  private static long du(Path folder) {
     try {
       Process process =
-          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+          new ProcessBuilder("du", "-sk", folder.toString())
+              .redirectError(ProcessBuilder.Redirect.DISCARD)
+              .start();
       try (var output = new Scanner(process.getInputStream(), StandardCharsets.UTF_8)) {
         return output.hasNextLong() ? output.nextLong() * 1_024 : 0;
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot run " + command[0] + ": " + e, e);
+      throw new UncheckedIOException("cannot run du: " + e, e);
     }
   }
 }
