@@ -29,6 +29,15 @@ public final class Planner {
   private final Roster roster;
   private final Founding founding;
 
+  /**
+   * A topology that a round left as it was, without asking how far any copy is. It stays right
+   * until a node changes, and a round over thousands of nodes would hold up commits for
+   * milliseconds.
+   */
+  private @Nullable Topology settled;
+
+  private boolean askedOfCopies;
+
   public Planner(Roster roster, Founding founding) {
     this.roster = roster;
     this.founding = founding;
@@ -83,6 +92,12 @@ public final class Planner {
             new Node(heartbeat.member(), true, known != null && known.draining()));
       }
     }
+    if (last.equals(settled)
+        && List.copyOf(nodes.values()).equals(last.nodes())
+        && last.nodes().stream().noneMatch(node -> !node.up() && unwanted(node))) {
+      return null;
+    }
+    askedOfCopies = false;
     List<List<String>> stores = place(last, Role.STORE, founding.stores(), nodes.values(), clockMs);
     List<List<String>> collectors =
         place(last, Role.COLLECTOR, founding.collectors(), nodes.values(), clockMs);
@@ -106,7 +121,11 @@ public final class Planner {
             positions(stores, positions),
             positions(collectors, positions));
     Codec<Topology> codec = Codec.of(Topology.class);
-    return Arrays.equals(codec.encode(next), codec.encode(last)) ? null : next;
+    if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
+      return next;
+    }
+    settled = askedOfCopies ? null : last;
+    return null;
   }
 
   private List<List<String>> place(
@@ -129,7 +148,10 @@ public final class Planner {
         new Spread(
             holders.values(),
             partitions,
-            (name, partition) -> roster.caughtUp(name, partition, clockMs));
+            (name, partition) -> {
+              askedOfCopies = true;
+              return roster.caughtUp(name, partition, clockMs);
+            });
     if (!partitions.getFirst().isEmpty()) {
       spread.improve();
     } else if (holders.values().stream().filter(holder -> holder.up && !holder.unwanted).count()

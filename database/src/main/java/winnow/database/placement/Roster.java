@@ -3,10 +3,10 @@ package winnow.database.placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class Roster {
 
   private final Loop loop;
   private final long startMs;
-  private final Map<String, Heard> nodes = new TreeMap<>();
+  private final Map<String, Heard> nodes = new LinkedHashMap<>();
 
   public Roster(Loop loop) {
     this.loop = loop;
@@ -64,10 +64,11 @@ public final class Roster {
   }
 
   public boolean isUp(String name) {
-    return nodes.containsKey(name) && silentMs(name) < DOWN_MS;
+    Heard heard = nodes.get(name);
+    return heard != null && loop.millis() - heard.atMs() < DOWN_MS;
   }
 
-  /** The newest heartbeat of each node that is up, by name. */
+  /** The newest heartbeat of each node that is up. */
   public List<Heartbeat> up() {
     long now = loop.millis();
     return nodes.values().stream()

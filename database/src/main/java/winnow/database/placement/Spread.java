@@ -75,19 +75,29 @@ final class Spread {
     }
     // Lost copies come before evenness.
     for (List<Holder> copies : partitions) {
-      if (copies.size() < COPIES || (copies.size() == COPIES && leastWanted(copies).unwanted)) {
+      if (copies.size() < COPIES
+          || (copies.size() == COPIES && copies.stream().anyMatch(holder -> holder.unwanted))) {
         startMove(copies);
       }
     }
-    int lightest = open.stream().mapToInt(holder -> holder.load).min().orElse(Integer.MAX_VALUE);
+    int lightest = lightestWithRoom();
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Holder> copies = partitions.get(partition);
       if (copies.size() == COPIES
-          && allCaughtUp(partition, copies)
-          && (racks(copies) < COPIES || leastWanted(copies).load - 1 > lightest)) {
+          && (racks(copies) < COPIES || leastWanted(copies).load - 1 > lightest)
+          && allCaughtUp(partition, copies)) {
         startMove(copies);
+        lightest = copies.size() > COPIES ? lightestWithRoom() : lightest;
       }
     }
+  }
+
+  private int lightestWithRoom() {
+    return open.stream()
+        .filter(holder -> holder.arrivals < MAX_ARRIVALS)
+        .mapToInt(holder -> holder.load)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private void followMove(int partition, List<Holder> copies) {
