@@ -3,10 +3,12 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.collector.bootstrap.GraphSender;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
@@ -17,6 +19,7 @@ import winnow.simulator.cluster.Node;
 /** The index is built again from the stores, and finds the garbage that the old one knew of. */
 class RebuildStoriesTest {
   private final Story story = new Story();
+
   private final List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
   private final long[] kept = story.folder(8, 16);
   private final long[] dropped = story.folder(8, 16);
@@ -55,5 +58,52 @@ class RebuildStoriesTest {
 
     assertThat(story.present(kept[0], written)).hasSize(2);
     assertThat(story.present(dropped)).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatIsLostBetweenItsBuildAndItsAuditIsBuiltAgainWithinAMinute() {
+    // With four collectors, some partition has no copy on the first, which coordinates.
+    Story wide = new Story(1, 3, 4);
+    List<Node> others = wide.fleet.nodes(Role.COLLECTOR).subList(1, 4);
+    long[] folder = wide.folder(8, 16);
+    wide.order(new Order.Pause("to keep the garbage"));
+    wide.unlink(ROOT, folder[0]);
+    wide.order(new Order.Rebuild());
+    wide.runUntil(record -> record instanceof Notice.Marker);
+
+    others.forEach(Node::wipe);
+    others.forEach(Node::start);
+    long lostAt = wide.world.millis();
+    wide.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(wide.world.millis() - lostAt).isLessThan(60_000);
+    wide.settle();
+    assertThat(wide.present(folder)).isEmpty();
+  }
+
+  @Test
+  void aSlowBuildIsNotTakenForALostIndex() {
+    List<Long> attempts = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof Notice.Rebuild) {
+            attempts.add(entry.tid());
+          }
+        });
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request().getClass().getEnclosingClass() == GraphSender.class
+                        && message.reply() != null
+                    ? 40_000
+                    : 0);
+
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(story.world.millis()).isGreaterThan(40_000);
+    assertThat(attempts).hasSize(1);
   }
 }

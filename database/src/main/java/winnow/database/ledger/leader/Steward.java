@@ -29,12 +29,14 @@ final class Steward {
   private final Planner planner;
   private Promise<Boolean> placing = Promise.of(true);
   private int checksWithLostIndex;
+  private LedgerState.Rebuild watched;
 
   Steward(Sequencer sequencer, LedgerState state, Roster roster, Founding founding) {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
     planner = new Planner(roster, founding);
+    watched = state.rebuild();
   }
 
   /** In a fiber. */
@@ -83,13 +85,12 @@ final class Steward {
   void watchForLostIndex() {
     OptionalInt lost =
         IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).findFirst();
-    checksWithLostIndex = lost.isPresent() ? checksWithLostIndex + 1 : 0;
     LedgerState.Rebuild rebuild = state.rebuild();
-    // Copies that are being built do not serve either; once built, they may be lost again.
-    if (checksWithLostIndex >= CHECKS_UNTIL_LOST
-        && !state.lastImport().open()
-        && (!rebuild.wanted()
-            || (rebuild.marker() != 0 && state.analysed().position() >= rebuild.marker()))) {
+    // Each attempt gets the full count, since its copies need time to report that they have begun.
+    checksWithLostIndex = lost.isPresent() && rebuild.equals(watched) ? checksWithLostIndex + 1 : 0;
+    watched = rebuild;
+    boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
+    if (checksWithLostIndex >= CHECKS_UNTIL_LOST && !awaitsAttempt && !state.lastImport().open()) {
       checksWithLostIndex = 0;
       sequencer
           .append(
@@ -109,8 +110,15 @@ final class Steward {
             .allMatch(
                 name ->
                     roster.isUp(name)
-                        ? !roster.serves(name, partition)
+                        ? !roster.serves(name, partition) && !isBeingBuilt(name, partition)
                         : roster.silentMs(name) >= Planner.DEAD_MS);
+  }
+
+  /** Such a copy pins the log at the marker, which it has not reached. */
+  private boolean isBeingBuilt(String name, int partition) {
+    Progress progress = roster.progress(name, partition);
+    long marker = state.rebuild().marker();
+    return progress != null && progress.durable() == marker && progress.position() < marker;
   }
 
   /** A node that holds commits and is down to its reserve of disk, or nothing. */
