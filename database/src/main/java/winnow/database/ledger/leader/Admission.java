@@ -39,7 +39,7 @@ final class Admission {
   private String fullNode = "";
   private boolean importing;
 
-  /** Whatever was validated at or before this TID must be validated again. */
+  /** What was validated at or before this TID saw the stores before an import ended. */
   private long staleThrough;
 
   Admission(
@@ -75,9 +75,7 @@ final class Admission {
   /** {@code fullNode} names a node whose disk is full, or is empty. */
   void observe(long storeLagMs, String fullNode) {
     this.storeLagMs = storeLagMs;
-    if (fullNode.isEmpty() && !this.fullNode.isEmpty()) {
-      staleThrough = sequencer.newest();
-    }
+
     this.fullNode = fullNode;
   }
 
@@ -125,14 +123,10 @@ final class Admission {
       return recall(key);
     }
     if (proposal.grows() && !fullNode.isEmpty()) {
-      String node = fullNode;
-      Verdict verdict = recall(key);
-      return verdict instanceof CommitCalls.NotCommitted
-          ? new CommitCalls.Overloaded(
-              "the disk of "
-                  + node
-                  + " is full; only commits that detach or empty objects are taken until space is reclaimed or added")
-          : verdict;
+      return new CommitCalls.Overloaded(
+          "the disk of "
+              + fullNode
+              + " is full; only commits that detach or empty objects are taken until space is reclaimed or added");
     }
     if (sequencer.overloaded()) {
       return new CommitCalls.Overloaded("the ledger's queue is full");
@@ -140,13 +134,11 @@ final class Admission {
     return admit(proposal.commit());
   }
 
-  /** Whether the request has committed, once any copy of it that was admitted has. */
+  /** Whether the request has committed, once every copy that was admitted before this call has. */
   Verdict recall(RequestKey key) {
     RecentRequests.Known known = state.requests().find(key);
     if (known == null) {
-      do {
-        sequencer.confirm();
-      } while (inFlight.containsKey(idOf(key)));
+      sequencer.confirm();
       known = state.requests().find(key);
     }
     if (known == null) {
@@ -163,7 +155,7 @@ final class Admission {
         return false;
       }
     }
-    // A late copy of a proposal that was refused for space must not slip in afterwards.
+
     return proposal.validatedAt() > staleThrough && recent.stillValid(proposal);
   }
 
