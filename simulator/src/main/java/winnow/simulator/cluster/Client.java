@@ -98,7 +98,7 @@ public final class Client {
   public Status status() {
     Answers.Asked asked = answers.ask();
     Status status = call(TIMEOUT_MS, Database::status);
-    answers.status(asked, status);
+    answers.status(asked, status, fleet.quorum().appliedByAll());
     return status;
   }
 

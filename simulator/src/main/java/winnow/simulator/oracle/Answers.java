@@ -30,6 +30,9 @@ public final class Answers {
    */
   public record Asked(long known, long seenGone, long clockMs) {}
 
+  /** A healthy cluster's ledger members are at most this far behind, on the log's clock. */
+  private static final long CAUGHT_UP_MS = 3_000;
+
   private final Oracle oracle;
   private final Graph graph;
   private final NavigableMap<Long, Long> allocated = new TreeMap<>(Map.of(0L, Ids.FIRST));
@@ -110,7 +113,13 @@ public final class Answers {
     }
   }
 
-  public void status(Asked asked, Status status) {
+  /** The slowest ledger member has applied {@code slowestBatches} of the log. */
+  public void status(Asked asked, Status status, int slowestBatches) {
+    long behindMs = asked.clockMs() - oracle.clockMsAfter(slowestBatches);
+    if (status.healthy() && behindMs > CAUGHT_UP_MS) {
+      throw new Violation(
+          WRONG_ANSWER, "the status is healthy, and a ledger member is " + behindMs + " ms behind");
+    }
     Oracle.Total total = new Oracle.Total(status.objectsReclaimed(), status.bytesReclaimed());
     if (!isCurrent(asked, status.tid())
         || status.analysedTid() > oracle.position()

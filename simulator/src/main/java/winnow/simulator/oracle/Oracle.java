@@ -42,6 +42,7 @@ public final class Oracle {
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
   private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
   private final List<Consumer<Entry>> watchers = new ArrayList<>();
+  private final List<Long> clockAfterBatch = new ArrayList<>(List.of(0L));
   private @Nullable Topology topology;
   private List<Write> imported = List.of();
   private boolean importing;
@@ -76,6 +77,7 @@ public final class Oracle {
       watchers.forEach(watcher -> watcher.accept(entry));
       judge(entry.record());
     }
+    clockAfterBatch.add(window.time().clockMs());
   }
 
   public Graph graph() {
@@ -122,6 +124,11 @@ public final class Oracle {
   /** Each total that stood at or after a TID. */
   Collection<Total> totalsSince(long tid) {
     return totals.tailMap(totals.floorKey(tid)).values();
+  }
+
+  /** The log's clock after so many batches. */
+  long clockMsAfter(int batches) {
+    return clockAfterBatch.get(Math.min(batches, clockAfterBatch.size() - 1));
   }
 
   Requests requests() {

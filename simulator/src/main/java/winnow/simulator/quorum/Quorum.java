@@ -57,6 +57,12 @@ public final class Quorum {
     return Optional.ofNullable(leader).map(session -> session.seat().address());
   }
 
+  /** How many of the entries that the witness saw have been applied by every member. */
+  public int appliedByAll() {
+    long slowest = seats.stream().mapToLong(seat -> seat.applied).min().orElseThrow();
+    return (int) log.stream().limit(slowest + 1).filter(slot -> slot.bytes() != null).count();
+  }
+
   public void setDelays(long slowestCommitMs, long slowestFollowerMs) {
     this.slowestCommitMs = slowestCommitMs;
     this.slowestFollowerMs = slowestFollowerMs;

@@ -16,6 +16,9 @@ public final class Seat {
   long deafUntil;
   long votedIn;
 
+  /** The furthest that the member has applied the log, in any of its lives. */
+  long applied = -1;
+
   Seat(Quorum quorum, Machine machine) {
     this.quorum = quorum;
     this.machine = machine;

@@ -126,6 +126,7 @@ final class Session implements Consensus {
   private void resumeAfter(Place place) {
     delivered = place.index();
     known = -1;
+    seat.applied = Math.max(seat.applied, delivered);
     if (delivered > seat.last) {
       seat.first = delivered + 1;
       seat.last = delivered;
@@ -135,6 +136,7 @@ final class Session implements Consensus {
   private void deliver() {
     while (!copying && delivered < known) {
       Quorum.Slot slot = quorum.slot(++delivered);
+      seat.applied = Math.max(seat.applied, delivered);
       if (slot.term() > ledTerm) {
         stopLeading(ledTerm);
       }

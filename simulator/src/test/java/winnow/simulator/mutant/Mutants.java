@@ -199,8 +199,11 @@ final class Mutants {
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
           new Mutant("segment_fsync", drop("database/store/SegmentFiles", "file.sync();")),
           new Mutant(
-              "read_last_write",
-              swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
+              "healthy_ledger",
+              swap(
+                  "database/ledger/leader/StatusReport",
+                  "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
+                  "true")),
           new Mutant(
               "reclaimed_stays_reclaimed",
               swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
