@@ -76,6 +76,11 @@ final class History {
     assertThat(world.runUntil(recovered, 120_000)).as("the cluster recovers").isTrue();
   }
 
+  void awaitCommit() {
+    int before = longest.length;
+    assertThat(world.runUntil(() -> longest.length > before, 120_000)).as("a commit").isTrue();
+  }
+
   private void disturb() {
     bad.removeIf(member -> runs.get(member).proven());
     runs.forEach(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,19 @@ class RestartRuleTest {
   @ValueSource(ints = {3, 5})
   void withoutTheRuleCommitsAreLost(int size) {
     assertThat(failures(size, false)).anyMatch(failure -> failure.contains("is lost"));
+  }
+
+  @Test
+  void aShutMemberJoinsTwoProvenOnesThatCannotReachEachOther() {
+    History history = new History(1, 3, true);
+    history.boot();
+    history.recover();
+
+    history.world.wires().partition(List.of("m0"), List.of("m1"));
+    history.restart("m2", history.run("m2").disk());
+
+    assertThat(history.world.runUntil(history.run("m2")::proven, 30_000)).isTrue();
+    history.awaitCommit();
   }
 
   private static List<String> failures(int size, boolean withRule) {
