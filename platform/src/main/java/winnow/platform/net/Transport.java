@@ -8,15 +8,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -69,8 +63,7 @@ public final class Transport implements AutoCloseable {
   private final Counters counters;
   private final Routes routes;
   private final Optional<Encryption> encryption;
-  private final EventLoopGroup threads;
-  private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final SocketThreads threads;
   private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final AtomicLong callNumbers = new AtomicLong();
@@ -90,7 +83,7 @@ public final class Transport implements AutoCloseable {
     routes = new Routes(self);
     encryption = settings.identity.map(Encryption::new);
     source = address == null ? null : source(address.resolve());
-    threads = new MultiThreadIoEventLoopGroup(threadCount, factory, NioIoHandler.newFactory());
+    threads = new SocketThreads(threadCount, factory);
     if (address != null) {
       listen(new InetSocketAddress(address.resolve(), address.port()));
     }
@@ -103,15 +96,13 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
-    // The port must be free on return, whichever way the threads end.
-    listeners.close().awaitUninterruptibly();
-    threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    threads.close();
   }
 
   private void listen(InetSocketAddress listening) {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(threads)
+            .group(threads.group())
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
@@ -127,7 +118,7 @@ public final class Transport implements AutoCloseable {
       throw new SetupFailure(
           "cannot listen on " + self + ": " + bound.cause().getMessage(), bound.cause());
     }
-    listeners.add(bound.channel());
+    threads.own(bound.channel());
   }
 
   private Link link(String address) {
@@ -154,7 +145,7 @@ public final class Transport implements AutoCloseable {
 
   private void connect(Address peer, Caller caller) {
     new Bootstrap()
-        .group(threads)
+        .group(threads.group())
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(
@@ -181,6 +172,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private void assemble(Channel channel, Connection end) {
+    threads.own(channel);
     channel.config().setRecvByteBufAllocator(READ_BUFFERS);
     channel
         .pipeline()
