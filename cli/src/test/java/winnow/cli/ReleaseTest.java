@@ -74,18 +74,28 @@ class ReleaseTest {
 
   @Test
   void offLoopbackSeparateNodesFormAClusterThatSpeaksOnlyTls() throws Exception {
-    String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
-    assumeTrue(
-        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
-        "this machine allows no network namespaces");
-    Files.copy(CHECKOUT.resolve("cli/src/test/resources/fleet.sh"), folder.resolve("fleet.sh"));
-
-    assertThat(run("sh", "-c", isolated + "--mount-proc bash fleet.sh").succeeded())
+    assertThat(runInOwnNetwork("fleet.sh"))
         .containsSubsequence(
             "\"healthy\":true",
             "\"first\"",
             "no answer without TLS",
             "no answer without the authority");
+  }
+
+  @Test
+  void aFleetRunKillsTheLeaderAndAStorageMachineAndStillPassesItsCheck() throws Exception {
+    assertThat(runInOwnNetwork("fleet-run.sh"))
+        .containsPattern("killing the nodes of 192.0.2.[123]")
+        .contains("killing the nodes of 192.0.2.8", "clean audit", "passed");
+  }
+
+  private static String runInOwnNetwork(String script) throws IOException, InterruptedException {
+    String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
+    assumeTrue(
+        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
+        "this machine allows no network namespaces");
+    Files.copy(CHECKOUT.resolve("cli/src/test/resources").resolve(script), folder.resolve(script));
+    return run("sh", "-c", isolated + "--mount-proc bash " + script).succeeded();
   }
 
   private static Result run(String... command) throws IOException, InterruptedException {
