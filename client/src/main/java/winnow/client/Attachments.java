@@ -105,7 +105,7 @@ public final class Attachments {
       List<Long> ids = manifest.getRefsList().subList(nextChunk, end);
       ByteString bytes = ByteString.EMPTY;
       for (StoredObject chunk :
-          client.read(ReadRequest.newBuilder().addAllIds(ids).build()).getObjectsList()) {
+          client.readLarge(ReadRequest.newBuilder().addAllIds(ids).build()).getObjectsList()) {
         if (chunk.getState() != StoredObject.State.PRESENT) {
           throw new IOException("attachment " + manifest.getId() + " was reclaimed as it was read");
         }

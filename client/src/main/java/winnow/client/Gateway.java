@@ -1,29 +1,27 @@
 package winnow.client;
 
-import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.PipedCall;
+import winnow.v1.PipedReply;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.WinnowGrpc;
@@ -33,44 +31,37 @@ import winnow.v1.WinnowGrpc;
  * a frozen gateway delays the calls that were already on their way, and no later ones.
  */
 final class Gateway {
-  /** How one attempt ended. */
+  /** How one attempt ended. It is told on the network's threads, and must not block. */
   interface Listener<R> {
     void answered(R reply);
 
     void failed(Failure failure, boolean timedOut);
   }
 
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Executor AFTER_PROBE_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Runnable::run);
   private static final long PROBE_TIMEOUT_MS = 2_000;
 
+  // What goes through a pipe. A gateway takes up to 64 KiB, and answers with up to 1 MiB.
+  private static final int MAX_PIPED_BYTES = 60 << 10;
+  private static final int MAX_PIPED_IDS = 64;
+
   private final URI url;
-  private final String authorization;
-  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final List<Connection> connections;
   private final AtomicInteger turn = new AtomicInteger();
   private final AtomicBoolean suspect = new AtomicBoolean();
 
   Gateway(URI url, WinnowClient.Builder settings) {
     this.url = url;
-    this.authorization = "Bearer " + settings.token;
     boolean secure = url.getScheme().equals("https");
     ChannelCredentials credentials =
         secure ? tls(settings.trustedCertificates) : InsecureChannelCredentials.create();
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-    for (int i = 0; i < settings.connectionsPerGateway; i++) {
-      ManagedChannelBuilder<?> channel =
-          Grpc.newChannelBuilder("dns:///" + url.getHost() + ":" + port, credentials)
-              .disableRetry()
-              .maxInboundMessageSize(Integer.MAX_VALUE)
-              .keepAliveTime(10, TimeUnit.SECONDS)
-              .keepAliveTimeout(10, TimeUnit.SECONDS);
-      if (settings.directCallbacks) {
-        channel.directExecutor();
-      }
-      channels.add(channel.build());
-    }
+    String target = "dns:///" + url.getHost() + ":" + port;
+    connections =
+        Stream.generate(() -> new Connection(target, credentials, settings))
+            .limit(settings.connectionsPerGateway)
+            .toList();
   }
 
   URI url() {
@@ -81,38 +72,87 @@ final class Gateway {
     return suspect.get();
   }
 
+  /** Sends a call on a stream of its own. */
   <Q, R> void send(MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
-    ManagedChannel channel = channels.get(Math.floorMod(turn.getAndIncrement(), channels.size()));
-    ClientCall<Q, R> call =
-        channel.newCall(
-            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS));
-    Metadata headers = new Metadata();
-    headers.put(AUTHORIZATION, authorization);
-    call.start(new Attempt<>(listener), headers);
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
+    next().send(method, request, timeoutMs, watched(listener::answered, listener));
+  }
+
+  void read(ReadRequest request, long timeoutMs, Listener<ReadReply> listener) {
+    Runnable alone = () -> send(WinnowGrpc.getReadMethod(), request, timeoutMs, listener);
+    Consumer<PipedReply> onReply =
+        reply -> {
+          if (reply.getAskAlone()) {
+            alone.run();
+          } else {
+            listener.answered(reply.getRead());
+          }
+        };
+    if (request.getIdsCount() > MAX_PIPED_IDS
+        || !pipe(PipedCall.newBuilder().setRead(request), timeoutMs, watched(onReply, listener))) {
+      alone.run();
+    }
+  }
+
+  void commit(CommitRequest request, long timeoutMs, Listener<CommitReply> listener) {
+    Listener<PipedReply> piped = watched(reply -> listener.answered(reply.getCommit()), listener);
+    if (request.getSerializedSize() > MAX_PIPED_BYTES
+        || !pipe(PipedCall.newBuilder().setCommit(request), timeoutMs, piped)) {
+      send(WinnowGrpc.getCommitMethod(), request, timeoutMs, listener);
+    }
   }
 
   void close() {
-    channels.forEach(ManagedChannel::shutdownNow);
+    connections.forEach(Connection::close);
   }
 
-  /** An empty read shows that the gateway runs and reaches the ledger, and costs it little. */
+  private boolean pipe(PipedCall.Builder call, long timeoutMs, Listener<PipedReply> listener) {
+    Connection connection = next();
+    boolean fits = connection.canPipe(timeoutMs);
+    if (fits) {
+      connection.pipe(call, timeoutMs, listener);
+    }
+    return fits;
+  }
+
+  private Connection next() {
+    return connections.get(Math.floorMod(turn.getAndIncrement(), connections.size()));
+  }
+
+  private <R> Listener<R> watched(Consumer<R> onReply, Listener<?> onFailure) {
+    return new Listener<>() {
+      @Override
+      public void answered(R reply) {
+        onReply.accept(reply);
+      }
+
+      @Override
+      public void failed(Failure failure, boolean timedOut) {
+        if (failure.getError() == Failure.Error.UNAVAILABLE && suspect.compareAndSet(false, true)) {
+          AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
+        }
+        onFailure.failed(failure, timedOut);
+      }
+    };
+  }
+
+  /**
+   * An empty read shows that the gateway runs and reaches the ledger, and costs it little. The
+   * other connections are dialled only once it has been answered.
+   */
   private void probe() {
-    if (channels.get(0).isShutdown()) {
+    Connection first = connections.get(0);
+    if (first.isClosed()) {
       return;
     }
-    // gRPC would otherwise wait up to two minutes before it tries a refused address again.
-    channels.forEach(ManagedChannel::resetConnectBackoff);
-    send(
+    first.redial();
+    first.send(
         WinnowGrpc.getReadMethod(),
         ReadRequest.getDefaultInstance(),
         PROBE_TIMEOUT_MS,
         new Listener<>() {
           @Override
           public void answered(ReadReply reply) {
-            suspect.set(false);
+            trust();
           }
 
           @Override
@@ -120,10 +160,15 @@ final class Gateway {
             if (failure.getError() == Failure.Error.UNAVAILABLE) {
               AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
             } else {
-              suspect.set(false);
+              trust();
             }
           }
         });
+  }
+
+  private void trust() {
+    connections.forEach(Connection::redial);
+    suspect.set(false);
   }
 
   private static ChannelCredentials tls(@Nullable Path trusted) {
@@ -132,33 +177,6 @@ final class Gateway {
       return (trusted == null ? tls : tls.trustManager(trusted.toFile())).build();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the certificates in " + trusted, e);
-    }
-  }
-
-  private final class Attempt<R> extends ClientCall.Listener<R> {
-    private final Listener<R> listener;
-    private @Nullable R reply;
-
-    Attempt(Listener<R> listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    public void onMessage(R message) {
-      reply = message;
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      if (status.isOk() && reply != null) {
-        listener.answered(reply);
-        return;
-      }
-      Failure failure = WinnowException.failureOf(status, trailers);
-      if (failure.getError() == Failure.Error.UNAVAILABLE && suspect.compareAndSet(false, true)) {
-        AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
-      }
-      listener.failed(failure, status.getCode() == Status.Code.DEADLINE_EXCEEDED);
     }
   }
 }

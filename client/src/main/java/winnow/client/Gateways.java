@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,7 +19,6 @@ import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
-import winnow.v1.WinnowGrpc;
 
 /** Spreads calls over the gateways, and repeats each unchanged until it has a verdict. */
 final class Gateways {
@@ -28,7 +29,22 @@ final class Gateways {
 
   private static final int READS_REMEMBERED = 8_191;
 
+  /** Where futures complete by default, so that a callback may block. */
+  private static final Executor CALLBACK_THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "winnow-callback");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** How one attempt is sent. */
+  private interface Method<Q, R> {
+    void send(Gateway gateway, Q request, long timeoutMs, Gateway.Listener<R> listener);
+  }
+
   private final List<Gateway> gateways;
+  private final Executor callbacks;
   private final Duration timeout;
   private final Duration attemptTimeout;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
@@ -40,12 +56,13 @@ final class Gateways {
 
   Gateways(WinnowClient.Builder settings) {
     this.gateways = settings.gateways.stream().map(url -> new Gateway(url, settings)).toList();
+    this.callbacks = settings.directCallbacks ? Runnable::run : CALLBACK_THREADS;
     this.timeout = settings.timeout;
     this.attemptTimeout = settings.attemptTimeout;
   }
 
   <Q extends Message, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
-    return call(method, request, turn.getAndIncrement());
+    return call(alone(method), request, turn.getAndIncrement());
   }
 
   CompletableFuture<ReadReply> read(ReadRequest request) {
@@ -53,7 +70,7 @@ final class Gateways {
     for (int i = 0; i < request.getIdsCount(); i++) {
       readAt.setOpaque(slot(request.getIds(i)), first);
     }
-    return call(WinnowGrpc.getReadMethod(), request, first);
+    return call(Gateway::read, request, first);
   }
 
   /** Tries first where the objects were read: that gateway can validate without asking a store. */
@@ -65,7 +82,12 @@ final class Gateways {
             .map(write -> readAt.getAndSet(slot(write.getId()), 0))
             .filter(read -> read != 0)
             .orElseGet(turn::getAndIncrement);
-    return call(WinnowGrpc.getCommitMethod(), request, first);
+    return call(Gateway::commit, request, first);
+  }
+
+  private static <Q, R> Method<Q, R> alone(MethodDescriptor<Q, R> method) {
+    return (gateway, request, timeoutMs, listener) ->
+        gateway.send(method, request, timeoutMs, listener);
   }
 
   private static int slot(long id) {
@@ -73,7 +95,7 @@ final class Gateways {
   }
 
   private <Q extends Message, R> CompletableFuture<R> call(
-      MethodDescriptor<Q, R> method, Q request, int first) {
+      Method<Q, R> method, Q request, int first) {
     long attemptMs = attemptTimeout.toMillis() + request.getSerializedSize() / BYTES_PER_MS;
     return new Call<>(method, request, first, attemptMs, Duration.ZERO).start();
   }
@@ -81,7 +103,7 @@ final class Gateways {
   /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
   <Q extends Message, R> CompletableFuture<R> callSlow(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    return new Call<>(method, request, turn.getAndIncrement(), patience.toMillis(), patience)
+    return new Call<>(alone(method), request, turn.getAndIncrement(), patience.toMillis(), patience)
         .start();
   }
 
@@ -123,7 +145,7 @@ final class Gateways {
 
   /** One request's attempts, which run one at a time. */
   private final class Call<Q, R> implements Gateway.Listener<R> {
-    private final MethodDescriptor<Q, R> method;
+    private final Method<Q, R> method;
     private final Q request;
     private final long patienceMs;
     private final long startNanos = System.nanoTime();
@@ -133,7 +155,7 @@ final class Gateways {
     private String cause = "";
     private int current;
 
-    Call(MethodDescriptor<Q, R> method, Q request, int first, long attemptMs, Duration patience) {
+    Call(Method<Q, R> method, Q request, int first, long attemptMs, Duration patience) {
       this.current = first;
       this.method = method;
       this.request = request;
@@ -153,18 +175,18 @@ final class Gateways {
       current = pick(current + 1);
       long allowedMs = Math.max(1, Math.min(attemptMs, remainingMs() + patienceMs));
       // A caller that is itself a gRPC handler must not lend its deadline to our retries.
-      Context.ROOT.run(() -> gateways.get(current).send(method, request, allowedMs, this));
+      Context.ROOT.run(() -> method.send(gateways.get(current), request, allowedMs, this));
     }
 
     @Override
     public void answered(R reply) {
-      result.complete(reply);
+      callbacks.execute(() -> result.complete(reply));
     }
 
     @Override
     public void failed(Failure failure, boolean timedOut) {
       if (failure.getError() != Failure.Error.UNAVAILABLE) {
-        result.completeExceptionally(verdict(failure));
+        fail(verdict(failure));
         return;
       }
       failures++;
@@ -205,7 +227,11 @@ final class Gateways {
     }
 
     private void giveUp(String reason) {
-      result.completeExceptionally(new WinnowException(Failure.Error.UNAVAILABLE, reason));
+      fail(new WinnowException(Failure.Error.UNAVAILABLE, reason));
+    }
+
+    private void fail(WinnowException failure) {
+      callbacks.execute(() -> result.completeExceptionally(failure));
     }
 
     private long remainingMs() {

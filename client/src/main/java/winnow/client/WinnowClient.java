@@ -86,6 +86,11 @@ public final class WinnowClient implements AutoCloseable {
     return Gateways.await(readAsync(request));
   }
 
+  /** For objects that are known to be too large for a pipe. */
+  ReadReply readLarge(ReadRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getReadMethod(), request));
+  }
+
   /** The newest state of one object. */
   public StoredObject read(long id) {
     return read(ReadRequest.newBuilder().addIds(id).build()).getObjects(0);

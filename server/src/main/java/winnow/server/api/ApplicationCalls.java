@@ -72,7 +72,7 @@ final class ApplicationCalls {
             first -> IdsReply.newBuilder().setFirst(first).setCount(request.getCount()).build());
   }
 
-  private CompletableFuture<ReadReply> read(ReadRequest request) {
+  CompletableFuture<ReadReply> read(ReadRequest request) {
     long[] ids = array(request.getIdsCount(), request::getIds);
     long at = request.getAt();
     return lanes
@@ -80,7 +80,7 @@ final class ApplicationCalls {
         .thenCompose(snapshot -> bulk.convert(workToConvert(snapshot), () -> reply(snapshot)));
   }
 
-  private CompletableFuture<CommitReply> commit(CommitRequest request) {
+  CompletableFuture<CommitReply> commit(CommitRequest request) {
     List<Api.Put> puts = new ArrayList<>(request.getWritesCount());
     for (Write write : request.getWritesList()) {
       puts.add(

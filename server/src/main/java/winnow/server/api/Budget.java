@@ -11,9 +11,13 @@ final class Budget {
   /** Past this, a message is bulky: it stays off the event loops and out of the reserve. */
   static final int BULKY_BYTES = 64 << 10;
 
+  /** Two for each connection: a client opens the next before the last has ended. */
+  private static final int MAX_PIPES = 40_000;
+
   private final int maxCalls;
   private final long maxBytes;
   private final AtomicInteger calls = new AtomicInteger();
+  private final AtomicInteger pipes = new AtomicInteger();
   private final AtomicLong bytes = new AtomicLong();
 
   Budget(int maxCalls, long maxBytes) {
@@ -28,11 +32,20 @@ final class Budget {
 
   /** Admits a call, which must close its share. */
   Share admit() {
-    if (calls.incrementAndGet() > maxCalls) {
-      calls.decrementAndGet();
-      throw Rejection.unavailable("the gateway is overloaded, with %,d calls".formatted(maxCalls));
+    return admit(calls, maxCalls, "calls");
+  }
+
+  /** The same for a pipe, whose calls are admitted one by one. */
+  Share admitPipe() {
+    return admit(pipes, MAX_PIPES, "pipes");
+  }
+
+  private Share admit(AtomicInteger open, int most, String what) {
+    if (open.incrementAndGet() > most) {
+      open.decrementAndGet();
+      throw Rejection.unavailable("the gateway is overloaded, with %,d %s".formatted(most, what));
     }
-    return new Share();
+    return new Share(open);
   }
 
   int calls() {
@@ -45,7 +58,12 @@ final class Budget {
 
   /** What one call holds. Its steps run one after another. */
   final class Share {
+    private final AtomicInteger open;
     private long held;
+
+    private Share(AtomicInteger open) {
+      this.open = open;
+    }
 
     /** The last quarter is reserved for small calls, so that uploads cannot crowd them out. */
     void take(long more) {
@@ -64,7 +82,7 @@ final class Budget {
 
     void close() {
       giveBack();
-      calls.decrementAndGet();
+      open.decrementAndGet();
     }
   }
 }

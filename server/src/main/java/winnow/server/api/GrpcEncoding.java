@@ -29,15 +29,15 @@ record GrpcEncoding() implements Encoding {
   static final String CONTENT_TYPE = "application/grpc";
 
   /** One byte that says "compressed", and four of length. */
-  private static final int PREFIX = 5;
+  static final int PREFIX = 5;
 
   // Stock clients accept 8 KiB of trailers.
   private static final int MAX_FAILURE_IDS = 256;
   private static final int MAX_FAILURE_CHARS = 300;
 
-  private static final ResponseHeaders HEADERS =
+  static final ResponseHeaders HEADERS =
       ResponseHeaders.of(HttpStatus.OK, HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
-  private static final HttpHeaders SUCCESS = HttpHeaders.of(GrpcHeaderNames.GRPC_STATUS, "0");
+  static final HttpHeaders SUCCESS = HttpHeaders.of(GrpcHeaderNames.GRPC_STATUS, "0");
 
   @Override
   public int maxRequestBytes() {
@@ -70,36 +70,45 @@ record GrpcEncoding() implements Encoding {
 
   @Override
   public HttpResponse reply(Message reply) {
-    int length = reply.getSerializedSize();
-    byte[] frame = new byte[PREFIX + length];
-    ByteBuffer.wrap(frame).putInt(1, length);
-    try {
-      reply.writeTo(CodedOutputStream.newInstance(frame, PREFIX, length));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return HttpResponse.of(HEADERS, HttpData.wrap(frame), SUCCESS);
+    return HttpResponse.of(HEADERS, HttpData.wrap(frame(reply)), SUCCESS);
   }
 
   @Override
   public HttpResponse refuse(Rejection rejection) {
+    return HttpResponse.of(HEADERS.toBuilder().add(trailers(rejection)).endOfStream(true).build());
+  }
+
+  static byte[] frame(Message message) {
+    int length = message.getSerializedSize();
+    byte[] frame = new byte[PREFIX + length];
+    ByteBuffer.wrap(frame).putInt(1, length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(frame, PREFIX, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return frame;
+  }
+
+  static HttpHeaders trailers(Rejection rejection) {
+    Failure brief = briefly(rejection);
+    return HttpHeaders.builder()
+        .addInt(GrpcHeaderNames.GRPC_STATUS, codeOf(rejection).value())
+        .add(
+            GrpcHeaderNames.GRPC_MESSAGE,
+            StatusMessageEscaper.escape(brief.getError() + ": " + brief.getMessage()))
+        .add("winnow-failure-bin", Base64.getEncoder().encodeToString(brief.toByteArray()))
+        .build();
+  }
+
+  static Failure briefly(Rejection rejection) {
     Failure whole = rejection.failure();
     String message = whole.getMessage();
-    Failure brief =
-        Failure.newBuilder()
-            .setError(whole.getError())
-            .setMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_CHARS)))
-            .addAllIds(whole.getIdsList().stream().limit(MAX_FAILURE_IDS).toList())
-            .build();
-    return HttpResponse.of(
-        HEADERS.toBuilder()
-            .addInt(GrpcHeaderNames.GRPC_STATUS, codeOf(rejection).value())
-            .add(
-                GrpcHeaderNames.GRPC_MESSAGE,
-                StatusMessageEscaper.escape(brief.getError() + ": " + brief.getMessage()))
-            .add("winnow-failure-bin", Base64.getEncoder().encodeToString(brief.toByteArray()))
-            .endOfStream(true)
-            .build());
+    return Failure.newBuilder()
+        .setError(whole.getError())
+        .setMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_CHARS)))
+        .addAllIds(whole.getIdsList().stream().limit(MAX_FAILURE_IDS).toList())
+        .build();
   }
 
   private static void countMessages(CodedInputStream in, Message prototype) throws IOException {

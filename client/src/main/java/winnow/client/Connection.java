@@ -1,0 +1,105 @@
+package winnow.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import winnow.v1.PipedCall;
+import winnow.v1.PipedReply;
+
+/** One connection to a gateway, which opens on first use and again after it is lost. */
+final class Connection {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final ManagedChannel channel;
+  private final String token;
+  private final long attemptMs;
+  private @Nullable Pipe pipe;
+
+  Connection(String target, ChannelCredentials credentials, WinnowClient.Builder settings) {
+    token = settings.token;
+    attemptMs = settings.attemptTimeout.toMillis();
+    channel =
+        Grpc.newChannelBuilder(target, credentials)
+            .directExecutor()
+            .disableRetry()
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .keepAliveTime(10, TimeUnit.SECONDS)
+            .keepAliveTimeout(10, TimeUnit.SECONDS)
+            .build();
+  }
+
+  /** Sends a call on a stream of its own. */
+  <Q, R> void send(
+      MethodDescriptor<Q, R> method, Q request, long timeoutMs, Gateway.Listener<R> listener) {
+    ClientCall<Q, R> call =
+        channel.newCall(
+            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS));
+    call.start(new Alone<>(listener), headers());
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  boolean canPipe(long timeoutMs) {
+    return timeoutMs >= attemptMs && timeoutMs <= Pipe.MAX_TIMEOUT_MS;
+  }
+
+  synchronized void pipe(
+      PipedCall.Builder call, long timeoutMs, Gateway.Listener<PipedReply> listener) {
+    while (pipe == null || !pipe.offer(call, timeoutMs, listener)) {
+      pipe = new Pipe(channel, headers(), attemptMs);
+    }
+  }
+
+  /** gRPC would otherwise wait up to two minutes before it tries a refused address again. */
+  void redial() {
+    channel.resetConnectBackoff();
+  }
+
+  boolean isClosed() {
+    return channel.isShutdown();
+  }
+
+  void close() {
+    channel.shutdownNow();
+  }
+
+  private Metadata headers() {
+    Metadata headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + token);
+    return headers;
+  }
+
+  private static final class Alone<R> extends ClientCall.Listener<R> {
+    private final Gateway.Listener<R> listener;
+    private @Nullable R reply;
+
+    Alone(Gateway.Listener<R> listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void onMessage(R message) {
+      reply = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (status.isOk() && reply != null) {
+        listener.answered(reply);
+      } else {
+        listener.failed(
+            WinnowException.failureOf(status, trailers),
+            status.getCode() == Status.Code.DEADLINE_EXCEEDED);
+      }
+    }
+  }
+}
