@@ -13,7 +13,7 @@ import winnow.model.Role;
 /** The command line of a node's JVM, and how to find the process again. */
 public final class NodeJvm {
   private static final int CROWDED_NODES_A_CORE = 3;
-  private static final int LARGEST_FIRST_HEAP_MIB = 128;
+  private static final int LARGEST_FIRST_HEAP_MIB = 512;
 
   private NodeJvm() {}
 
@@ -70,6 +70,12 @@ public final class NodeJvm {
         "-XX:ZCollectionIntervalMinor=2",
         "-XX:ZCollectionIntervalMajor=20",
         "-XX:ZUncommitDelay=20",
+        // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
+        "-XX:+UseTransparentHugePages",
+        "-Xlog:pagesize=off",
+        // Each of the two Nettys would take a stack trace for one buffer in 128.
+        "-Dio.netty.leakDetection.level=disabled",
+        "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + share.cores(),
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ErrorFile=" + settings.log() + ".crash",
