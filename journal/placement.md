@@ -17,3 +17,9 @@ recovery.
 copy of even and no two copies on a rack (`PlannerTest`).
 
 **Limit.** It counts copies, not bytes or load. That holds up only because blocks hash evenly.
+
+**It cost the leader more than we thought.** Message counts had said that the leader's work did not grow with the fleet. Timing its
+loop in the seeded world said otherwise: at 4,000 commits/s it was busy for 563 ms in 2 s with 128 storage nodes, and 863 ms with
+1,940, of which 487 ms were tasks of about 15 ms, each of which holds up every commit. They were these rounds. A round that
+changes nothing, and asks about no copy's progress, now stands until a node changes; and the roster is a hash table. The large
+fleet then took 497 ms. These are single runs on a crowded machine, with Raft and sockets left out.
