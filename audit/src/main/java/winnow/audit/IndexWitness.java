@@ -61,7 +61,7 @@ public final class IndexWitness {
             row -> {
               if (!row.reclaimed()) {
                 sums.rows += Hashes.row(row.id(), row.size(), row.referents());
-                sums.edges += sum(row.referrers(), row.id());
+                row.referrers().forEach(referrer -> sums.edges += Hashes.edge(referrer, row.id()));
                 return;
               }
               for (long target : row.referents()) {
@@ -82,27 +82,24 @@ public final class IndexWitness {
         request.marker(),
         view -> {
           IdSet found = new IdSet();
-          long edges = 0;
+          long[] edges = {0};
           for (long target :
               request
                   .targets()
                   .without(checkpoint.reclaimed().among(request.targets()))
                   .toArray()) {
             for (IndexView.Row row : view.scan(target, 1)) {
-              IdSet dead = row.referrers().and(request.referrers());
-              if (row.id() == target && !dead.isEmpty()) {
-                found.add(target);
-                edges += sum(dead, target);
-              }
+              row.referrers()
+                  .forEach(
+                      referrer -> {
+                        if (row.id() == target && request.referrers().contains(referrer)) {
+                          found.add(target);
+                          edges[0] += Hashes.edge(referrer, target);
+                        }
+                      });
             }
           }
-          return new Calls.FoundUnreleased(found, edges);
+          return new Calls.FoundUnreleased(found, edges[0]);
         });
-  }
-
-  private static long sum(IdSet referrers, long id) {
-    long[] sum = {0};
-    referrers.forEach(referrer -> sum[0] += Hashes.edge(referrer, id));
-    return sum[0];
   }
 }

@@ -178,9 +178,9 @@ final class Scene {
           assertThat(graph.has(row.id())).as("%d is purged", row.id()).isTrue();
           assertThat(row.referents())
               .isEqualTo(ReferenceDiff.referents(row.id(), graph.refs(row.id())));
-          assertThat(row.referrers())
-              .as("referrers of %d", row.id())
-              .isEqualTo(referrers.get(row.id()));
+          IdSet listed = new IdSet();
+          row.referrers().forEach(listed::add);
+          assertThat(listed).as("referrers of %d", row.id()).isEqualTo(referrers.get(row.id()));
           rows.add(row.id());
         }
       }

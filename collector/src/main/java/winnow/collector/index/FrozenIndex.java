@@ -1,7 +1,6 @@
 package winnow.collector.index;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.view.IndexView;
@@ -28,8 +27,7 @@ public final class FrozenIndex implements IndexView {
     List<IndexView.Row> found = new ArrayList<>();
     for (var row : RowTable.scan(stored, from, limit)) {
       long id = row.id();
-      IdSet in = new IdSet();
-      referrers.forEachPage(id, row.referrers(), page -> Arrays.stream(page).forEach(in::add));
+      Referrers in = visitor -> referrers.forEach(id, row.referrers(), visitor);
       long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
       found.add(new IndexView.Row(id, reclaimed.contains(id), row.size(), out, in));
     }

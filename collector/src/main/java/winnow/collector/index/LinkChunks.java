@@ -3,6 +3,7 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.runtime.KeyValueReader;
@@ -60,6 +61,17 @@ public final class LinkChunks {
       }
       from = page[page.length - 1] + 1;
     }
+  }
+
+  void forEach(long owner, Links links, LongConsumer visitor) {
+    forEachPage(
+        owner,
+        links,
+        page -> {
+          for (long id : page) {
+            visitor.accept(id);
+          }
+        });
   }
 
   boolean contains(long owner, Links links, long id) {

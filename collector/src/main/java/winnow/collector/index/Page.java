@@ -6,8 +6,11 @@ import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
- * The stored form of the rows of consecutive ids: a base TID, then for each id its row's length and
- * bytes. An absent row has length 0. A page's bytes never change.
+ * The rows of consecutive ids, open for reading and changing. Each costs the same however many of
+ * the others are used, so work on a whole page copies it once.
+ *
+ * <p>It is stored as a base TID, then for each id its row's length and bytes. An absent row has
+ * length 0.
  */
 final class Page {
   static final int ID_BITS = 5;
@@ -16,7 +19,32 @@ final class Page {
   /** Stands for a page that is not stored. */
   static final byte[] EMPTY = new byte[Long.BYTES + SLOTS];
 
-  private Page() {}
+  private static final byte[] ABSENT = {0};
+
+  private final long number;
+  private final byte[] stored;
+
+  /** Where each slot starts in {@code stored}, and where the last one ends. */
+  private final int[] starts = new int[SLOTS + 1];
+
+  /** The slots that have been set, each with its length in front; null for the others. */
+  private final byte[][] replaced = new byte[SLOTS][];
+
+  private long baseTid;
+  private boolean changed;
+
+  Page(long number, byte[] stored) {
+    this.number = number;
+    this.stored = stored;
+    baseTid = ByteBuffer.wrap(stored).getLong();
+    Decoder in = new Decoder(stored);
+    in.skip(Long.BYTES);
+    starts[0] = Long.BYTES;
+    for (int slot = 1; slot <= SLOTS; slot++) {
+      in.skip(in.count());
+      starts[slot] = stored.length - in.remaining();
+    }
+  }
 
   static long numberOf(long id) {
     return id >>> ID_BITS;
@@ -26,37 +54,59 @@ final class Page {
     return page.length == EMPTY.length;
   }
 
-  static @Nullable Row row(byte[] page, long id) {
-    Decoder in = at(page, id);
-    return in.count() == 0 ? null : Row.decode(id, in, baseTid(page));
+  long number() {
+    return number;
   }
 
-  /** A page with this row in the id's place; with none if it is null. */
-  static byte[] with(byte[] page, long id, @Nullable Row row) {
-    long baseTid = isEmpty(page) && row != null ? row.used() : baseTid(page);
-    byte[] slot = new Encoder(64).bytes(row == null ? new byte[0] : row.encode(baseTid)).toArray();
-    Decoder in = at(page, id);
-    int from = page.length - in.remaining();
-    in.skip(in.count());
-    int after = in.remaining();
-    return ByteBuffer.allocate(from + slot.length + after)
-        .putLong(baseTid)
-        .put(page, Long.BYTES, from - Long.BYTES)
-        .put(slot)
-        .put(page, page.length - after, after)
-        .array();
+  boolean isChanged() {
+    return changed;
   }
 
-  private static long baseTid(byte[] page) {
-    return ByteBuffer.wrap(page).getLong(0);
+  @Nullable Row row(long id) {
+    byte[] slot = replaced[slotOf(id)];
+    Decoder in = new Decoder(slot == null ? stored : slot);
+    in.skip(slot == null ? starts[slotOf(id)] : 0);
+    return in.count() == 0 ? null : Row.decode(id, in, baseTid);
   }
 
-  private static Decoder at(byte[] page, long id) {
-    Decoder in = new Decoder(page);
-    in.skip(Long.BYTES);
-    for (long before = id & (SLOTS - 1); before > 0; before--) {
-      in.skip(in.count());
+  void put(Row row) {
+    if (!changed && isEmpty(stored)) {
+      baseTid = row.used();
     }
-    return in;
+    byte[] bytes = row.encode(baseTid);
+    replace(row.id(), new Encoder(bytes.length + Long.BYTES + 2).bytes(bytes).toArray());
+  }
+
+  void remove(long id) {
+    replace(id, ABSENT);
+  }
+
+  byte[] encode() {
+    int length = stored.length;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      length += replaced[slot] == null ? 0 : replaced[slot].length - storedLength(slot);
+    }
+    ByteBuffer out = ByteBuffer.allocate(length).putLong(baseTid);
+    int copied = Long.BYTES;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (replaced[slot] != null) {
+        out.put(stored, copied, starts[slot] - copied).put(replaced[slot]);
+        copied = starts[slot + 1];
+      }
+    }
+    return out.put(stored, copied, stored.length - copied).array();
+  }
+
+  private void replace(long id, byte[] slot) {
+    replaced[slotOf(id)] = slot;
+    changed = true;
+  }
+
+  private int storedLength(int slot) {
+    return starts[slot + 1] - starts[slot];
+  }
+
+  private static int slotOf(long id) {
+    return (int) id & (SLOTS - 1);
   }
 }

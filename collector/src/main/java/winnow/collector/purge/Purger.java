@@ -35,7 +35,7 @@ public final class Purger {
   private static final int REFERENCES_A_ROW = 4;
 
   private static final int SURVIVORS_A_RECORD = 4_096;
-  private static final int REMOVALS_A_SLICE = 4_096;
+  private static final int REMOVALS_A_SLICE = 8_192;
   private static final int COPIES = 3;
 
   private final Replica replica;
