@@ -3,11 +3,16 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
 import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.SweepStep;
 
@@ -108,6 +113,26 @@ class SweepStoriesTest {
     assertThat(scene.ledger.lagMs()).isGreaterThan(18_000);
     scene.world.wires().heal();
     assertReclaims(x);
+  }
+
+  @Test
+  void aCandidateBelowAMissingRowWaitsAloneAndShowsAsLag() {
+    long[] stuck = {scene.nearId(), scene.nearId(), scene.nearId(), scene.nearId()};
+    long chain = scene.nearId();
+    long plain = scene.nearId();
+    Scene.Edit edit = scene.edit().link(plain).link(ROOT, chain).link(chain);
+    Arrays.stream(stuck).forEach(edit::link);
+    edit.commit();
+    Write byAStranger = Write.replacing(scene.farId(), new long[0], stuck, new byte[0]);
+    scene.ledger.append(new Commit(new RequestKey(0, 0, 0), List.of(byAStranger)));
+    long[] tooLongForAQuickSweep = scene.plant(chain, 100, 1, true);
+    scene.edit().unlink(ROOT, chain).commit();
+
+    scene.world.runFor(SmallLedger.GRACE_MS + 20_000);
+
+    assertThat(scene.graph.garbage()).isEqualTo(IdSet.of(stuck));
+    assertThat(scene.graph.reclaimed().toArray()).contains(tooLongForAQuickSweep).contains(plain);
+    assertThat(scene.ledger.lagMs()).isGreaterThan(18_000);
   }
 
   @Test

@@ -45,17 +45,33 @@ public final class Reading {
     sliceBegan = replica.loop().nanos();
   }
 
-  /** The object's row, or null if it is reclaimed. Nothing waits between reading and returning. */
-  public @Nullable Row living(long id) {
+  /**
+   * The object's row, or null if it is reclaimed or its row is missing. Nothing waits between
+   * reading and returning.
+   */
+  public @Nullable Row find(long id) {
     spend(1);
-    if (replica.reclaimed().contains(id)) {
+    if (isReclaimed(id)) {
       return null;
     }
     Row row = read(id);
     if (row == null) {
+      replica.counters().get("index_rows_missing").increment();
+    }
+    return row;
+  }
+
+  /** Like {@link #find}, but throws {@link Unavailable} if the row is missing. */
+  public @Nullable Row living(long id) {
+    Row row = find(id);
+    if (row == null && !isReclaimed(id)) {
       throw new Unavailable("object " + id + " has no index row and is not reclaimed");
     }
     return row;
+  }
+
+  public boolean isReclaimed(long id) {
+    return replica.reclaimed().contains(id);
   }
 
   /** A reclaimed object's row, or null if it is purged. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
+import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -20,8 +21,8 @@ import winnow.runtime.Unavailable;
 public final class Witness {
   /** Each examined id is in at most one of the other three sets. */
   private static final class Watch {
-    final IdSet examined = new IdSet();
-    final IdSet unused = new IdSet();
+    final IdBits examined = new IdBits();
+    final IdBits unused = new IdBits();
     final IdSet used = new IdSet();
     final IdSet reclaimed = new IdSet();
     long unusedBytes;
@@ -65,7 +66,7 @@ public final class Witness {
   private EvidenceCalls.Examined examine(EvidenceCalls.Examine request, Index index) {
     Reading reading = new Reading(replica, index, request.view());
     Watch watch = watches.computeIfAbsent(request.sweep(), _ -> new Watch());
-    IdSet referrers = new IdSet();
+    IdBits referrers = new IdBits();
     request
         .ids()
         .forEach(
@@ -93,7 +94,7 @@ public final class Witness {
   }
 
   /** A hub may be used while its chunks are read. It will be spared, so its referrers are moot. */
-  private static void addReferrers(Reading reading, Row row, IdSet referrers) {
+  private static void addReferrers(Reading reading, Row row, IdBits referrers) {
     if (row.referrers().isWhole()) {
       reading.referrers(row, referrers::add);
       return;
@@ -102,7 +103,7 @@ public final class Witness {
     reading.referrers(row, found::add);
     Row after = reading.living(row.id());
     if (after != null && after.used() == row.used()) {
-      referrers.addAll(found);
+      found.forEach(referrers::add);
     }
   }
 

@@ -14,7 +14,9 @@ final class Climb {
     DEAD,
     KEPT,
     /** An older sweep is walking there. What that finds will shorten the next try. */
-    PARKED
+    PARKED,
+    /** A row above it is missing. It waits for the index to be rebuilt. */
+    UNKNOWN
   }
 
   private final Scout scout;
@@ -43,6 +45,7 @@ final class Climb {
     return switch (climb.halt) {
       case NONE -> Verdict.DEAD;
       case CLAIMED -> Verdict.PARKED;
+      case ROW_MISSING -> Verdict.UNKNOWN;
       case ROOT, STAMPED, KEPT -> Verdict.KEPT;
     };
   }

@@ -7,6 +7,7 @@ import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Halt;
+import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
@@ -19,10 +20,10 @@ final class LocalWalk {
   private final SearchCalls.Follow request;
   private final Trails.Open trail;
   private final LongArrayList stack = new LongArrayList();
-  private final IdSet visited = new IdSet();
-  private final IdSet next = new IdSet();
-  private final IdSet leads = new IdSet();
-  private final IdSet aside = new IdSet();
+  private final IdBits visited = new IdBits();
+  private final IdBits next = new IdBits();
+  private final IdBits leads = new IdBits();
+  private final IdBits aside = new IdBits();
   private final IdSet suspects = new IdSet();
 
   /** Rows with several referrers, not all of them known to be dead so far. */
@@ -59,12 +60,12 @@ final class LocalWalk {
       pairs.add(row.id());
       pairs.add(row.lead());
     }
-    IdSet known = trail.visited();
+    IdBits known = trail.visited();
     return new SearchCalls.Followed(
         trail.name(),
         halt,
         halt == Halt.ROOT ? request.view().position() : stamp,
-        visited,
+        visited.toSet(),
         next.without(known),
         leads.without(known),
         aside.without(known),
@@ -102,7 +103,11 @@ final class LocalWalk {
       halt = Halt.STAMPED;
       return;
     }
-    Row row = reading.living(id);
+    Row row = reading.find(id);
+    if (row == null && !reading.isReclaimed(id)) {
+      halt = Halt.ROW_MISSING;
+      return;
+    }
     Anchor anchor = Anchor.of(row, request.view().horizon());
     if (row == null || anchor != Anchor.NONE) {
       halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
@@ -152,7 +157,7 @@ final class LocalWalk {
   private void descendIfOrphaned(long id) {
     Row row = shared.get(id);
     if (row == null && id != Ids.ROOT) {
-      row = reading.living(id);
+      row = reading.find(id);
     }
     if (row == null || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
       return;

@@ -34,20 +34,24 @@ public final class Search {
   }
 
   /**
-   * Confirms and extends with any amount of work, and returns the candidates that must wait for an
-   * older sweep. Each is extended before the next is tried, which may well be among what it adds.
+   * Confirms and extends with any amount of work, and returns the candidates that must wait, for an
+   * older sweep or a missing row. Each is extended before the next is tried, which may well be
+   * among what it adds.
    */
   public IdSet exhaust(IdSet candidates) {
-    IdSet parked = new IdSet();
+    IdSet waiting = new IdSet();
+    int parked = 0;
     for (long candidate : candidates.toArray()) {
-      if (parked.size() >= MOST_PARKED
-          || Climb.run(scout, findings, candidate) == Climb.Verdict.PARKED) {
-        parked.add(candidate);
+      Climb.Verdict verdict =
+          parked < MOST_PARKED ? Climb.run(scout, findings, candidate) : Climb.Verdict.PARKED;
+      parked += verdict == Climb.Verdict.PARKED ? 1 : 0;
+      if (verdict == Climb.Verdict.PARKED || verdict == Climb.Verdict.UNKNOWN) {
+        waiting.add(candidate);
       } else if (!extend(Extend.UNBOUNDED)) {
         throw new Unavailable("an older sweep is extending the same set");
       }
     }
-    return parked.without(findings.members);
+    return waiting.without(findings.members);
   }
 
   /**

@@ -17,7 +17,7 @@ final class SearchCalls {
 
   /**
    * As much of a row as is cheap to send. An anchor has no references; nor has an object that an
-   * older sweep has claimed, which leaves all below it undecided.
+   * older sweep has claimed or whose row is missing, which leaves all below it undecided.
    *
    * @param referrers the likeliest to lead to the root first
    */
@@ -88,7 +88,9 @@ final class SearchCalls {
     /** Any other anchor. */
     KEPT,
     /** An older sweep is walking the same objects. */
-    CLAIMED
+    CLAIMED,
+    /** An object that is not reclaimed has no row, so what lies above it is unknown. */
+    ROW_MISSING
   }
 
   /**

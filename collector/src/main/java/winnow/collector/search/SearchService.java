@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
@@ -51,16 +51,19 @@ public final class SearchService {
   private SearchCalls.Sketches read(SearchCalls.Read request) {
     Reading reading = new Reading(replica, index, request.view());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
-    IdSet claimed = trails.claimed(request.walker(), request.ids());
+    IdBits asked = new IdBits();
+    request.ids().forEach(asked::add);
+    IdSet claimed = trails.claimed(request.walker(), asked);
     claimed.forEach(id -> rows.add(bare(id, Anchor.NONE)));
-    request
-        .ids()
-        .without(claimed)
-        .forEach(id -> rows.add(sketch(id, reading.living(id), request.view())));
+    request.ids().without(claimed).forEach(id -> rows.add(sketch(id, reading, request.view())));
     return new SearchCalls.Sketches(rows);
   }
 
-  private SearchCalls.Sketch sketch(long id, @Nullable Row row, Viewpoint view) {
+  private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view) {
+    Row row = reading.find(id);
+    if (row == null && !reading.isReclaimed(id)) {
+      return bare(id, Anchor.NONE);
+    }
     Anchor anchor = Anchor.of(row, view.horizon());
     if (row == null || anchor != Anchor.NONE) {
       return bare(id, anchor);

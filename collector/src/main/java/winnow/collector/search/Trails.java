@@ -2,8 +2,12 @@ package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.replica.Reclaimed;
 import winnow.runtime.Loop;
@@ -20,8 +24,7 @@ final class Trails {
 
   private static final class Trail {
     final SearchCalls.Walker walker;
-    final IdSet visited = new IdSet();
-    boolean claims;
+    final IdBits visited = new IdBits();
     long lastUsedMs;
 
     Trail(SearchCalls.Follow request) {
@@ -30,11 +33,14 @@ final class Trails {
   }
 
   /** A trail while one request adds to it. */
-  record Open(long name, IdSet visited) {}
+  record Open(long name, IdBits visited) {}
 
   private final Loop loop;
   private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The few trails that younger sweeps must leave alone. */
+  private final Set<Trail> claims = new LinkedHashSet<>();
 
   /**
    * When each finished sweep was forgotten. Its last requests may still be on their way, and claims
@@ -51,18 +57,19 @@ final class Trails {
     Trail trail =
         Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
     trail.lastUsedMs = loop.millis();
-    trail.claims =
-        request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep());
+    if (request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep())) {
+      claims.add(trail);
+    }
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
     return new Open(name, trail.visited);
   }
 
   /** Those of the ids that an older sweep's long flood has visited. */
-  IdSet claimed(SearchCalls.Walker walker, IdSet ids) {
+  IdSet claimed(SearchCalls.Walker walker, IdBits ids) {
     IdSet claimed = new IdSet();
-    for (Trail trail : trails.values()) {
-      if (trail.claims && trail.walker.olderThan(walker)) {
+    for (Trail trail : claims) {
+      if (trail.walker.olderThan(walker)) {
         claimed.addAll(ids.and(trail.visited));
       }
     }
@@ -71,18 +78,21 @@ final class Trails {
 
   void forget(long sweep) {
     forgottenAtMs.put(sweep, loop.millis());
-    trails.values().removeIf(trail -> trail.walker.sweep() == sweep);
+    drop(trail -> trail.walker.sweep() == sweep);
   }
 
   /** A sweep that is still open keeps its claims, however long ago it walked. */
   void expire() {
     long now = loop.millis();
     forgottenAtMs.values().removeIf(at -> now - at > KEEP_MS);
-    trails
-        .values()
-        .removeIf(
-            trail ->
-                now - trail.lastUsedMs > KEEP_MS
-                    && reclaimed.condemned(trail.walker.sweep()).isEmpty());
+    drop(
+        trail ->
+            now - trail.lastUsedMs > KEEP_MS
+                && reclaimed.condemned(trail.walker.sweep()).isEmpty());
+  }
+
+  private void drop(Predicate<Trail> over) {
+    trails.values().removeIf(over);
+    claims.removeIf(over);
   }
 }
