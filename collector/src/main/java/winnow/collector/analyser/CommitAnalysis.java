@@ -58,7 +58,7 @@ final class CommitAnalysis {
 
   private Touched write(Write write) {
     Touched object = touch(write.id());
-    object.kind = write.creates() ? Use.Kind.CREATED_ADRIFT : Use.Kind.WRITTEN;
+    object.kind = write.creates() ? Use.Kind.CREATED : Use.Kind.WRITTEN;
     object.unvisited = write.creates();
     object.size = write.size();
     object.referents = write.diff();
@@ -79,32 +79,32 @@ final class CommitAnalysis {
     }
   }
 
-  /** Breadth first from the older objects, then from each created one that they do not reach. */
+  /**
+   * Breadth first from the older objects, then from the created ones that they do not reach: first
+   * those that nothing refers to, and last those in cycles.
+   */
   private void findParents(List<Touched> written) {
-    ArrayDeque<Touched> front = new ArrayDeque<>();
-    for (Touched object : written) {
-      if (object.kind == Use.Kind.WRITTEN) {
-        front.add(object);
-      }
-    }
-    descend(front, Use.Kind.CREATED);
-    for (Touched object : written) {
-      if (object.unvisited) {
-        object.unvisited = false;
-        front.add(object);
-        descend(front, Use.Kind.CREATED_ADRIFT);
-      }
+    descend(written.stream().filter(object -> object.kind == Use.Kind.WRITTEN).toList());
+    written.stream().filter(object -> object.gained.isEmpty()).forEach(this::makeTopIfUnvisited);
+    written.forEach(this::makeTopIfUnvisited);
+  }
+
+  private void makeTopIfUnvisited(Touched top) {
+    if (top.unvisited) {
+      top.unvisited = false;
+      top.kind = Use.Kind.CREATED_ADRIFT;
+      descend(List.of(top));
     }
   }
 
-  private void descend(ArrayDeque<Touched> front, Use.Kind kind) {
+  private void descend(List<Touched> from) {
+    ArrayDeque<Touched> front = new ArrayDeque<>(from);
     while (!front.isEmpty()) {
       Touched parent = front.remove();
       for (long id : parent.referents.added()) {
         Touched child = touch(id);
         if (child.unvisited) {
           child.unvisited = false;
-          child.kind = kind;
           child.via = parent.id;
           front.add(child);
         }

@@ -21,9 +21,9 @@ public record Use(
 
   /** How the commit used the object. The order is part of the stream's format. */
   public enum Kind {
-    /** Created, and reached from an older object within the commit. */
+    /** Created, and reached within the commit from an older object or from one that is adrift. */
     CREATED,
-    /** Created, and reached from no older object. */
+    /** Created as the top of what no older object reaches. It stands for all below it. */
     CREATED_ADRIFT,
     WRITTEN,
     /** Only references to it changed. */

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -87,11 +88,33 @@ public final class Graph {
     needed.forEach(id -> get(id).neededAt = tid);
     used.forEach(id -> get(id).usedAt = tid);
 
-    List<Long> older = writes.stream().map(Write::id).filter(id -> !created.contains(id)).toList();
-    created.removeAll(
-        walk(older, id -> get(id).newest().refs().stream().filter(created::contains).toList()));
-    candidates.addAll(created);
+    candidates.addAll(tops(writes.stream().map(Write::id).toList(), created));
     return candidates;
+  }
+
+  /**
+   * The created objects that are queued: each that is not reached from an older object or an
+   * earlier top, trying first those that no other written object refers to.
+   */
+  private List<Long> tops(List<Long> written, Set<Long> created) {
+    Function<Long, List<Long>> newReferents =
+        id ->
+            get(id).newest().refs().stream()
+                .filter(ref -> created.contains(ref) && !ref.equals(id))
+                .toList();
+    Set<Long> referred = new TreeSet<>();
+    written.forEach(id -> referred.addAll(newReferents.apply(id)));
+    Set<Long> reached =
+        new TreeSet<>(
+            walk(written.stream().filter(id -> !created.contains(id)).toList(), newReferents));
+    List<Long> tops = new ArrayList<>();
+    for (long id : written.stream().sorted(Comparator.comparing(referred::contains)).toList()) {
+      if (!reached.contains(id)) {
+        tops.add(id);
+        reached.addAll(walk(List.of(id), newReferents));
+      }
+    }
+    return tops;
   }
 
   void reclaim(long tid, Set<Long> ids, long floor) {
