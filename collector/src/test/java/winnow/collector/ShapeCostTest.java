@@ -50,7 +50,7 @@ class ShapeCostTest {
     }
     edit.commit();
     detach(ids[0]);
-    assertCost(SIZE, 3.3 * SIZE);
+    assertCost(SIZE, 2.6 * SIZE);
     assertThat(scene.counter("sweeps_executed")).isOne();
   }
 
@@ -124,11 +124,17 @@ class ShapeCostTest {
   }
 
   @Test
-  void aTreeThatIsMadeBeforeItIsLinkedIsKeptForAFewRowsAnObject() {
+  void aTreeThatIsMadeBeforeItIsLinkedIsKeptByItsTop() {
     long top = scene.farId();
     scene.plant(top, SIZE, 10, false);
     scene.edit().link(ROOT, top).commit();
-    assertCost(0, 2 * SIZE);
+    assertCost(0, 10);
+  }
+
+  @Test
+  void aTreeThatIsNeverLinkedIsQueuedByItsTopAlone() {
+    scene.plant(scene.farId(), SIZE, 10, true);
+    assertCost(SIZE + 1, 2.3 * SIZE);
   }
 
   @Test

@@ -34,6 +34,9 @@ final class Extend {
   /** Pairs of a referent and its lead. */
   private LongArrayList shared = new LongArrayList();
 
+  /** The length of {@link #shared} at which they are confirmed without waiting for the descent. */
+  private int confirmAt;
+
   private long rowsConfirmed;
   private int vainClimbs;
 
@@ -42,6 +45,7 @@ final class Extend {
     this.findings = findings;
     this.mostRows = mostRows;
     flood = new Flood(scout, SearchCalls.Along.ORPHANS);
+    confirmAt = 2 * scout.limits().sweepCandidates();
   }
 
   /** Returns false if it stopped at {@code mostRows}, or at an older sweep's claim. */
@@ -77,9 +81,22 @@ final class Extend {
     if (shared.size() < 2L * SHARED_BATCHES * scout.limits().sweepCandidates()) {
       shared.addElements(shared.size(), reply.shared());
     }
+    if (mostRows == UNBOUNDED && shared.size() >= confirmAt) {
+      confirmEarly();
+    }
     IdSet next = reply.next().without(findings.members);
     next.remove(Ids.ROOT);
     return reply.halt() == SearchCalls.Halt.CLAIMED || isOverBudget(next.size()) ? null : next;
+  }
+
+  /** If the shared are one component, a climb reads it, and the descent need not read it too. */
+  private void confirmEarly() {
+    long before = findings.members.size();
+    confirmShared();
+    confirmAt = 2 * shared.size() + 2 * scout.limits().sweepCandidates();
+    if (findings.members.size() - before > scout.limits().confirmRows()) {
+      flood.skip(findings.members);
+    }
   }
 
   private boolean confirmShared() {

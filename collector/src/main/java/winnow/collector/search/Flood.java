@@ -110,6 +110,11 @@ final class Flood {
     }
   }
 
+  /** Leaves out those of the ids that are waiting to be visited. */
+  void skip(IdSet ids) {
+    lanes.values().forEach(lane -> lane.pending.removeAll(ids));
+  }
+
   private boolean absorb(Arrival arrival, Course course) {
     SearchCalls.Followed reply = arrival.reply().await();
     Lane lane = lane(arrival.partition());
