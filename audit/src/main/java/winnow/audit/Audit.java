@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
@@ -11,6 +13,7 @@ import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Outcome;
+import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -39,15 +42,16 @@ final class Audit {
    * @param newIndex whether the index has just been built, and so is expected to miss old orphans
    */
   AuditCalls.Findings run(boolean newIndex) {
-    try (Panel panel = new Panel(loop, network, cluster.topology(), submit(new Notice.Marker()))) {
+    long marker = submit(new Notice.Marker());
+    Topology topology = cluster.topology();
+    try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
+      Panel panel = new Panel(loop, network, topology, marker);
       Comparison comparison = new Comparison(loop, panel);
       Mark mark = new Mark(loop, panel.marker(), comparison.soundStores());
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       long pending = mark.from(comparison.covered());
       IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();
-      if (!missed.isEmpty()) {
-        mark.from(missed); // Their references may dangle too.
-      }
+      IdSet tops = mark.cover(missed); // Their references may dangle too.
 
       List<String> examples =
           Stream.of(
@@ -70,12 +74,12 @@ final class Audit {
               comparison.indexMismatches().size(),
               comparison.replicaMismatches().size(),
               examples);
-      actOn(findings, missed);
+      actOn(findings, tops);
       return findings;
     }
   }
 
-  private void actOn(AuditCalls.Findings findings, IdSet missed) {
+  private void actOn(AuditCalls.Findings findings, IdSet suspects) {
     String summary =
         findings.examples().isEmpty()
             ? ""
@@ -91,8 +95,8 @@ final class Audit {
         > 0) {
       submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
     }
-    while (!missed.isEmpty()) {
-      submit(new CollectorRecord.Suspect(missed.take(SUSPECTS_IN_A_RECORD)));
+    while (!suspects.isEmpty()) {
+      submit(new CollectorRecord.Suspect(suspects.take(SUSPECTS_IN_A_RECORD)));
     }
     submit(new LedgerRecord.Audited(summary));
   }

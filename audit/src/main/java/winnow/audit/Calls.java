@@ -13,9 +13,6 @@ final class Calls {
 
   private Calls() {}
 
-  /** Waits for the checkpoint and renews its lease. */
-  record Keep(int partition, long marker) implements Request<Request.Done> {}
-
   record SumStore(int partition, long marker, long from) implements Request<StoreSums> {}
 
   /**
@@ -60,6 +57,9 @@ final class Calls {
   record Frontier(int partition, IdSet ids) {}
 
   record GetUnmarked(int partition, long marker, long from) implements Request<Unmarked> {}
+
+  /** Asks which of these ids are still not marked. */
+  record SiftUnmarked(int partition, long marker, IdSet ids) implements Request<Unmarked> {}
 
   record Unmarked(long next, IdSet ids) {}
 }

@@ -6,7 +6,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.message.Request;
 import winnow.model.view.IndexView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
@@ -19,15 +18,6 @@ public final class IndexWitness {
   /** Serves audits for as long as the copy lives. */
   public static void attach(Replica replica, Function<Replica.Checkpoint, IndexView> view) {
     IndexWitness witness = new IndexWitness(replica, new Slices<>(replica, view));
-    replica
-        .network()
-        .serve(
-            Calls.Keep.class,
-            replica.partition(),
-            keep -> {
-              replica.checkpoint(keep.marker());
-              return new Request.Done();
-            });
     replica.network().serve(Calls.SumIndex.class, replica.partition(), witness::sum);
     replica
         .network()

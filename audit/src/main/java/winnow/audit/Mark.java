@@ -3,6 +3,7 @@ package winnow.audit;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.replica.Slices;
 import winnow.runtime.Loop;
@@ -47,7 +48,10 @@ final class Mark {
     Map<Integer, IdSet> shares = seeds.byPartition(partitions.size());
     for (Partition partition : partitions) {
       partition.seeds.addAll(shares.getOrDefault(partition.store.partition(), new IdSet()));
-      wake(partition);
+      // Each takes a first step, by which it can later tell that it has lost its marks.
+      if (partition.step == 0 || !partition.seeds.isEmpty()) {
+        wake(partition);
+      }
     }
     while (!workers.isEmpty()) {
       workers.remove().await();
@@ -62,24 +66,53 @@ final class Mark {
 
   /** In a fiber. */
   IdSet unmarked() {
+    return gather(
+        store -> {
+          IdSet ids = new IdSet();
+          for (long from = 0; from != Slices.END; ) {
+            Calls.Unmarked slice =
+                store.ask(new Calls.GetUnmarked(store.partition(), marker, from));
+            ids.addAll(slice.ids());
+            from = slice.next();
+          }
+          return ids;
+        });
+  }
+
+  /**
+   * In a fiber: marks all of these unmarked ids, and returns some from which the others are
+   * reached. It tries the lowest first, twice as many each time, since ids rise with time and so
+   * parents tend to come before their children.
+   */
+  IdSet cover(IdSet unmarked) {
+    IdSet tops = new IdSet();
+    for (IdSet left = unmarked.copy(); !left.isEmpty(); left = stillUnmarked(left)) {
+      IdSet seeds = left.take(Math.clamp(tops.size(), 1, Integer.MAX_VALUE));
+      tops.addAll(seeds);
+      from(seeds);
+    }
+    return tops;
+  }
+
+  private IdSet stillUnmarked(IdSet ids) {
+    Map<Integer, IdSet> shares = ids.byPartition(partitions.size());
+    return gather(
+        store -> {
+          IdSet share = shares.get(store.partition());
+          return share == null
+              ? new IdSet()
+              : store.ask(new Calls.SiftUnmarked(store.partition(), marker, share)).ids();
+        });
+  }
+
+  /** Asks every partition at once, and joins the answers. */
+  private IdSet gather(Function<Witness, IdSet> question) {
     IdSet ids = new IdSet();
     Promise.awaitAll(
-        partitions.stream()
-            .map(
-                partition ->
-                    loop.fork(
-                        () -> {
-                          for (long from = 0; from != Slices.END; ) {
-                            Calls.Unmarked slice =
-                                partition.store.ask(
-                                    new Calls.GetUnmarked(
-                                        partition.store.partition(), marker, from));
-                            ids.addAll(slice.ids());
-                            from = slice.next();
-                          }
-                          return true;
-                        }))
-            .toList());
+            partitions.stream()
+                .map(partition -> loop.fork(() -> question.apply(partition.store)))
+                .toList())
+        .forEach(ids::addAll);
     return ids;
   }
 

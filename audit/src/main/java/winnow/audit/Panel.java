@@ -5,23 +5,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.replica.Checkpoints;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
-/** The copies that have the checkpoint of one marker. It keeps their leases alive until closed. */
-final class Panel implements AutoCloseable {
-  private static final long KEEP_EVERY_MS = 3_000;
-
+/** The copies that have the checkpoint of one marker. */
+final class Panel {
   private final Loop loop;
   private final long marker;
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
-  private boolean closed;
 
   /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
   Panel(Loop loop, Network network, Topology topology, long marker) {
@@ -29,20 +26,6 @@ final class Panel implements AutoCloseable {
     this.marker = marker;
     stores = gather(network, topology, Role.STORE);
     indexes = gather(network, topology, Role.COLLECTOR);
-    loop.spawn(
-        () -> {
-          while (!closed) {
-            Stream.concat(stores.stream(), indexes.stream())
-                .flatMap(List::stream)
-                .forEach(
-                    witness ->
-                        network.call(
-                            witness.node().address(),
-                            new Calls.Keep(witness.partition(), marker),
-                            KEEP_EVERY_MS));
-            loop.sleep(KEEP_EVERY_MS);
-          }
-        });
   }
 
   long marker() {
@@ -61,11 +44,6 @@ final class Panel implements AutoCloseable {
   /** In a fiber: asks every copy at once, and returns the answers for each partition. */
   <T> List<List<T>> askAll(Role role, Function<Witness, T> question) {
     return forkAll(copies(role), question).stream().map(Promise::awaitAll).toList();
-  }
-
-  @Override
-  public void close() {
-    closed = true;
   }
 
   private <T> List<List<Promise<T>>> forkAll(
@@ -99,7 +77,7 @@ final class Panel implements AutoCloseable {
 
   private Optional<Witness> ifReady(Witness witness) {
     try {
-      witness.ask(new Calls.Keep(witness.partition(), marker));
+      witness.ask(new Checkpoints.Keep(witness.partition(), marker));
       return Optional.of(witness);
     } catch (Unavailable e) {
       return Optional.empty();

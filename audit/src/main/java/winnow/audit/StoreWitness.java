@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
-import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
@@ -19,15 +19,13 @@ import winnow.runtime.Unavailable;
  * A store copy's part in audits: it sums its headers, and follows references inside its partition.
  */
 public final class StoreWitness {
-  private static final long FORGET_EVERY_MS = 30_000;
 
   /** One audit's marks in this partition. */
   private static final class Marking {
-    final IdSet seen = new IdSet();
+    final IdBits seen = new IdBits();
     final IdSet todo = new IdSet();
     long step = -1;
     Promise<Calls.Marked> reply = new Promise<>();
-    long usedAtMs;
   }
 
   private final Replica replica;
@@ -35,22 +33,13 @@ public final class StoreWitness {
   private final Map<Long, Marking> markings = new TreeMap<>();
 
   /** Serves audits for as long as the copy lives. */
-  public static void attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
+  public static StoreWitness attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
     StoreWitness witness = new StoreWitness(replica, new Slices<>(replica, view));
-    replica.network().serve(Calls.Keep.class, replica.partition(), witness::keep);
     replica.network().serve(Calls.SumStore.class, replica.partition(), witness::sum);
     replica.network().serve(Calls.Mark.class, replica.partition(), witness::mark);
     replica.network().serve(Calls.GetUnmarked.class, replica.partition(), witness::unmarked);
-    replica
-        .loop()
-        .repeat(
-            FORGET_EVERY_MS,
-            () ->
-                witness
-                    .markings
-                    .values()
-                    .removeIf(
-                        marking -> replica.loop().millis() - marking.usedAtMs > FORGET_EVERY_MS));
+    replica.network().serve(Calls.SiftUnmarked.class, replica.partition(), witness::sift);
+    return witness;
   }
 
   private StoreWitness(Replica replica, Slices<StoreView> slices) {
@@ -58,10 +47,9 @@ public final class StoreWitness {
     this.slices = slices;
   }
 
-  private Request.Done keep(Calls.Keep request) {
-    marking(request.marker());
-    replica.checkpoint(request.marker());
-    return new Request.Done();
+  /** Drops the marks of an audit that is over. */
+  public void forget(long marker) {
+    markings.remove(marker);
   }
 
   private Calls.StoreSums sum(Calls.SumStore request) {
@@ -91,7 +79,9 @@ public final class StoreWitness {
   }
 
   private Calls.Marked mark(Calls.Mark request) {
-    Marking marking = marking(request.marker());
+    replica.checkpoint(
+        request.marker()); // A late request must not bring back marks that are forgotten.
+    Marking marking = markings.computeIfAbsent(request.marker(), _ -> new Marking());
     if (request.step() == marking.step + 1) {
       marking.step++;
       marking.reply = replica.loop().fork(() -> markSlice(marking, request));
@@ -102,12 +92,10 @@ public final class StoreWitness {
   }
 
   private Calls.Marked markSlice(Marking marking, Calls.Mark request) {
-    IdSet elsewhere = new IdSet();
+    IdBits elsewhere = new IdBits();
     IdSet missing = new IdSet();
-    IdSet referenced = request.referenced().without(marking.seen);
-    marking.seen.addAll(referenced);
-    marking.todo.addAll(referenced);
-    IdSet seeds = request.seeds().without(marking.seen);
+    request.referenced().forEach(id -> reach(marking, id));
+    IdSet seeds = IdBits.of(request.seeds()).without(marking.seen);
     if (!seeds.isEmpty()) {
       slices.step(
           request.marker(),
@@ -122,17 +110,18 @@ public final class StoreWitness {
     }
     List<Calls.Frontier> frontiers = new ArrayList<>();
     elsewhere
+        .toSet()
         .byPartition(replica.partitions())
         .forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
     return new Calls.Marked(objects, missing, frontiers, !marking.todo.isEmpty());
   }
 
   /** Reads one step's worth of objects that are still to do, and returns how many existed. */
-  private long follow(StoreView view, Marking marking, IdSet elsewhere, IdSet missing) {
+  private long follow(StoreView view, Marking marking, IdBits elsewhere, IdSet missing) {
     long objects = 0;
     for (int left = Slices.STEP_ROWS; left > 0 && !marking.todo.isEmpty(); ) {
       IdSet ids = marking.todo.take(left);
-      IdSet found = new IdSet();
+      IdBits found = new IdBits();
       view.read(
           ids,
           header -> {
@@ -145,7 +134,7 @@ public final class StoreWitness {
               }
             }
           });
-      missing.addAll(ids.without(found));
+      missing.addAll(ids.without(found.toSet()));
       objects += found.size();
       left -= (int) ids.size();
     }
@@ -159,7 +148,7 @@ public final class StoreWitness {
   }
 
   private Calls.Unmarked unmarked(Calls.GetUnmarked request) {
-    IdSet all = new IdSet();
+    IdBits all = new IdBits();
     long next =
         slices.scan(
             request.marker(),
@@ -167,17 +156,19 @@ public final class StoreWitness {
             StoreView::scan,
             StoreView.Header::id,
             header -> all.add(header.id()));
-    Marking marking = marking(request.marker());
-    if (marking.step < 0) {
-      throw new Unavailable("this copy has lost the marks of the audit at " + request.marker());
-    }
-    return new Calls.Unmarked(next, all.without(marking.seen));
+    return new Calls.Unmarked(next, all.without(marks(request.marker())));
   }
 
-  /** The marks of an audit, which are kept for as long as it keeps asking. */
-  private Marking marking(long marker) {
-    Marking marking = markings.computeIfAbsent(marker, _ -> new Marking());
-    marking.usedAtMs = replica.loop().millis();
-    return marking;
+  private Calls.Unmarked sift(Calls.SiftUnmarked request) {
+    return new Calls.Unmarked(
+        Slices.END, IdBits.of(request.ids()).without(marks(request.marker())));
+  }
+
+  private IdBits marks(long marker) {
+    Marking marking = markings.get(marker);
+    if (marking == null || marking.step < 0) {
+      throw new Unavailable("this copy has lost the marks of the audit at " + marker);
+    }
+    return marking.seen;
   }
 }

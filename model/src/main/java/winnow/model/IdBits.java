@@ -14,6 +14,12 @@ public final class IdBits {
   private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
   private long size;
 
+  public static IdBits of(IdSet ids) {
+    IdBits bits = new IdBits();
+    ids.forEach(bits::add);
+    return bits;
+  }
+
   /** Returns whether the id is new to the set. */
   public boolean add(long id) {
     if (contains(id)) {

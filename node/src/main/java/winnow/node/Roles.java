@@ -18,6 +18,7 @@ import winnow.database.ledger.Founding;
 import winnow.database.ledger.LedgerMember;
 import winnow.database.store.StoreKind;
 import winnow.model.message.Heartbeat;
+import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.Peers;
@@ -69,7 +70,7 @@ public final class Roles {
         new Extended<>(
             new StoreKind(),
             replica -> {
-              StoreWitness.attach(replica, StoreKind::view);
+              Checkpoints.serve(replica, StoreWitness.attach(replica, StoreKind::view)::forget);
               GraphSender.attach(replica, StoreKind::view);
             }));
   }
@@ -85,7 +86,11 @@ public final class Roles {
         host,
         membership,
         new Extended<>(
-            new IndexKind(limits), replica -> IndexWitness.attach(replica, IndexKind::view)));
+            new IndexKind(limits),
+            replica -> {
+              IndexWitness.attach(replica, IndexKind::view);
+              Checkpoints.serve(replica, _ -> {});
+            }));
     Loop loop = host.newLoop("audit");
     loop.execute(
         () -> {

@@ -10,10 +10,13 @@ public final class Slices<V> {
   /** Where a scan goes on after the last row. */
   public static final long END = -1;
 
-  public static final int STEP_ROWS = 2_048;
+  /**
+   * About the work that the pacer charges a step for, so that scans get the share that it gives.
+   */
+  public static final int STEP_ROWS = 8_192;
 
   /** Enough that round trips cost little, and few enough that a reply is never long in coming. */
-  public static final int STEPS_IN_A_SLICE = 16;
+  public static final int STEPS_IN_A_SLICE = 8;
 
   /** A view's scan method. */
   public interface Pages<V, R> {

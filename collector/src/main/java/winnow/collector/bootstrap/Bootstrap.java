@@ -15,6 +15,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Outcome;
+import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.RefillCalls;
 import winnow.replica.Slices;
@@ -85,7 +86,7 @@ public final class Bootstrap {
 
   private void build() {
     Topology topology = cluster.topology();
-    try {
+    try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE)) {
       loop.spawn(this::keepSessions);
       forEachPartition(
           partition ->

@@ -51,9 +51,8 @@ public final class SearchService {
   private SearchCalls.Sketches read(SearchCalls.Read request) {
     Reading reading = new Reading(replica, index, request.view());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
-    IdBits asked = new IdBits();
-    request.ids().forEach(asked::add);
-    IdSet claimed = trails.claimed(request.walker(), asked);
+
+    IdSet claimed = trails.claimed(request.walker(), IdBits.of(request.ids()));
     claimed.forEach(id -> rows.add(bare(id, Anchor.NONE)));
     request.ids().without(claimed).forEach(id -> rows.add(sketch(id, reading, request.view())));
     return new SearchCalls.Sketches(rows);

@@ -27,6 +27,7 @@ final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
   private static final int BLOCKS_IN_A_REPLY = 1_024;
   private static final long WATCH_MS = 500;
+  private static final int BYTES_A_TURN = 32 << 10;
 
   record GetStart(int partition, long marker, long from) implements Request<Start> {}
 
@@ -44,6 +45,7 @@ final class Refill {
   private final Map<Integer, Long> newestParts = new HashMap<>();
   private Promise<Boolean> writing = Promise.of(true);
   private long heardAtMs;
+  private long unpacedBytes;
 
   Refill(Lane<?> lane, int partition, long marker) {
     this.lane = lane;
@@ -167,7 +169,7 @@ final class Refill {
         partition,
         add -> {
           hear(add.session());
-          lane.pacer().pace(0);
+          paceFor(add.part().length);
           awaitWritten();
           if (add.number() > newestParts.getOrDefault(add.source(), -1L) && !whole.isDone()) {
             newestParts.put(add.source(), add.number());
@@ -197,6 +199,15 @@ final class Refill {
     Start start = lane.cluster().askCopy(Role.STORE, new GetStart(partition, marker, from));
     heardAtMs = scope.millis();
     return start;
+  }
+
+  /** Every source may send a few references, so small parts share a turn. */
+  private void paceFor(int bytes) {
+    unpacedBytes += bytes;
+    if (unpacedBytes >= BYTES_A_TURN) {
+      unpacedBytes = 0;
+      lane.pacer().pace(0);
+    }
   }
 
   private void awaitWritten() {

@@ -1,6 +1,7 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
@@ -15,6 +16,7 @@ import winnow.model.message.Outcome;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
+import winnow.replica.Checkpoints;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.KeyValueReader;
@@ -47,6 +49,17 @@ class AuditStoriesTest {
     story.world.runFor(10_000);
     assertThat(status().objectsReclaimed()).isEqualTo(2);
     assertThat(audit().missedOrphans()).isZero();
+  }
+
+  @Test
+  void anAuditReleasesItsCheckpointsAsItEnds() {
+    long marker = audit().tid();
+    story.world.runFor(1_000);
+
+    for (String node : List.of("store-1", "collector-1")) {
+      assertThatThrownBy(() -> forge(node, new Checkpoints.Keep(0, marker)))
+          .hasMessageContaining("no longer");
+    }
   }
 
   @Test
@@ -108,9 +121,13 @@ class AuditStoriesTest {
   }
 
   private <R> R forge(Request<R> request) {
+    return forge(story.fleet.quorum().leader().orElseThrow(), request);
+  }
+
+  private <R> R forge(String node, Request<R> request) {
     Host host = story.world.host("forger");
     Loop loop = host.newLoop("forger");
-    String leader = story.fleet.quorum().leader().orElseThrow();
-    return story.world.call(loop, () -> host.network(loop).call(leader, request, 1_000).await());
+
+    return story.world.call(loop, () -> host.network(loop).call(node, request, 1_000).await());
   }
 }
