@@ -16,6 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import winnow.platform.Folders;
@@ -37,6 +39,10 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final FileStore device;
   private final Supplier<Rocks> rocks;
   private final Set<RocksTable> tables = ConcurrentHashMap.newKeySet();
+
+  /** After a burst every table asks to be compacted, and together they would swamp the disk. */
+  private final Lock compactionTurn = new ReentrantLock(true);
+
   private final ScheduledExecutorService flusher;
   private volatile boolean rocksLoaded;
   private long second;
@@ -69,7 +75,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
         () -> {
           Folders.create(folder);
           rocksLoaded = true;
-          RocksTable table = new RocksTable(folder, rocks.get().options(), tables::remove);
+          RocksTable table =
+              new RocksTable(folder, rocks.get().options(), compactionTurn, tables::remove);
           tables.add(table);
           return table;
         });

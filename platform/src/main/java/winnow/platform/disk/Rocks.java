@@ -48,6 +48,8 @@ final class Rocks implements AutoCloseable {
         // HighWater tells apart.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        // Other fsyncs on the disk would wait behind a whole file that went out at once.
+        .setBytesPerSync(MIB / 4)
         .setMaxFileOpeningThreads(2);
     boundMemory();
     boundSpace();
@@ -97,12 +99,13 @@ final class Rocks implements AutoCloseable {
         .setMaxLogFileSize(MIB / 8)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
-    // A file is compacted as soon as it is written if deletions are a third of it, or most of a
-    // stretch that would slow a scan.
+    // A file is compacted as soon as it is written if it has a stretch of deletions that would slow
+    // a scan. Their mere share is no reason: queues delete all the time, and each small file would
+    // rewrite a whole level.
     options.setTablePropertiesCollectorFactory(
         List.of(
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                20_000, 15_000, 0.33)));
+                20_000, 15_000, 0)));
   }
 
   /** RocksDB would unpack its library and remove it at exit, which a killed node never reaches. */

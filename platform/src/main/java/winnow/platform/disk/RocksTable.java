@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
@@ -28,10 +29,12 @@ final class RocksTable implements KeyValues {
 
   private final RocksHandle handle;
   private final HighWater highWater;
+  private final Lock compactionTurn;
   private final Consumer<RocksTable> onClose;
   private final AtomicLong unflushedBytes = new AtomicLong();
 
-  RocksTable(Path folder, Options options, Consumer<RocksTable> onClose) {
+  RocksTable(Path folder, Options options, Lock compactionTurn, Consumer<RocksTable> onClose) {
+    this.compactionTurn = compactionTurn;
     handle = new RocksHandle(folder, options);
     highWater = new HighWater(folder);
     this.onClose = onClose;
@@ -81,6 +84,15 @@ final class RocksTable implements KeyValues {
 
   @Override
   public void compact(byte[] from, byte[] to) {
+    compactionTurn.lock();
+    try {
+      compactNow(from, to);
+    } finally {
+      compactionTurn.unlock();
+    }
+  }
+
+  private void compactNow(byte[] from, byte[] to) {
     handle.use(
         db -> {
           try (CompactRangeOptions options = new CompactRangeOptions()) {
