@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.platform.Folders;
+import winnow.platform.SetupFailure;
 import winnow.runtime.DataFile;
 import winnow.runtime.Unavailable;
 
@@ -28,6 +31,18 @@ class FileTest extends Stored {
       assertThat(file.read(0, 10)).containsOnly(0);
       assertThat(file.read(10, 1_000_000)).isEqualTo(Arrays.copyOfRange(bytes, 5, 1_000_005));
     }
+  }
+
+  @Test
+  void aFolderThatCannotHaveHolesIsRefusedInPlainWords() throws IOException {
+    Holes.require(folder);
+    assertThat(folder.resolve(Holes.PROBE)).doesNotExist();
+
+    Files.createSymbolicLink(folder.resolve(Holes.PROBE), Path.of("/dev/null"));
+
+    assertThatThrownBy(() -> Holes.require(folder))
+        .isInstanceOf(SetupFailure.class)
+        .hasMessageContainingAll(folder.toString(), "cannot punch holes", "ext4");
   }
 
   @Test

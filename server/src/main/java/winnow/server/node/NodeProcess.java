@@ -14,9 +14,11 @@ import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
 import winnow.database.ledger.Founding;
 import winnow.model.Member;
+import winnow.model.Role;
 import winnow.node.Roles;
 import winnow.platform.RealHost;
 import winnow.platform.SetupFailure;
+import winnow.platform.disk.Holes;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
 import winnow.platform.security.Identity;
@@ -76,6 +78,9 @@ public final class NodeProcess {
                   throw new SetupFailure(
                       obstacle + ". Stop what uses the port, or give this node another.");
                 });
+      }
+      if (node.role() == Role.STORE) {
+        Holes.require(node.dir());
       }
       NodeLog.writeTo(node.log());
       startRole();
