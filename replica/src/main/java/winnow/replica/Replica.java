@@ -70,6 +70,12 @@ public interface Replica {
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice);
 
+  /**
+   * In a fiber: waits until the node has room for an answer of this size, and then makes it. Throws
+   * Unavailable if too many wait.
+   */
+  <T> T withMemory(long bytes, Supplier<T> answer);
+
   /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
   Checkpoint checkpoint(long markerTid);
 

@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,47 +42,52 @@ final class Bodies {
 
   /** Answers another copy's repair. It starts none itself, or two copies could ask for ever. */
   StoreCalls.Fetched supply(StoreCalls.FetchBody request) {
+    replica.awaitPosition(request.version());
     Header header = contents.at(request.id(), request.version());
-    if (header != null && header.version() == request.version()) {
-      byte[] bytes = contents.segments().read(List.of(header.body()))[0];
-      if (header.body().matches(bytes)) {
-        return new StoreCalls.Fetched(bytes);
-      }
+    if (header == null || header.version() != request.version()) {
+      return new StoreCalls.Fetched(true, new byte[0]);
     }
-    throw new Unavailable("this copy has no sound body of object " + request.id());
+    return new StoreCalls.Fetched(false, contents.segments().read(List.of(header.body()))[0]);
   }
 
   private byte[] repair(Header header) {
     replica.counters().get("store_damaged_reads").increment();
-    Body body = header.body();
+    String problem =
+        "the body of object %d fails its checksum in this copy of partition %d"
+            .formatted(header.id(), replica.partition());
     var request = new StoreCalls.FetchBody(replica.partition(), header.id(), header.version());
+    List<String> silent = new ArrayList<>();
     for (Topology.Node copy :
         replica.cluster().topology().copies(Role.STORE, replica.partition())) {
+      String name = copy.member().name();
       Promise<StoreCalls.Fetched> answer =
           replica.network().call(copy.member().address(), request, FETCH_TIMEOUT_MS);
-      if (!answer.doneWithin(FETCH_TIMEOUT_MS)
-          || !answer.succeeded()
-          || !body.matches(answer.await().body())) {
-        continue;
+      if (!answer.doneWithin(FETCH_TIMEOUT_MS) || !answer.succeeded()) {
+        silent.add(name);
+      } else if (answer.await().freed()) {
+        // This copy is behind, and is about to free it too.
+        throw new Unavailable(problem + ", and " + name + " has freed that version");
+      } else if (header.body().matches(answer.await().body())) {
+        return restore(header, answer.await().body(), name);
       }
-      byte[] bytes = answer.await().body();
-      if (contents.space().isLive(body)) {
-        contents.segments().offload(files -> files.write(body.address(), bytes, bytes.length));
-        replica.counters().get("store_repaired_bodies").increment();
-        LOG.warn(
-            "The body of object {} failed its checksum and was repaired from {}; check this disk",
-            header.id(),
-            copy.member().name());
-      }
-      return bytes;
     }
-    String problem =
-        "the body of object %d fails its checksum here and no other copy of partition %d supplied it"
-            .formatted(header.id(), replica.partition());
-    LOG.error(
-        "{}. The others may have pruned that version already; if this repeats once the node has"
-            + " caught up, start the other copies, or restore from an export",
-        problem);
-    throw new Unavailable(problem);
+    if (silent.isEmpty()) {
+      replica.counters().get("store_lost_bodies").increment();
+      LOG.error("{} and in every other; restore that object from an export", problem);
+      throw new Unavailable(problem + " and in every other");
+    }
+    LOG.warn("{}; its repair waits for one of {} to answer", problem, silent);
+    throw new Unavailable(problem + ", and " + silent + " did not answer");
+  }
+
+  private byte[] restore(Header header, byte[] bytes, String source) {
+    if (contents.segments().restore(header.body(), bytes)) {
+      replica.counters().get("store_repaired_bodies").increment();
+      LOG.warn(
+          "The body of object {} failed its checksum and was repaired from {}; check this disk",
+          header.id(),
+          source);
+    }
+    return bytes;
   }
 }

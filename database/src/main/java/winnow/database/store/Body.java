@@ -3,7 +3,7 @@ package winnow.database.store;
 import java.util.zip.CRC32C;
 
 /**
- * Where a body lies in the partition's segments, which form one range of addresses.
+ * A body's range of addresses. {@link Space} says where those lie in the files.
  *
  * @param address never reused, and of no meaning to another copy
  * @param checksum CRC-32C

@@ -6,19 +6,28 @@ import winnow.replica.Replica;
 
 /** All that one copy of a partition holds, in rows and in segments. */
 record Contents(
-    Totals totals, Headers headers, OldVersions oldVersions, Segments segments, Space space) {
+    Totals totals,
+    Headers headers,
+    OldVersions oldVersions,
+    Segments segments,
+    Space space,
+    Deaths deaths) {
 
   static Contents open(Replica replica) {
     Totals totals = new Totals(replica.rows(), replica.counters());
-    Segments segments = new Segments(replica, totals);
-    Space space = new Space(replica, totals, segments);
-    segments.dropStrays(space::isEmptied);
-    OldVersions oldVersions = new OldVersions(replica, totals, space);
-    return new Contents(totals, new Headers(replica.rows()), oldVersions, segments, space);
+    Space space = new Space(replica.rows());
+    Deaths deaths = new Deaths(replica, totals);
+    return new Contents(
+        totals,
+        new Headers(replica.rows()),
+        new OldVersions(replica, totals, deaths),
+        new Segments(replica, totals, space),
+        space,
+        deaths);
   }
 
   void write(long tid, Write write) {
-    Body body = space.append(write.id(), write.body(), Body.checksum(write.body()));
+    Body body = segments.append(write.body());
     Header previous = headers.write(write.id(), tid, body, write.refs());
     if (previous == null) {
       totals.objects++;
@@ -37,7 +46,6 @@ record Contents(
   Runnable flush() {
     headers.flush();
     oldVersions.flush();
-    space.flush();
     totals.flush();
     return segments.flush();
   }

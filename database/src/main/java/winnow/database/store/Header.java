@@ -33,8 +33,4 @@ record Header(long id, long version, Body body, long @Nullable [] inlineRefs) {
     }
     return REFS.decode(row);
   }
-
-  Header with(Body moved) {
-    return new Header(id, version, moved, inlineRefs);
-  }
 }

@@ -47,10 +47,6 @@ final class Headers {
     return previous;
   }
 
-  void move(Header header, Body to) {
-    set(header.id(), header.with(to));
-  }
-
   /** Returns what was removed. */
   @Nullable Header remove(long id) {
     Header previous = get(id) == null ? null : set(id, null);

@@ -14,17 +14,13 @@ final class Kinds {
   /** By id and the TID that replaced it: a version that snapshots may still read. */
   static final char OLD_VERSIONS = 'v';
 
-  /** By region: the object that each body in it was written for. */
-  static final char OWNERS = 'o';
-
-  /** By region: the bytes that nothing points to any more. */
-  static final char DEAD = 'd';
+  /** By number: a {@link Region}. */
+  static final char REGIONS = 'm';
 
   static final char TO_PURGE = 'p';
   static final char TO_PURGE_IN_BULK = 'q';
   static final char TO_PRUNE = 'r';
-  static final char TO_PUNCH = 's';
-  static final char TO_REWRITE = 't';
+  static final char TO_CLEAN = 's';
 
   private Kinds() {}
 }

@@ -40,7 +40,7 @@ final class OldVersions {
   private final Replica replica;
   private final Rows rows;
   private final Totals totals;
-  private final Space space;
+  private final Deaths deaths;
   private final Backlog<Group> toPrune;
   private final List<Replaced> recent = new ArrayList<>();
   private final LongAdder pruned;
@@ -48,11 +48,11 @@ final class OldVersions {
   /** All that was due at this time, on the log's clock, is pruned. */
   private long prunedThroughMs;
 
-  OldVersions(Replica replica, Totals totals, Space space) {
+  OldVersions(Replica replica, Totals totals, Deaths deaths) {
     this.replica = replica;
     this.rows = replica.rows();
     this.totals = totals;
-    this.space = space;
+    this.deaths = deaths;
     toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
     pruned = replica.counters().get("store_pruned_versions");
     prunedThroughMs = replica.time().clockMs();
@@ -122,7 +122,7 @@ final class OldVersions {
         rows.delete(key(version.id(), version.tid()));
         bodies.add(version.address(), version.address() + version.size());
       }
-      space.free(bodies.build(), prunedThroughMs);
+      deaths.add(bodies.build(), prunedThroughMs);
       toPrune.removeOldest(1);
       totals.churn += group.versions().size();
       pruned.add(group.versions().size());

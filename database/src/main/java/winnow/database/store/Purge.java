@@ -5,8 +5,9 @@ import winnow.model.IdSet;
 import winnow.replica.Replica;
 
 /**
- * Removes reclaimed objects' headers and frees their bodies. Their old versions need nothing here:
- * an object is reclaimed a window after its last write, when those are due for pruning anyway.
+ * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
+ * nothing here: an object is reclaimed a window after its last write, when those are due for
+ * pruning anyway.
  */
 final class Purge {
   private static final int IDS_AN_ITEM = 32_768;
@@ -78,7 +79,7 @@ final class Purge {
         }
       }
     } while (next < ids.length && slice.hasRoom());
-    contents.space().free(bodies.build(), dueMs);
+    contents.deaths().add(bodies.build(), dueMs);
     contents.totals().objects -= removed;
     contents.totals().churn += removed;
     purged.add(removed);

@@ -2,7 +2,6 @@ package winnow.database.store;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import winnow.runtime.DataFile;
 
 /**
  * A set of addresses, as ranges that neither touch nor overlap.
@@ -10,8 +9,6 @@ import winnow.runtime.DataFile;
  * @param bounds ascending: the start of each range, then the address after its last
  */
 record Ranges(long[] bounds) {
-  static final Ranges NONE = new Ranges(new long[0]);
-
   /** Gathers ranges in any order, and joins those that touch. */
   static final class Builder {
     private final LongArrayList starts = new LongArrayList();
@@ -67,13 +64,9 @@ record Ranges(long[] bounds) {
   }
 
   long bytes() {
-    return bytesWithin(0, Long.MAX_VALUE);
-  }
-
-  long bytesWithin(long from, long to) {
     long bytes = 0;
-    for (int i = firstEndingAfter(from); i < count() && start(i) < to; i++) {
-      bytes += Math.min(end(i), to) - Math.max(start(i), from);
+    for (int i = 0; i < count(); i++) {
+      bytes += end(i) - start(i);
     }
     return bytes;
   }
@@ -90,17 +83,6 @@ record Ranges(long[] bounds) {
       }
       action.accept(from / unitBytes, inside.build());
     }
-  }
-
-  /** The pages that lie wholly in the set. */
-  Ranges wholePages() {
-    Builder pages = new Builder();
-    for (int i = 0; i < count(); i++) {
-      pages.add(
-          Math.ceilDiv(start(i), DataFile.PAGE_BYTES) * DataFile.PAGE_BYTES,
-          end(i) / DataFile.PAGE_BYTES * DataFile.PAGE_BYTES);
-    }
-    return pages.build();
   }
 
   private int firstEndingAfter(long address) {

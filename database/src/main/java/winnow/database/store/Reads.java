@@ -10,6 +10,9 @@ import winnow.replica.Replica;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
+  /** A larger answer waits its turn for memory. */
+  private static final long SMALL_BYTES = 256 << 10;
+
   private static final long[] NO_REFS = {};
   private static final byte[] NO_BODY = {};
 
@@ -25,6 +28,26 @@ final class Reads {
 
   StoreCalls.ReadResult read(StoreCalls.Read request) {
     replica.awaitPosition(request.need());
+    long allowed = Math.min(request.maxBytes(), SMALL_BYTES);
+    StoreCalls.ReadResult result = read(request, allowed);
+    if (result instanceof StoreCalls.TooLarge && allowed < request.maxBytes()) {
+      // A body may be freed during the wait for memory, so the headers are looked up after it.
+      long bytes = Math.min(bodyBytes(request) + allowed, request.maxBytes());
+      return replica.withMemory(bytes, () -> read(request, request.maxBytes()));
+    }
+    return result;
+  }
+
+  private long bodyBytes(StoreCalls.Read request) {
+    long bytes = 0;
+    for (long id : request.ids()) {
+      Header header = contents.at(id, request.at());
+      bytes += header == null ? 0 : header.body().size();
+    }
+    return bytes;
+  }
+
+  private StoreCalls.ReadResult read(StoreCalls.Read request, long maxBytes) {
     long oldest = replica.time().oldestSnapshot();
     if (request.at() < oldest) {
       return new StoreCalls.TooOld(oldest);
@@ -41,7 +64,7 @@ final class Reads {
       }
       long[] refs = header.refs(replica.rows());
       size += header.body().size() + (long) Long.BYTES * refs.length;
-      if (size > request.maxBytes()) {
+      if (size > maxBytes) {
         return new StoreCalls.TooLarge();
       }
       objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), refs, NO_BODY));

@@ -1,22 +1,35 @@
 package winnow.database.store;
 
-import com.google.common.primitives.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 
-/** Segment files as one range of addresses, with few of them open. For one thread at a time. */
+/**
+ * Segments and their spare files as one range of positions, with few of them open. For one thread
+ * at a time.
+ */
 final class SegmentFiles implements AutoCloseable {
   static final long SEGMENT_BYTES = 64L << 20;
+
+  /** The spare files' positions start here. */
+  static final long SPARE = 1L << 60;
+
+  private static final long FIRST_SPARE = SPARE / SEGMENT_BYTES;
 
   private static final String SUFFIX = ".seg";
   private static final int MAX_OPEN = 16;
 
-  /** Neighbours are fetched by one read of at most this size. */
-  private static final int MAX_SPAN_BYTES = 256 << 10;
+  /** Neighbours are fetched by one read of at most this size, across gaps of up to a page. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** Bytes in memory, and their position in one of the files. */
+  record Span(long position, byte[] bytes, int offset, int length) {
+    long end() {
+      return position + length;
+    }
+  }
 
   private final Disk disk;
   private final String folder;
@@ -27,6 +40,12 @@ final class SegmentFiles implements AutoCloseable {
     this.folder = folder;
   }
 
+  /** The segment that a file belongs to. */
+  static long segmentOf(long file) {
+    return file % FIRST_SPARE;
+  }
+
+  /** The segments, without their spare files. */
   long[] list() {
     return disk.list(folder).stream()
         .filter(name -> name.matches("[0-9]{1,18}\\" + SUFFIX))
@@ -34,61 +53,81 @@ final class SegmentFiles implements AutoCloseable {
         .toArray();
   }
 
-  /** Reads each body that {@code into} still lacks. Nothing is checked. */
-  void read(List<Body> bodies, byte[][] into) {
-    for (int first = 0, next = 1; first < bodies.size(); first = next++) {
-      if (into[first] != null) {
-        continue;
-      }
-      long from = bodies.get(first).address();
-      while (next < bodies.size()
-          && into[next] == null
-          && bodies.get(next).address() == bodies.get(next - 1).end()
-          && bodies.get(next).end() - from <= MAX_SPAN_BYTES) {
+  /** Fills the spans. Nothing is checked. */
+  void read(List<Span> spans) {
+    for (int first = 0, next = 1; first < spans.size(); first = next++) {
+      long from = spans.get(first).position();
+      while (next < spans.size()
+          && follows(spans.get(next - 1), spans.get(next), DataFile.PAGE_BYTES)
+          && spans.get(next).end() - from <= MAX_READ_BYTES) {
         next++;
       }
-      byte[] span = read(from, (int) (bodies.get(next - 1).end() - from));
-      for (int i = first; i < next; i++) {
-        Body body = bodies.get(i);
-        int offset = (int) (body.address() - from);
-        into[i] = next - first == 1 ? span : Arrays.copyOfRange(span, offset, offset + body.size());
+      int length = (int) (spans.get(next - 1).end() - from);
+      byte[] all = file(from / SEGMENT_BYTES).read(from % SEGMENT_BYTES, length);
+      for (Span span : spans.subList(first, next)) {
+        System.arraycopy(
+            all, (int) (span.position() - from), span.bytes(), span.offset(), span.length());
       }
     }
   }
 
-  /** Writes and fsyncs. */
-  void write(long address, byte[] bytes, int length) {
+  /** Writes and fsyncs. The spans are of one array. */
+  void write(List<Span> spans) {
+    for (int first = 0, next = 1; first < spans.size(); first = next++) {
+      Span span = spans.get(first);
+      while (next < spans.size()
+          && follows(spans.get(next - 1), spans.get(next), 0)
+          && spans.get(next).offset() - span.offset()
+              == spans.get(next).position() - span.position()) {
+        next++;
+      }
+      int length = (int) (spans.get(next - 1).end() - span.position());
+      long number = span.position() / SEGMENT_BYTES;
+      DataFile file = file(number);
+      file.write(
+          span.position() % SEGMENT_BYTES,
+          ByteBuffer.wrap(span.bytes(), span.offset(), length).slice());
+      if (next == spans.size() || spans.get(next).position() / SEGMENT_BYTES != number) {
+        file.sync();
+      }
+    }
+  }
+
+  /** Writes new bytes at their own address, and fsyncs. */
+  void append(long address, byte[] bytes, int length) {
     for (int done = 0; done < length; ) {
-      int piece = piece(address + done, length - done);
-      DataFile file = file((address + done) / SEGMENT_BYTES);
-      file.write((address + done) % SEGMENT_BYTES, ByteBuffer.wrap(bytes, done, piece).slice());
-      file.sync();
-      done += piece;
+      int part = (int) Math.min(length - done, SEGMENT_BYTES - (address + done) % SEGMENT_BYTES);
+      write(List.of(new Span(address + done, bytes, done, part)));
+      done += part;
     }
   }
 
   /** Valid until the next call. */
-  DataFile file(long segment) {
-    DataFile file = open.getAndMoveToLast(segment);
+  DataFile file(long number) {
+    DataFile file = open.getAndMoveToLast(number);
     if (file == null) {
       if (open.size() == MAX_OPEN) {
         open.removeFirst().close();
       }
-      file = disk.openFile(path(segment));
-      open.put(segment, file);
+      file = disk.openFile(path(number));
+      open.put(number, file);
     }
     return file;
   }
 
+  /** Removes a segment and its spare file. */
   void delete(long segment) {
     close(segment);
+    disk.delete(path(segment + FIRST_SPARE));
     disk.delete(path(segment));
   }
 
   void close(long segment) {
-    DataFile file = open.remove(segment);
-    if (file != null) {
-      file.close();
+    for (long number : new long[] {segment, segment + FIRST_SPARE}) {
+      DataFile file = open.remove(number);
+      if (file != null) {
+        file.close();
+      }
     }
   }
 
@@ -98,18 +137,14 @@ final class SegmentFiles implements AutoCloseable {
     open.clear();
   }
 
-  private byte[] read(long address, int length) {
-    int piece = piece(address, length);
-    byte[] first = file(address / SEGMENT_BYTES).read(address % SEGMENT_BYTES, piece);
-    return piece == length ? first : Bytes.concat(first, read(address + piece, length - piece));
+  private static boolean follows(Span earlier, Span later, int maxGap) {
+    long gap = later.position() - earlier.end();
+    return gap >= 0
+        && gap <= maxGap
+        && later.position() / SEGMENT_BYTES == earlier.position() / SEGMENT_BYTES;
   }
 
-  /** How much of a range lies in its first segment. */
-  private static int piece(long address, int length) {
-    return (int) Math.min(length, SEGMENT_BYTES - address % SEGMENT_BYTES);
-  }
-
-  private String path(long segment) {
-    return folder + "/" + segment + SUFFIX;
+  private String path(long number) {
+    return folder + "/" + segmentOf(number) + (number < FIRST_SPARE ? "" : "-spare") + SUFFIX;
   }
 }

@@ -1,13 +1,15 @@
 package winnow.database.store;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.database.store.SegmentFiles.Span;
 import winnow.replica.Replica;
 import winnow.runtime.Disk;
 import winnow.runtime.Promise;
@@ -46,12 +48,14 @@ final class Segments {
 
   private final Replica replica;
   private final Totals totals;
+  private final Space space;
   private final Supplier<SegmentFiles> opener;
   private final SegmentFiles files;
   private final ArrayDeque<Tail> tails = new ArrayDeque<>();
   private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
 
-  Segments(Replica replica, Totals totals) {
+  Segments(Replica replica, Totals totals, Space space) {
+    this.space = space;
     this.replica = replica;
     this.totals = totals;
     Disk disk = replica.disk();
@@ -59,13 +63,14 @@ final class Segments {
     opener = () -> new SegmentFiles(disk, folder);
     files = opener.get();
     tails.add(new Tail(totals.end));
+    dropStrays();
   }
 
-  /** Removes what a crash or a copy left beyond the saved end, and segments that hold nothing. */
-  void dropStrays(LongPredicate emptied) {
+  /** Removes what a crash or a copy left beyond the saved end. */
+  private void dropStrays() {
     for (long segment : files.list()) {
       long saved = totals.end - segment * SegmentFiles.SEGMENT_BYTES;
-      if (saved <= 0 || emptied.test(segment)) {
+      if (saved <= 0) {
         files.delete(segment);
       } else if (saved < SegmentFiles.SEGMENT_BYTES && files.file(segment).size() > saved) {
         files.file(segment).truncate(saved);
@@ -73,16 +78,21 @@ final class Segments {
     }
   }
 
-  /** Returns the address. */
-  long append(byte[] bytes) {
+  Body append(byte[] bytes) {
+    if (bytes.length == 0) {
+      return Body.EMPTY;
+    }
+    Body body = new Body(totals.end, bytes.length, Body.checksum(bytes));
     tails.getLast().add(bytes);
     totals.end += bytes.length;
     totals.fileBytes += bytes.length;
-    return totals.end - bytes.length;
+    totals.liveBytes += bytes.length;
+    return body;
   }
 
-  int unsavedBytes() {
-    return tails.getLast().size;
+  /** The address up to which the files hold the bodies. */
+  long written() {
+    return tails.stream().filter(tail -> !tail.written).findFirst().orElseThrow().start;
   }
 
   /** Returns the blocking work that makes all appended bodies durable. */
@@ -94,30 +104,41 @@ final class Segments {
     }
     tails.add(new Tail(totals.end));
     return () -> {
-      withOwnFiles(own -> own.write(tail.start, tail.bytes, tail.size));
+      withOwnFiles(own -> own.append(tail.start, tail.bytes, tail.size));
       tail.written = true;
     };
   }
 
-  /** Reads without waiting. Nothing is checked. */
-  byte[][] readNow(List<Body> bodies) {
-    byte[][] bytes = fromMemory(bodies);
-    files.read(bodies, bytes);
+  /** In a fiber: reads bodies that are live at the call. Nothing is checked. */
+  byte[][] read(List<Body> bodies) {
+    byte[][] bytes = new byte[bodies.size()][];
+    List<Body> onDisk = new ArrayList<>();
+    List<byte[]> blanks = new ArrayList<>();
+    long size = 0;
+    for (int i = 0; i < bytes.length; i++) {
+      Body body = bodies.get(i);
+      byte[] inMemory = fromMemory(body);
+      bytes[i] = inMemory == null ? new byte[body.size()] : inMemory;
+      if (inMemory == null) {
+        onDisk.add(body);
+        blanks.add(bytes[i]);
+        size += body.size();
+      }
+    }
+    List<Span> spans = space.locate(onDisk, blanks);
+    if (size <= MAX_INLINE_BYTES && spans.size() <= MAX_INLINE_BODIES) {
+      files.read(spans);
+    } else {
+      offload(own -> own.read(spans));
+    }
     return bytes;
   }
 
-  /** In a fiber: reads bodies that are live at the call. Nothing is checked. */
-  byte[][] read(List<Body> bodies) {
-    long size = 0;
-    for (Body body : bodies) {
-      size += body.size();
-    }
-    if (size <= MAX_INLINE_BYTES && bodies.size() <= MAX_INLINE_BODIES) {
-      return readNow(bodies);
-    }
-    byte[][] bytes = fromMemory(bodies);
-    offload(own -> own.read(bodies, bytes));
-    return bytes;
+  /** In a fiber: writes a body again, wherever it lies now. False if its space has been freed. */
+  boolean restore(Body body, byte[] bytes) {
+    List<Span> spans = space.locate(List.of(body), List.of(bytes));
+    offload(own -> own.write(spans));
+    return !spans.isEmpty();
   }
 
   /** In a fiber: waits for blocking work on the files. */
@@ -135,7 +156,7 @@ final class Segments {
     done.await();
   }
 
-  /** In a fiber: waits until no read or repair can still be at a body that is dead now. */
+  /** In a fiber: waits until no read or repair can still be at a page that is free now. */
   void awaitOffloaded() {
     Promise.awaitAll(List.copyOf(running));
   }
@@ -156,22 +177,16 @@ final class Segments {
     }
   }
 
-  private byte[][] fromMemory(List<Body> bodies) {
-    byte[][] bytes = new byte[bodies.size()][];
-    long oldest = tails.getFirst().start;
-    for (int i = 0; i < bytes.length; i++) {
-      Body body = bodies.get(i);
-      if (body.size() == 0) {
-        bytes[i] = NO_BYTES;
-      } else if (body.address() >= oldest) {
-        for (Tail tail : tails) {
-          long offset = body.address() - tail.start;
-          if (offset >= 0 && offset < tail.size) {
-            bytes[i] = Arrays.copyOfRange(tail.bytes, (int) offset, (int) offset + body.size());
-          }
-        }
+  private byte @Nullable [] fromMemory(Body body) {
+    if (body.size() == 0) {
+      return NO_BYTES;
+    }
+    for (Tail tail : tails) {
+      long offset = body.address() - tail.start;
+      if (offset >= 0 && offset < tail.size) {
+        return Arrays.copyOfRange(tail.bytes, (int) offset, (int) offset + body.size());
       }
     }
-    return bytes;
+    return null;
   }
 }

@@ -8,7 +8,7 @@ import winnow.runtime.Loop;
  * between neighbouring ids and scattered ones, and a commit may be waiting behind it.
  */
 final class Slice {
-  private static final long NANOS = 1_500_000;
+  private static final long NANOS = 750_000;
 
   private final Loop loop;
   private final long endNanos;

@@ -13,13 +13,9 @@ import winnow.runtime.Network;
  * One copy of one partition of the objects.
  *
  * <p>Space comes back in stages, each with a durable {@link Backlog}: {@link Purge} and {@link
- * OldVersions} free bodies in {@link Space}, the {@link Puncher} returns the pages that are wholly
- * dead, and the {@link Rewriter} empties those that are partly so.
+ * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} returns their space.
  */
 final class Store implements PartitionState<StoreKind.Writes> {
-  /** Moving bodies takes space before it gives any, so it stops when freeing is this far behind. */
-  private static final long REWRITE_UNLESS_BEHIND_MS = 10_000;
-
   private final Replica replica;
   private final Contents contents;
   private final Purge purge;
@@ -48,8 +44,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     BooleanSupplier pinned = () -> replica.filesPinned() || outlet.isPinned();
     purge.start();
     contents.oldVersions().start();
-    new Puncher(replica, contents, pinned).start();
-    new Rewriter(replica, contents, () -> pinned.getAsBoolean() || freeingIsBehind()).start();
+    new Cleaner(replica, contents, pinned).start();
     new Compaction(replica, contents).start();
     new Scrub(replica, contents, bodies).start();
   }
@@ -84,23 +79,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public long settledMs() {
     long nowMs = replica.time().clockMs();
     long pruned = contents.oldVersions().settledMs(nowMs);
-    long rewritten = contents.space().toRewrite.settledMs(nowMs);
-    return Math.min(freedThroughMs(nowMs), Math.min(pruned, rewritten));
+    return Math.min(purge.settledMs(nowMs), Math.min(pruned, contents.deaths().settledMs(nowMs)));
   }
 
   @Override
   public void close() {
     contents.close();
-  }
-
-  private boolean freeingIsBehind() {
-    long nowMs = replica.time().clockMs();
-    // The older work goes first, or a puncher that stays behind would stop rewriting for ever.
-    long rewriterLateMs = nowMs - contents.space().toRewrite.settledMs(nowMs);
-    return nowMs - freedThroughMs(nowMs) > Math.max(REWRITE_UNLESS_BEHIND_MS, rewriterLateMs);
-  }
-
-  private long freedThroughMs(long nowMs) {
-    return Math.min(purge.settledMs(nowMs), contents.space().toPunch.settledMs(nowMs));
   }
 }

@@ -13,7 +13,7 @@ import winnow.runtime.Keys;
 
 /** The partition's running figures, saved with its rows. */
 final class Totals {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final byte[] KEY = Keys.of(Kinds.TOTALS);
 
   /** The address after the last body. */
@@ -25,7 +25,7 @@ final class Totals {
   /** The bytes of all bodies that a header or an old version points to. */
   long liveBytes;
 
-  /** The bytes of segments that are neither punched nor deleted. */
+  /** The bytes of the pages that regions use. */
   long fileBytes;
 
   /** Headers replaced or removed since the rows were last compacted. */

@@ -60,7 +60,7 @@ class RandomHistoryTest {
     stores.settle();
     stores.assertReadsAllBelow(IDS);
     assertThat(stores.fileBytes()).isLessThanOrEqualTo(DataFile.PAGE_BYTES);
-    assertThat(stores.replica().rowKinds()).as("only the last region's rows").isIn("do", "");
+    assertThat(stores.replica().rowKinds()).as("only the last region's map").isIn("m", "");
   }
 
   private static void cutPowerSoon(Stores stores) {

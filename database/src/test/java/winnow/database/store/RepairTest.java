@@ -3,6 +3,7 @@ package winnow.database.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.runtime.Unavailable;
@@ -33,7 +34,58 @@ class RepairTest {
     assertThatThrownBy(() -> stores.assertReadsAllBelow(10))
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining("object 3");
+    assertThat(stores.counter("store_lost_bodies")).isPositive();
     stores.assertReadsAllBelow(3);
+  }
+
+  @Test
+  void aCopyThatIsBehindRaisesNoAlarmOverAVersionThatItsPeersHaveFreed() {
+    stores.fill(10, 1_000);
+    stores.replica().stalled = true;
+    stores.log.write(3, stores.body(1_000)).commit();
+    stores.passWindow();
+
+    damage("a");
+    stores.settle();
+
+    assertThat(stores.counter("store_damaged_reads")).isPositive();
+    assertThat(stores.counter("store_lost_bodies")).isZero();
+    stores.replica().stalled = false;
+    stores.assertReadsAllBelow(10);
+  }
+
+  @Test
+  void aRepairWaitsForPeersThatAreALittleBehind() {
+    Stream.of("b", "c").forEach(peer -> stores.replica(peer).stalled = true);
+    stores.fill(10, 1_000);
+    damage("a");
+
+    stores.world.after(500, () -> stores.replica("b").stalled = false);
+
+    stores.assertReadsAllBelow(10);
+  }
+
+  @Test
+  void peersThatAreDownAreNoLoss() {
+    stores.fill(10, 1_000);
+    Stream.of("b", "c").forEach(peer -> stores.world.machine(peer).crash());
+    damage("a");
+
+    assertThatThrownBy(() -> stores.assertReadsAllBelow(10)).hasMessageContaining("[b, c]");
+    assertThat(stores.counter("store_lost_bodies")).isZero();
+  }
+
+  @Test
+  void aBodyIsRepairedWhereItHasMovedTo() {
+    stores.fill(100, 1_000);
+    stores.log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    stores.settle();
+    stores.disk().damage("files/0-spare.seg", 3_500);
+
+    stores.assertReadsAllBelow(100);
+    stores.assertReadsAllBelow(100);
+
+    assertThat(stores.counter("store_damaged_reads")).isEqualTo(1);
   }
 
   @Test

@@ -28,6 +28,7 @@ final class ScriptedLog {
   private final List<Write> writes = new ArrayList<>();
   private Notice.Tick time = Notice.Tick.START;
   private long lastCommit;
+  private boolean held;
 
   long position() {
     return steps.size();
@@ -55,9 +56,14 @@ final class ScriptedLog {
     return lastCommit;
   }
 
+  void holdFloor() {
+    held = true;
+  }
+
   void tick(long clockMs) {
     lastCommitByClock.put(clockMs, lastCommit);
     long floor = lastCommitByClock.floorEntry(Math.max(0, clockMs - GRACE_MS)).getValue();
+    floor = held ? time.floor() : floor;
     time = new Notice.Tick(clockMs, floor, floor, 0);
     steps.add(new Step(position() + 1, null, time, null));
   }

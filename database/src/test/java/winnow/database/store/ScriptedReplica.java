@@ -38,6 +38,8 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   final PartitionState<StoreKind.Writes> store;
   boolean pinned;
+  boolean stalled;
+  long memoryAsked;
 
   private final Host host;
   private final Loop loop;
@@ -84,7 +86,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   private void follow() {
-    while (position < log.position()) {
+    while (!stalled && position < log.position()) {
       ScriptedLog.Step step = advance();
       if (step.writes() != null) {
         store.apply(step.tid(), step.writes());
@@ -108,10 +110,10 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
     saved.complete(true);
   }
 
-  /** The kinds of row that the store holds, each as often as it has a row. */
+  /** The kinds of row that the store holds, each as often as it has a row that is not empty. */
   String rowKinds() {
     return rows.tailMap(Keys.of('a')).keySet().stream()
-        .filter(key -> key.length > 1)
+        .filter(key -> key.length > 1 && rows.get(key).length > 0)
         .map(key -> Character.toString(key[0]))
         .collect(Collectors.joining());
   }
@@ -201,6 +203,13 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     pace(overdueMs);
     return slice.get();
+  }
+
+  @Override
+  public <T> T withMemory(long bytes, Supplier<T> answer) {
+    memoryAsked += bytes;
+    loop.sleep(1);
+    return answer.get();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.StoreCalls;
+import winnow.runtime.DataFile;
 import winnow.runtime.Promise;
 
 class SpaceTest {
@@ -34,7 +35,7 @@ class SpaceTest {
   }
 
   @Test
-  void aRewriterThatHasFallenBehindCatchesUpInBulk() {
+  void aCleanerThatHasFallenBehindCatchesUpInBulk() {
     stores.fill(50_000, 300);
     stores.replica().pinned = true;
     log.reclaim(LongStream.range(0, 50_000).filter(id -> id % 10 < 5));
@@ -47,19 +48,42 @@ class SpaceTest {
   }
 
   @Test
-  void movesThatArePutOffWhilePunchesLagAreMadeLater() {
-    stores.fill(4_096, 512);
-    log.reclaim(LongStream.range(0, 2_048).filter(id -> id % 128 < 4));
-    stores.world.runFor(8_000);
-    stores.world.machine("a").setSlowestOffload(3_000);
-    log.reclaim(LongStream.range(2_048, 4_096).filter(id -> id % 16 < 8));
-    stores.world.runFor(12_000);
-    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+  void sparseDeathsAmongColdSmallBodiesComeBack() {
+    stores.fill(20_000, 500);
 
-    stores.world.machine("a").setSlowestOffload(2);
+    log.reclaim(LongStream.range(0, 20_000).filter(id -> id % 100 < 3));
     stores.settle();
-    assertThat(stores.fileBytes()).isEqualTo(log.liveBytes());
-    stores.assertReadsAllBelow(4_096);
+
+    assertThat(stores.fileBytes() - log.liveBytes()).isLessThan(600 * 500 / 10);
+    assertThat(stores.counter("store_rewritten_bytes")).isLessThan(log.liveBytes() / 5);
+    stores.assertReadsAllBelow(20_000);
+  }
+
+  @Test
+  void aVersionThatSnapshotsStillReadIsMovedLikeAnyOther() {
+    stores.fill(1_000, 500);
+    long before = log.position();
+    log.reclaim(LongStream.range(0, 1_000).filter(id -> id % 2 == 0));
+    LongStream.range(0, 500).forEach(id -> log.write(2 * id + 1, new byte[0]));
+    log.commit();
+    log.holdFloor();
+
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isLessThan(500 * 500 + 2 * DataFile.PAGE_BYTES);
+    assertThat(stores.read(before, 1)).isInstanceOf(StoreCalls.Found.class);
+    stores.assertReads(before, LongStream.range(0, 500).map(id -> 2 * id + 1).toArray());
+  }
+
+  @Test
+  void onlyALargeReadWaitsForMemory() {
+    stores.fill(10, 100_000);
+
+    stores.assertReadsAllBelow(2);
+    assertThat(stores.replica().memoryAsked).isZero();
+
+    stores.assertReadsAllBelow(10);
+    assertThat(stores.replica().memoryAsked).isBetween(1_000_000L, 1_500_000L);
   }
 
   @Test

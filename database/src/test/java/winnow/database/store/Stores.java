@@ -56,7 +56,11 @@ final class Stores {
   }
 
   ScriptedReplica replica() {
-    return replicas.get("a");
+    return replica("a");
+  }
+
+  ScriptedReplica replica(String address) {
+    return replicas.get(address);
   }
 
   MemoryDisk disk() {

@@ -63,5 +63,6 @@ public final class StoreCalls {
   /** Asks for one version's body, for a copy whose own is damaged. */
   public record FetchBody(int partition, long id, long version) implements Request<Fetched> {}
 
-  public record Fetched(byte[] body) {}
+  /** The body as that copy has it, unchecked. {@code freed} says that it has let the version go. */
+  public record Fetched(boolean freed, byte[] body) {}
 }

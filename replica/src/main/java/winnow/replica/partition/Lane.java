@@ -38,6 +38,7 @@ public final class Lane<S> {
   private final ReplicaKind<S> kind;
   private final Pieces<S> pieces;
   private final Pacer pacer;
+  private final MemoryTurns memory = new MemoryTurns();
   private final Follower<S> current;
   private final Follower<S> catchingUp;
   private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
@@ -147,6 +148,10 @@ public final class Lane<S> {
 
   Pieces<S> pieces() {
     return pieces;
+  }
+
+  MemoryTurns memory() {
+    return memory;
   }
 
   Pacer pacer() {

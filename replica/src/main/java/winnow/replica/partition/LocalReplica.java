@@ -100,6 +100,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   void stop(Stop reason) {
     scope.close();
+    lane.memory().forget(this);
     stopped.complete(reason);
   }
 
@@ -281,6 +282,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   @Override
   public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     return lane.pacer().paceDisk(overdueMs, slice);
+  }
+
+  @Override
+  public <T> T withMemory(long bytes, Supplier<T> answer) {
+    return lane.memory().inTurn(this, bytes, answer);
   }
 
   @Override
