@@ -1,0 +1,5 @@
+/**
+ * The Java client. Start at {@link WinnowClient}; {@link Gateways} has the rules for sending a call
+ * again.
+ */
+package winnow.client;

@@ -1,0 +1,2 @@
+/** A node's folder: tables in RocksDB, and files with holes. Start at {@link FolderDisk}. */
+package winnow.platform.disk;
