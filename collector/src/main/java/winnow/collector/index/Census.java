@@ -2,7 +2,6 @@ package winnow.collector.index;
 
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.codec.Malformed;
 import winnow.replica.Rows;
 import winnow.runtime.Keys;
 
@@ -20,13 +19,7 @@ final class Census {
     this.stored = stored;
     byte[] saved = stored.get(KEY);
     if (saved != null) {
-      Decoder in = new Decoder(saved);
-      long format = in.number();
-      if (format != FORMAT) {
-        throw new Malformed(
-            "the index on this node has format %d and this version reads format %d; upgrade the node"
-                .formatted(format, FORMAT));
-      }
+      Decoder in = new Decoder(saved).requireFormat(FORMAT, "the index");
       rows = in.number();
       removed = in.number();
     }

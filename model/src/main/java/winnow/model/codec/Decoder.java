@@ -13,6 +13,17 @@ public final class Decoder {
     this.buffer = buffer;
   }
 
+  /** Reads the number that opens a stored record, and refuses any other than {@code known}. */
+  public Decoder requireFormat(int known, String what) {
+    long format = number();
+    if (format != known) {
+      throw new Malformed(
+          "%s has format %d and this version reads format %d; upgrade this node"
+              .formatted(what, format, known));
+    }
+    return this;
+  }
+
   public long number() {
     long value = 0;
     for (int shift = 0; shift < 64 && at < buffer.length; shift += 7) {

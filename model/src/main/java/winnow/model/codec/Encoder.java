@@ -1,6 +1,5 @@
 package winnow.model.codec;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import winnow.model.IdSet;
 
@@ -67,11 +66,6 @@ public final class Encoder {
 
   public byte[] toArray() {
     return Arrays.copyOf(buffer, size);
-  }
-
-  /** The bytes so far, without a copy. */
-  public ByteBuffer toBuffer() {
-    return ByteBuffer.wrap(buffer, 0, size);
   }
 
   private void reserve(int more) {

@@ -4,7 +4,6 @@ import java.util.List;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.codec.Malformed;
 
 /**
  * Entries that were replicated together.
@@ -28,17 +27,7 @@ public record Batch(long previous, List<Entry> entries) {
   }
 
   public static Batch decode(byte[] bytes) {
-    Decoder in = new Decoder(bytes);
-    long format = in.number();
-    if (format != FORMAT) {
-      throw new Malformed(
-          "the log holds a record of format "
-              + format
-              + " and this version reads format "
-              + FORMAT
-              + "; upgrade this node");
-    }
-    return CODEC.read(in);
+    return CODEC.read(new Decoder(bytes).requireFormat(FORMAT, "a record in the log"));
   }
 
   /** The same batch, for readers that need only the graph. */

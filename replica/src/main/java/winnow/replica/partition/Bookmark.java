@@ -3,7 +3,6 @@ package winnow.replica.partition;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.codec.Malformed;
 import winnow.model.log.Notice;
 import winnow.runtime.Keys;
 
@@ -26,17 +25,7 @@ record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) 
   }
 
   static Bookmark decode(byte[] row) {
-    Decoder in = new Decoder(row);
-    long format = in.number();
-    if (format != FORMAT) {
-      throw new Malformed(
-          "a partition is stored in format "
-              + format
-              + " and this version reads format "
-              + FORMAT
-              + "; upgrade this node");
-    }
-    return CODEC.read(in);
+    return CODEC.read(new Decoder(row).requireFormat(FORMAT, "a partition"));
   }
 
   byte[] encode() {

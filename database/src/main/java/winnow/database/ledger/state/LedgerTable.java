@@ -8,7 +8,6 @@ import winnow.database.ledger.Consensus.Place;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.codec.Malformed;
 import winnow.model.log.Batch;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -43,17 +42,7 @@ public final class LedgerTable {
     }
 
     static Head decode(byte[] row) {
-      Decoder in = new Decoder(row);
-      long format = in.number();
-      if (format != FORMAT) {
-        throw new Malformed(
-            "the ledger's state has format "
-                + format
-                + " and this version reads format "
-                + FORMAT
-                + "; upgrade this node");
-      }
-      return HEAD.read(in);
+      return HEAD.read(new Decoder(row).requireFormat(FORMAT, "the ledger's state"));
     }
 
     KeyValues.Change toRow() {
