@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
 import winnow.model.message.Request;
+import winnow.model.message.RequestCodecs;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -129,7 +130,7 @@ public final class Wires {
     return chance > 0 && random.nextDouble() < chance;
   }
 
-  private <T> byte[] encode(Codec<T> codec, T message) {
+  private byte[] encode(Codec<Object> codec, Object message) {
     byte[] bytes = codec.encode(message);
     if (bytes.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(message.getClass() + " takes " + bytes.length + " bytes");
@@ -144,6 +145,7 @@ public final class Wires {
     private final Loop loop;
     private final String to;
     private final Request<R> request;
+    private final RequestCodecs codecs;
     private final Loop.Timer timeout;
 
     Call(String from, Loop loop, String to, Request<R> request, long timeoutMillis) {
@@ -151,16 +153,18 @@ public final class Wires {
       this.loop = loop;
       this.to = to;
       this.request = request;
+      codecs = RequestCodecs.of(request.getClass());
       timeout = loop.after(timeoutMillis, () -> result.fail(unavailable("timed out")));
     }
 
     void send() {
-      Codec<Request<R>> codec = Codecs.ofRequest(request);
-      byte[] bytes = encode(codec, request);
-      carry(new Message(from, to, request, null, bytes.length), () -> arrive(codec.decode(bytes)));
+      byte[] bytes = encode(codecs.request(), request);
+      carry(
+          new Message(from, to, request, null, bytes.length),
+          () -> arrive((Request<?>) codecs.request().decode(bytes)));
     }
 
-    private void arrive(Request<R> copy) {
+    private void arrive(Request<?> copy) {
       Machine machine = machines.apply(to);
       Program program = machine == null ? null : machine.program();
       if (program == null) {
@@ -176,12 +180,11 @@ public final class Wires {
     }
 
     @SuppressWarnings("unchecked") // A handler of this request returns an R.
-    private void answer(Program.Handler handler, Request<R> copy) {
+    private void answer(Program.Handler handler, Request<?> copy) {
       try {
-        R reply = (R) handler.answer().apply(copy);
-        Codec<R> codec = Codecs.ofReply(request);
-        byte[] bytes = encode(codec, reply);
-        reply(reply, bytes.length, () -> result.complete(codec.decode(bytes)));
+        Object reply = handler.answer().apply(copy);
+        byte[] bytes = encode(codecs.reply(), reply);
+        reply(reply, bytes.length, () -> result.complete((R) codecs.reply().decode(bytes)));
       } catch (Unavailable e) {
         refuse(e);
       }

@@ -1,10 +1,9 @@
 package winnow.platform.net;
 
 import com.google.common.hash.Hashing;
-import com.google.common.reflect.TypeToken;
 import java.nio.charset.StandardCharsets;
 import winnow.model.codec.Codec;
-import winnow.model.message.Request;
+import winnow.model.message.RequestCodecs;
 
 /**
  * How one class of request, and its reply, travel.
@@ -16,22 +15,16 @@ record RequestType(long id, String name, Codec<Object> request, Codec<Object> re
       new ClassValue<>() {
         @Override
         protected RequestType computeValue(Class<?> type) {
-          Class<?> reply =
-              TypeToken.of(type).resolveType(Request.class.getTypeParameters()[0]).getRawType();
+          RequestCodecs codecs = RequestCodecs.of(type);
           return new RequestType(
               Hashing.sha256().hashString(type.getName(), StandardCharsets.UTF_8).asLong(),
               type.getSimpleName(),
-              codec(type),
-              codec(reply));
+              codecs.request(),
+              codecs.reply());
         }
       };
 
   static RequestType of(Class<?> type) {
     return KNOWN.get(type);
-  }
-
-  @SuppressWarnings("unchecked") // Each codec is only ever handed values of its own class.
-  private static Codec<Object> codec(Class<?> type) {
-    return (Codec<Object>) Codec.of(type);
   }
 }
