@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import winnow.database.ledger.state.GraceClock;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.platform.net.Address;
@@ -146,8 +147,9 @@ public record NodeSettings(
 
   private static Duration grace(String text) {
     Duration grace = Durations.parse(text);
-    if (grace.isZero()) {
-      throw new IllegalArgumentException("the grace window must be longer than zero");
+    String objection = GraceClock.objectionToGrace(grace.toMillis());
+    if (!objection.isEmpty()) {
+      throw new IllegalArgumentException(objection);
     }
     return grace;
   }

@@ -45,7 +45,8 @@ class NodeSettingsTest {
           address    | 127.0.0.4:7001                | among the ledgers
           ledgers    | 127.0.0.1:7001,127.0.0.2:7001 | odd number
           ledgers    | 127.0.0.1:7001,127.0.0.1:7001 | each ledger member once
-          grace      | 0s                            | longer than zero
+          grace      | 99ms                          | between 100 ms and 30 days
+          grace      | 31d                           | between 100 ms and 30 days
           partitions | many                          | not a number
           name       | two words                     | letters, digits
           rak        | 7                             | unknown settings: [rak]

@@ -86,8 +86,9 @@ final class Orders {
   }
 
   private String setGrace(long graceMs) {
-    if (graceMs < GraceClock.MIN_GRACE_MS || graceMs > GraceClock.MAX_GRACE_MS) {
-      return "the grace window must be between 100 ms and 30 days";
+    String objection = GraceClock.objectionToGrace(graceMs);
+    if (!objection.isEmpty()) {
+      return objection;
     }
     timekeeper.inTurn(() -> new LedgerRecord.SetGrace(graceMs));
     return DONE;

@@ -12,8 +12,8 @@ import winnow.model.log.Notice.Tick;
  * The error is at most two ticks, always toward a longer window, and it does not add up.
  */
 public final class GraceClock {
-  public static final long MIN_GRACE_MS = 100;
-  public static final long MAX_GRACE_MS = 30L * 24 * 3_600_000;
+  private static final long MIN_GRACE_MS = 100;
+  private static final long MAX_GRACE_MS = 30L * 24 * 3_600_000;
 
   private static final long MARKS_PER_WINDOW = 6_000;
   private static final long MAX_MARK_SPACING_MS = 60_000;
@@ -37,6 +37,13 @@ public final class GraceClock {
     time = saved.time();
     tickTid = saved.tickTid();
     commitBeforeTick = saved.commitBeforeTick();
+  }
+
+  /** Why a window cannot have this length, or nothing if it can. */
+  public static String objectionToGrace(long graceMs) {
+    return graceMs < MIN_GRACE_MS || graceMs > MAX_GRACE_MS
+        ? "the grace window must be between 100 ms and 30 days"
+        : "";
   }
 
   public long graceMs() {
