@@ -1,0 +1,97 @@
+package winnow.database.gateway;
+
+import java.util.List;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** What a gateway asks the collectors. No read or commit depends on any of it. In a fiber. */
+final class CollectorQuestions {
+  private static final long AUDIT_POLL_MS = 50;
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+
+  CollectorQuestions(Loop loop, Network network, Cluster cluster, NewestPosition newestPosition) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+  }
+
+  IndexCalls.Referrers referrers(long id, long from, int limit) {
+    Newest newest = newestPosition.ask();
+    int partition = cluster.topology().partitionOf(id);
+    var request = new IndexCalls.GetReferrers(partition, newest.analysed(), id, from, limit);
+    IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR, request);
+    // Clients know only the TIDs of commits. A copy can be ahead of the leader's own state.
+    while (newest.position() < page.analysedTid()) {
+      newest = newestPosition.ask();
+    }
+    return new IndexCalls.Referrers(Math.min(page.analysedTid(), newest.lastCommit()), page.ids());
+  }
+
+  ExplainCalls.Explanation explain(long id) {
+    int partition = cluster.topology().partitionOf(id);
+    long need = newestPosition.ask().position();
+    return cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+  }
+
+  /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
+  ExplainCalls.Pending preview(long since, int candidates) {
+    long need = newestPosition.ask().position();
+    int partition = loop.random().nextInt(cluster.topology().partitions());
+    List<String> copies = addressesUp(cluster.topology().copies(Role.COLLECTOR, partition));
+    if (copies.isEmpty()) {
+      throw new Unavailable("index partition " + partition + " is down");
+    }
+    var preview = new ExplainCalls.Preview(partition, need, since, candidates);
+    // The first copy is busy with the partition's sweeps.
+    return network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+  }
+
+  AuditCalls.Findings audit() {
+    AuditCalls.Progress end = auditOnAnyCollector();
+    if (end instanceof AuditCalls.Failed failed) {
+      throw new Unavailable("the audit did not finish: " + failed.reason());
+    }
+    return (AuditCalls.Findings) end;
+  }
+
+  private AuditCalls.Progress auditOnAnyCollector() {
+    Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
+    for (String collector : addressesUp(cluster.topology().nodes(Role.COLLECTOR))) {
+      try {
+        return auditOn(collector);
+      } catch (Unavailable e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private AuditCalls.Progress auditOn(String address) {
+    AuditCalls.Poll poll = new AuditCalls.Poll(loop.random().nextLong());
+    while (true) {
+      AuditCalls.Progress progress =
+          network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
+      if (!(progress instanceof AuditCalls.Running)) {
+        return progress;
+      }
+      loop.sleep(AUDIT_POLL_MS);
+    }
+  }
+
+  private static List<String> addressesUp(List<Topology.Node> nodes) {
+    return nodes.stream().filter(Topology.Node::up).map(node -> node.member().address()).toList();
+  }
+}
