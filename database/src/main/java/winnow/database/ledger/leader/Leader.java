@@ -48,60 +48,36 @@ public final class Leader {
 
   /** Passes each request to whichever leader the member has at the time. */
   public static void serve(Network network, Supplier<Leader> current) {
-    route(
-        network,
-        current,
-        CommitCalls.Propose.class,
-        (leader, proposal) -> leader.admission.propose(proposal));
-    route(
-        network,
-        current,
-        CommitCalls.Recall.class,
-        (leader, recall) -> leader.admission.recall(recall.request()));
-    route(
-        network,
-        current,
-        CommitCalls.Allocate.class,
-        (leader, request) -> leader.admission.allocate(request));
-    route(network, current, SweepStep.class, (leader, step) -> leader.sweeps.step(step));
-    route(network, current, Order.Give.class, (leader, order) -> leader.orders.carryOut(order));
-    route(network, current, ImportCalls.Begin.class, (leader, step) -> leader.imports.begin(step));
-    route(
-        network,
-        current,
-        ImportCalls.Reclaim.class,
-        (leader, step) -> leader.imports.reclaim(step));
-    route(
-        network, current, ImportCalls.Finish.class, (leader, step) -> leader.imports.finish(step));
-    route(network, current, LedgerCalls.Submit.class, Leader::submit);
-    route(network, current, LedgerCalls.Heartbeats.class, Leader::hear);
-    route(
-        network,
-        current,
-        LedgerCalls.GetNewest.class,
-        (leader, _) -> leader.confirmed(leader.state.newest()));
-    route(
-        network,
-        current,
+    Router router = new Router(network, current);
+    router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
+    router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
+    router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
+    router.serve(
         CommitCalls.GetChanges.class,
-        (leader, request) -> leader.confirmed(leader.admission.changes(request.ids())));
-    route(
-        network,
-        current,
-        CommitCalls.GetReclaimed.class,
-        (leader, request) -> leader.admission.reclaimed(request));
-    route(network, current, Status.Get.class, (leader, _) -> leader.status());
+        (it, request) -> it.confirmed(it.admission.changes(request.ids())));
+    router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.admission.reclaimed(request));
+    router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.confirmed(it.state.newest()));
+    router.serve(LedgerCalls.Submit.class, Leader::submit);
+    router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serve(SweepStep.class, (it, step) -> it.sweeps.step(step));
+    router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
+    router.serve(Status.Get.class, (it, _) -> it.status());
+    router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
+    router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
+    router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
   }
 
-  private static <Q extends Request<R>, R> void route(
-      Network network, Supplier<Leader> current, Class<Q> type, BiFunction<Leader, Q, R> handler) {
-    network.serve(
-        type,
-        request -> {
-          Leader leader = current.get();
-          leader.firstRecord.await();
-          return handler.apply(leader, request);
-        });
+  /** No request is answered before the term's first record has committed. */
+  private record Router(Network network, Supplier<Leader> current) {
+    <Q extends Request<R>, R> void serve(Class<Q> type, BiFunction<Leader, Q, R> handler) {
+      network.serve(
+          type,
+          request -> {
+            Leader leader = current.get();
+            leader.firstRecord.await();
+            return handler.apply(leader, request);
+          });
+    }
   }
 
   public Leader(
