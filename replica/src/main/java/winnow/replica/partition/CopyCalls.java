@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.List;
 import winnow.model.message.Request;
+import winnow.runtime.RowPage;
 
 /** How a node fetches a partition from a peer. {@code copy} is a random name for one attempt. */
 public final class CopyCalls {
@@ -17,13 +18,8 @@ public final class CopyCalls {
 
   public record File(String name, long size) {}
 
-  /** Asks for some rows from this key on, without the bookmark. */
+  /** Asks for some rows from this key on. */
   public record ReadRows(int partition, long copy, byte[] from) implements Request<RowPage> {}
-
-  /** {@code next} is empty after the last page. */
-  public record RowPage(List<Row> rows, byte[] next) {}
-
-  public record Row(byte[] key, byte[] value) {}
 
   /** Asks for part of a file, from a multiple of the page size. */
   public record ReadFile(int partition, long copy, String name, long offset, long end)

@@ -1,8 +1,6 @@
 package winnow.replica.partition;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import winnow.model.message.Request;
@@ -11,6 +9,7 @@ import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
+import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /** One attempt to copy a partition from a peer into a new generation. It runs in a fiber. */
@@ -74,18 +73,14 @@ final class CopyFetch {
   }
 
   private void copyRows(Folder folder, KeyValues table) {
-    byte[] from = {0};
-    while (from.length > 0) {
+    byte[] from = {};
+    do {
       ensureRoom(folder);
-      CopyCalls.RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from));
-      List<KeyValues.Change> changes = new ArrayList<>();
-      for (CopyCalls.Row row : page.rows()) {
-        changes.add(new KeyValues.Change(row.key(), row.value()));
-        bytesCopied.add(row.key().length + row.value().length);
-      }
-      loop.awaitOffloaded(() -> table.write(changes));
+      RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from));
+      loop.awaitOffloaded(() -> table.write(page.changesExcept(Bookmark.key())));
+      bytesCopied.add(page.bytes());
       from = page.next();
-    }
+    } while (from.length > 0);
   }
 
   private void copyFile(Folder folder, CopyCalls.File source) {

@@ -11,6 +11,7 @@ import winnow.replica.partition.CopyCalls.Extent;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Network;
+import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
@@ -23,7 +24,6 @@ import winnow.runtime.Unavailable;
 final class CopySource {
   private static final int PAGE = DataFile.PAGE_BYTES;
   private static final byte[] ZEROS = new byte[PAGE];
-  private static final byte[] PAST_ALL_KEYS = {(byte) 0xFF};
   private static final int ROW_PAGE_BYTES = 512 << 10;
   private static final int FILE_PART_BYTES = 1 << 20;
 
@@ -75,27 +75,8 @@ final class CopySource {
         });
   }
 
-  private CopyCalls.RowPage readRows(CopyCalls.ReadRows request) {
-    return whileLeased(
-        request.copy(),
-        rows -> {
-          List<CopyCalls.Row> page = new ArrayList<>();
-          byte[] bookmark = Bookmark.key();
-          long bytes = 0;
-          try (KeyValueReader.Scan scan = rows.scan(request.from(), PAST_ALL_KEYS)) {
-            while (scan.next()) {
-              byte[] key = scan.key();
-              if (bytes >= ROW_PAGE_BYTES) {
-                return new CopyCalls.RowPage(page, key);
-              }
-              if (!Arrays.equals(key, bookmark)) {
-                page.add(new CopyCalls.Row(key, scan.value()));
-                bytes += key.length + page.getLast().value().length + 32;
-              }
-            }
-          }
-          return new CopyCalls.RowPage(page, new byte[0]);
-        });
+  private RowPage readRows(CopyCalls.ReadRows request) {
+    return whileLeased(request.copy(), rows -> RowPage.read(rows, request.from(), ROW_PAGE_BYTES));
   }
 
   private CopyCalls.FilePart readFile(CopyCalls.ReadFile request) {

@@ -1,7 +1,5 @@
 package winnow.database.ledger.state;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +13,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
@@ -25,14 +24,9 @@ import winnow.runtime.Unavailable;
  */
 final class StateCopy {
   private static final long LEASE_MS = 15_000;
-  private static final byte[] NO_MORE = {(byte) 0xFF};
-
-  record Row(byte[] key, byte[] value) {}
 
   /** The first request of a copy freezes the rows. */
   record GetRows(long copy, byte[] from) implements Request<RowPage> {}
-
-  record RowPage(List<Row> rows) {}
 
   record GetLog(long copy, long after) implements Request<RetainedLog.Page> {}
 
@@ -65,20 +59,13 @@ final class StateCopy {
   Head fetch(String address, KeyValues table) {
     long copy = loop.random().nextLong();
     Head head = null;
-    List<Row> rows = ask(address, new GetRows(copy, new byte[0])).rows();
-    while (!rows.isEmpty()) {
-      List<KeyValues.Change> changes = new ArrayList<>();
-      for (Row row : rows) {
-        if (Arrays.equals(row.key(), LedgerTable.HEAD_KEY)) {
-          head = Head.decode(row.value());
-        } else {
-          changes.add(new KeyValues.Change(row.key(), row.value()));
-        }
-      }
-      loop.awaitOffloaded(() -> table.write(changes));
-      byte[] last = rows.getLast().key();
-      rows = ask(address, new GetRows(copy, Arrays.copyOf(last, last.length + 1))).rows();
-    }
+    byte[] from = {};
+    do {
+      RowPage page = ask(address, new GetRows(copy, from));
+      head = page.get(LedgerTable.HEAD_KEY).map(Head::decode).orElse(head);
+      loop.awaitOffloaded(() -> table.write(page.changesExcept(LedgerTable.HEAD_KEY)));
+      from = page.next();
+    } while (from.length > 0);
     if (head == null) {
       throw new Unavailable(address + " has saved no state yet");
     }
@@ -104,19 +91,7 @@ final class StateCopy {
       copies.put(request.copy(), new Frozen(source, source.rows().snapshot(), 0));
     }
     KeyValueReader frozen = renew(request.copy()).rows();
-    return loop.offload(
-            () -> {
-              List<Row> rows = new ArrayList<>();
-              try (KeyValueReader.Scan scan = frozen.scan(request.from(), NO_MORE)) {
-                for (long bytes = 0;
-                    bytes < RetainedLog.PAGE_BYTES && scan.next();
-                    bytes += rows.getLast().value().length) {
-                  rows.add(new Row(scan.key(), scan.value()));
-                }
-              }
-              return new RowPage(rows);
-            })
-        .await();
+    return loop.offload(() -> RowPage.read(frozen, request.from(), RetainedLog.PAGE_BYTES)).await();
   }
 
   private RetainedLog.Page log(GetLog request) {
