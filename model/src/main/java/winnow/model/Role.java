@@ -1,5 +1,7 @@
 package winnow.model;
 
+import java.util.Locale;
+
 /** What a node does. The order is part of the disk format. */
 public enum Role {
   LEDGER,
@@ -9,6 +11,6 @@ public enum Role {
   GATEWAY;
 
   public String word() {
-    return name().toLowerCase(java.util.Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -29,6 +29,9 @@ public final class Membership {
   /** Only so many relays pull from the ledger. The others pull from these. */
   private static final int ROOT_RELAYS = 2;
 
+  /** One poll in so many goes to the ledger: every relay known to this node may be gone. */
+  private static final int LEDGER_POLL_EVERY = 17;
+
   /** A topology, and the addresses that this node draws from it. */
   private record View(@Nullable Topology topology, List<String> ledgers, List<String> relays) {}
 
@@ -132,8 +135,7 @@ public final class Membership {
   private void pollTopology(Network network) {
     View known = view;
     int poll = polls++;
-    // Now and then the ledger is asked even so: every relay known to this node may be gone.
-    boolean direct = known.relays().isEmpty() || poll % 17 == 0;
+    boolean direct = known.relays().isEmpty() || poll % LEDGER_POLL_EVERY == 0;
     List<String> sources = direct ? known.ledgers() : known.relays();
     long version = known.topology() == null ? -1 : known.topology().version();
     learn(

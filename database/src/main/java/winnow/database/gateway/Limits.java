@@ -23,7 +23,7 @@ final class Limits {
   }
 
   static void checkReferrers(long id, long from, long limit) {
-    inRange(from, "the id that follows after,");
+    inRange(from, "the page's first id");
     inRange(id, "id");
     if (limit < 1) {
       throw invalid("limit must be at least 1");

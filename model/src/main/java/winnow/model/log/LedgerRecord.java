@@ -41,13 +41,6 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(48)
   record Audited(String findings) implements LedgerRecord {}
 
-  /**
-   * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from
-   * {@code nextId}, so that none from the lost part of the log is given again.
-   */
-  @Tag(60)
-  record Epoch(long aboveTid, long nextId) implements LedgerRecord {}
-
   /** The index must be built from the stores. Sweeps are refused until it has been. */
   @Tag(49)
   record WantRebuild(String reason) implements LedgerRecord {}
@@ -55,4 +48,11 @@ public sealed interface LedgerRecord extends LogRecord {
   /** The index that was begun at {@code marker} is whole, and its garbage is queued. */
   @Tag(50)
   record Rebuilt(long marker) implements LedgerRecord {}
+
+  /**
+   * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from
+   * {@code nextId}, so that none from the lost part of the log is given again.
+   */
+  @Tag(60)
+  record Epoch(long aboveTid, long nextId) implements LedgerRecord {}
 }

@@ -36,6 +36,13 @@ public sealed interface Notice extends LogRecord {
   @Tag(15)
   record Marker() implements Notice {}
 
+  /**
+   * A {@link Marker} from which the index is built afresh. It ends every open sweep, and no older
+   * index copy may pass it.
+   */
+  @Tag(16)
+  record Rebuild() implements Notice {}
+
   /** An import, named by a random number, begins. No commit is taken until its {@link Base}. */
   @Tag(18)
   record Loading(long load) implements Notice {}
@@ -49,11 +56,4 @@ public sealed interface Notice extends LogRecord {
    */
   @Tag(19)
   record Base(long nextId, long[] objects) implements Notice {}
-
-  /**
-   * A {@link Marker} from which the index is built afresh. It ends every open sweep, and no older
-   * index copy may pass it.
-   */
-  @Tag(16)
-  record Rebuild() implements Notice {}
 }

@@ -90,15 +90,21 @@ final class Keeper<S> {
   }
 
   private void run() {
+    // The partition can come back during any wait, even while its folder is being deleted.
     do {
-      Folder.Opened opened = open();
-      while (opened != null) {
-        Stop reason = follow(opened);
-        reportNotServing(0);
-        opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
-      }
+      hold();
     } while (belongsHere() || !delete() || belongsHere());
     lane.membership().stopReporting(partition);
+  }
+
+  /** Follows the log until the partition is taken away, or stops and no peer can replace it. */
+  private void hold() {
+    Folder.Opened opened = open();
+    while (opened != null) {
+      Stop reason = follow(opened);
+      reportNotServing(0);
+      opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
+    }
   }
 
   /** A node that has just started may first hear of a topology from before it got the partition. */

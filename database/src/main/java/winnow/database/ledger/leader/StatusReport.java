@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.database.ledger.state.LedgerState;
@@ -177,7 +178,7 @@ final class StatusReport {
     }
   }
 
-  private Stream<String> partitions(java.util.function.IntPredicate test) {
+  private Stream<String> partitions(IntPredicate test) {
     return IntStream.range(0, topology.partitions()).filter(test).mapToObj(Integer::toString);
   }
 

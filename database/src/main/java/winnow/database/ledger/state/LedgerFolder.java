@@ -1,6 +1,7 @@
 package winnow.database.ledger.state;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,7 +129,7 @@ public final class LedgerFolder implements History {
   }
 
   private String nextPath() {
-    return String.format(java.util.Locale.ROOT, "%s/%08d", FOLDER, ++newestNumber);
+    return String.format(Locale.ROOT, "%s/%08d", FOLDER, ++newestNumber);
   }
 
   private void discard(KeyValues rows, String folder) {

@@ -72,10 +72,6 @@ final class RetainedLog implements History {
     return new Saved(List.copyOf(marks.values()), archivedAfter);
   }
 
-  Mark start() {
-    return marks.firstEntry().getValue();
-  }
-
   /** Blocks. Stops using the log below the cut, archiving first whatever the index still needs. */
   void cut(LedgerRecord.Cut cut) {
     Long start = marks.floorKey(cut.stores());
