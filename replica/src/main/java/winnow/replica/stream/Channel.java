@@ -52,7 +52,7 @@ final class Channel {
 
   private final Loop loop;
   private final Function<Batch, List<Piece>> splitter;
-  private final Backlog backlog;
+  private final OldStretches oldStretches;
   private final LongAdder pulls;
   private final Set<Held> held = new LinkedHashSet<>();
   private final Queue<Runnable> mail = new ConcurrentLinkedQueue<>();
@@ -63,8 +63,8 @@ final class Channel {
   Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
     this.loop = host.newLoop("feed-" + audience.word());
     this.splitter = splitter;
-    this.backlog =
-        new Backlog(
+    this.oldStretches =
+        new OldStretches(
             loop, history, audience != Role.COLLECTOR, batch -> new SplitBatch(batch, splitter));
     this.pulls = host.counters().get("feed_pulls");
     loop.execute(
@@ -138,7 +138,7 @@ final class Channel {
     if (waiter.after >= tail().start()) {
       return answer(pull, tail().after(waiter.after));
     }
-    return backlog
+    return oldStretches
         .after(waiter.after)
         .map(batches -> answer(pull, batches))
         .orElse(new StreamCalls.Gone(waiter.after));

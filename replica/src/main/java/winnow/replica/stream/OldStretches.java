@@ -16,7 +16,7 @@ import winnow.runtime.Promise;
  * <p>Replicas that were down together come back together, so recent stretches are kept. The one in
  * front pays for each read, which lets the others close up behind it.
  */
-final class Backlog {
+final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final long KEEP_MS = 5_000;
@@ -27,7 +27,7 @@ final class Backlog {
   private final Function<Batch, SplitBatch> splitter;
   private final Map<Long, Promise<Optional<List<SplitBatch>>>> stretches = new LinkedHashMap<>();
 
-  Backlog(Loop loop, History history, boolean bodies, Function<Batch, SplitBatch> splitter) {
+  OldStretches(Loop loop, History history, boolean bodies, Function<Batch, SplitBatch> splitter) {
     this.loop = loop;
     this.history = history;
     this.bodies = bodies;
