@@ -1,9 +1,11 @@
 package winnow.simulator.mutant;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import winnow.simulator.Simulation;
 import winnow.simulator.Survey;
 
@@ -33,17 +36,24 @@ class MutantTest {
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
-    return Mutants.ALL.stream()
-        .filter(mutant -> mutant.rule().matches(System.getProperty("mutants", ".*")));
+    return Mutants.ALL.stream().filter(MutantTest::isWanted);
+  }
+
+  static Stream<Mutants.Told> told() {
+    return Mutants.TOLD.stream().filter(told -> isWanted(told.mutant()));
+  }
+
+  static Stream<Mutant> everyMutant() {
+    return Stream.concat(mutants(), told().map(Mutants.Told::mutant));
   }
 
   @ParameterizedTest
-  @MethodSource("mutants")
+  @MethodSource("everyMutant")
   void eachMutantStillFitsTheCode(Mutant mutant) throws IOException {
     assertThat(compile(mutant)).isZero();
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("mutants")
   @EnabledIfSystemProperty(named = "mutants", matches = ".+")
   void theSimulatorCatchesEachMutant(Mutant mutant) throws Exception {
@@ -51,8 +61,7 @@ class MutantTest {
     List<String> report = Collections.synchronizedList(new ArrayList<>());
     Consumer<String> listener = report::add;
 
-    try (URLClassLoader loader =
-        new URLClassLoader(mutatedClassPath(), ClassLoader.getPlatformClassLoader())) {
+    try (URLClassLoader loader = mutatedClasses()) {
       Class<?> type = loader.loadClass(Survey.class.getName());
       Object survey = type.getConstructor(int.class, Consumer.class).newInstance(1, listener);
       Object clean =
@@ -73,6 +82,29 @@ class MutantTest {
     System.out.printf("without %s, %s%n", mutant, first.lines().findFirst().orElseThrow());
   }
 
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("told")
+  @EnabledIfSystemProperty(named = "mutants", matches = ".+")
+  void aStoryCatchesEachMutantThatSeedsMiss(Mutants.Told told) throws Exception {
+    assertThat(compile(told.mutant())).isZero();
+    try (URLClassLoader loader = mutatedClasses()) {
+      Class<?> stories = loader.loadClass("winnow.simulator.story." + told.stories());
+      Method story = ReflectionSupport.findMethod(stories, told.story()).orElseThrow();
+
+      assertThatThrownBy(
+              () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
+          .isInstanceOf(AssertionError.class)
+          .satisfies(
+              failure ->
+                  System.out.printf(
+                      "without %s, %s%n", told.mutant(), failure.getMessage().strip()));
+    }
+  }
+
+  private static boolean isWanted(Mutant mutant) {
+    return mutant.rule().matches(System.getProperty("mutants", ".*"));
+  }
+
   private static long seedOf(String failure) {
     return Long.parseLong(failure.split(" ", 3)[1]);
   }
@@ -89,11 +121,11 @@ class MutantTest {
         .run(null, null, null, arguments.toArray(String[]::new));
   }
 
-  private URL[] mutatedClassPath() throws IOException {
+  private URLClassLoader mutatedClasses() throws IOException {
     List<URL> urls = new ArrayList<>(List.of(scratch.toUri().toURL()));
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
       urls.add(Path.of(entry).toUri().toURL());
     }
-    return urls.toArray(URL[]::new);
+    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 }

@@ -5,6 +5,9 @@ import java.util.stream.Stream;
 
 /** Each rule that the promises rest on, and the edit that takes it out. */
 final class Mutants {
+  record Told(Mutant mutant, String stories, String story) {}
+
+  private static final String PUNCHER = "database/store/Puncher";
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
@@ -225,6 +228,18 @@ final class Mutants {
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, OTHERS).flatMap(List::stream).toList();
+
+  /** Rules that random seeds hardly ever need, each with the story that does. */
+  static final List<Told> TOLD =
+      List.of(
+          new Told(
+              new Mutant("save_before_punch", drop(PUNCHER, "replica.awaitSaved();")),
+              "PunchStoriesTest",
+              "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace"),
+          new Told(
+              new Mutant("fsync_after_punch", drop(PUNCHER, "file.sync();")),
+              "PunchStoriesTest",
+              "spaceThatHasComeBackStaysSoAfterAPowerCut"));
 
   private Mutants() {}
 
