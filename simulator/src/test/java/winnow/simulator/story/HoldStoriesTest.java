@@ -3,9 +3,13 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
+import winnow.simulator.cluster.Layout;
 
 class HoldStoriesTest {
   private final Story story = new Story();
@@ -41,5 +45,45 @@ class HoldStoriesTest {
 
     assertThat(story.present(written)).containsExactly(written);
     assertThat(story.status().objectsReclaimed()).isEqualTo(20 * 101);
+  }
+
+  /** Time is virtual and work takes none, so this shows that commits never wait for a sweep. */
+  @Test
+  void theReleaseOfALongHoldDelaysNoCommit() {
+    Story small =
+        new Story(
+            1,
+            new Layout(
+                3,
+                0,
+                3,
+                3,
+                2,
+                Story.PARTITIONS,
+                Story.GRACE_MS,
+                new Limits(64, 256, 4, 64, 64, 64, 32, 32)));
+    long document = small.child(ROOT);
+    small.order(new Order.Hold("long", 3_600_000));
+    for (int i = 0; i < 100; i++) {
+      small.unlink(ROOT, small.folder(29, 16)[0]);
+    }
+    small.world.runFor(60_000);
+    LongSummaryStatistics held =
+        LongStream.generate(() -> nanosToWrite(small, document)).limit(200).summaryStatistics();
+
+    small.order(new Order.ReleaseHold("long"));
+    LongSummaryStatistics released = new LongSummaryStatistics();
+    while (small.oracle.reclaimed().objects() < 3_000) {
+      released.accept(nanosToWrite(small, document));
+    }
+
+    assertThat(released.getCount()).isGreaterThan(20);
+    assertThat(released.getMax()).isLessThan(2 * held.getMax());
+  }
+
+  private static long nanosToWrite(Story story, long document) {
+    long start = story.world.nanos();
+    story.tryOnce(story.transaction(16, draft -> draft.write(document)));
+    return story.world.nanos() - start;
   }
 }

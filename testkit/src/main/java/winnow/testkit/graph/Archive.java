@@ -63,6 +63,26 @@ public final class Archive implements Part {
     return edit.write(holder).commit();
   }
 
+  /**
+   * Cuts each of the subject's branches off its twig, in a commit of its own. {@link #detach} must
+   * follow.
+   */
+  public void dropBranches() {
+    Parallel.each(
+        subject().branches(),
+        AT_ONCE,
+        branch -> {
+          StoredObject twig = session.read(subject().id(subject().twig(branch))).getFirst();
+          Write emptied =
+              Write.newBuilder()
+                  .setId(twig.getId())
+                  .setVersion(twig.getVersion())
+                  .setData(twig.getData())
+                  .build();
+          session.client().commit(CommitRequest.newBuilder().addWrites(emptied).build());
+        });
+  }
+
   /** Notes that a live object now refers to this member of a detached {@link Shape#TREE}. */
   public void rescue(long number) {
     rescued.add(number);
