@@ -10,6 +10,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +28,7 @@ import winnow.runtime.Damaged;
  */
 final class LogFolder {
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+  private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
   private final RatisConsensus.Settings settings;
   private final MemberFile member;
@@ -149,6 +154,21 @@ final class LogFolder {
       syncedAt = modified;
       sync(current);
     }
+  }
+
+  /** The files that are no longer written to, by the index of their last entries. */
+  NavigableMap<Long, Path> closedSegments() throws IOException {
+    NavigableMap<Long, Path> byLast = new TreeMap<>();
+    try (Stream<Path> files = Files.list(current)) {
+      files.forEach(
+          file -> {
+            Matcher name = CLOSED_SEGMENT.matcher(file.getFileName().toString());
+            if (name.matches()) {
+              byLast.put(Long.parseLong(name.group(1)), file);
+            }
+          });
+    }
+    return byLast;
   }
 
   static boolean isOpenSegment(Path file) {

@@ -3,6 +3,8 @@ package winnow.consensus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,7 +35,7 @@ final class OpenLog implements Closeable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final AtomicBoolean closed = new AtomicBoolean();
-  private long purged = RaftLog.INVALID_LOG_INDEX;
+  private final Pruner pruner;
 
   /** Blocks. */
   OpenLog(
@@ -46,6 +48,7 @@ final class OpenLog implements Closeable {
     // By default Ratis ends the process itself, as on a taken port, with no word of the cause.
     ExitUtils.disableSystemExit();
     this.events = events;
+    pruner = new Pruner(folder);
     appends = new Appends(this::division, this::endTerm);
     delivery = new Delivery(saved, events, folder, appends::accept);
     gate = new Gate(this::division, admission, delivery, folder, events);
@@ -183,19 +186,20 @@ final class OpenLog implements Closeable {
     }
   }
 
-  /** Blocks; one call at a time. Removes the whole segments that hold nothing after the cut. */
-  void release(Place saved, long cut, long nowMs) {
+  /** Blocks; one call at a time. Removes some whole segments that hold nothing after the cut. */
+  void release(Place saved, long cut, long nowMs) throws IOException {
     delivery.saved(saved);
     long limit = Math.min(cut, saved.index());
     if (division.getInfo().isLeader()) {
       limit = retention.limit(limit, nowMs);
     }
-    if (limit > purged) {
-      LogEntryProto edge = piece(limit);
-      long upTo = Pieces.continuesInNext(edge) ? Pieces.firstIndex(edge) - 1 : limit;
-      var _ = use(log -> log.purge(upTo));
-      purged = limit;
-    }
+    pruner.stepToward(limit, this::purge);
+  }
+
+  private CompletableFuture<Long> purge(long limit) {
+    LogEntryProto edge = piece(limit);
+    long upTo = Pieces.continuesInNext(edge) ? Pieces.firstIndex(edge) - 1 : limit;
+    return Objects.requireNonNull(use(log -> log.purge(upTo)));
   }
 
   private <T> @Nullable T use(Function<RaftLog, @Nullable T> action) {

@@ -150,7 +150,12 @@ public final class RatisConsensus implements Consensus, Closeable {
   private void purge(OpenLog open, Place durable, long upTo) {
     long now = loop.millis();
     try {
-      loop.awaitOffloaded(() -> open.release(durable, upTo, now));
+      Blocking.await(
+          loop,
+          () -> {
+            open.release(durable, upTo, now);
+            return true;
+          });
     } catch (Unavailable e) {
       // Those entries are gone already, or the log has just closed.
     }
