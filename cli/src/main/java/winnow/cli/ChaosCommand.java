@@ -18,6 +18,8 @@ import winnow.testkit.chaos.Chaos;
 import winnow.testkit.chaos.check.Verdict;
 import winnow.testkit.chaos.fault.Fault;
 import winnow.testkit.chaos.fault.Namespaces;
+import winnow.testkit.chaos.fault.Rig;
+import winnow.testkit.chaos.fault.Volume;
 
 @Command(
     name = "chaos",
@@ -44,7 +46,8 @@ final class ChaosCommand implements Runnable {
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "Some of: ${COMPLETION-CANDIDATES} (all that the cluster allows).")
+      description =
+          "Some of: ${COMPLETION-CANDIDATES} (all that the cluster allows, but the last).")
   List<Fault> faults = new ArrayList<>();
 
   @Option(
@@ -52,6 +55,19 @@ final class ChaosCommand implements Runnable {
       description =
           "Gives each node a network namespace, so that links can be cut. Needs root and iproute2.")
   boolean cutLinks;
+
+  @Option(
+      names = "--own-disk",
+      description =
+          "Gives the cluster a file system of its own, so that it can lose power or fill up. Needs root and xfsprogs.")
+  boolean ownDisk;
+
+  @Option(
+      names = "--burst",
+      paramLabel = "N",
+      description =
+          "Every third fault strikes while N objects are reclaimed at once and partitions move. With --url, N objects go every two minutes (0).")
+  int burst;
 
   @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 3 or 5 (3).")
   int ledgers = 3;
@@ -92,26 +108,39 @@ final class ChaosCommand implements Runnable {
       throw new IllegalArgumentException(
           "--rate must be from 1 to 100000, --ledgers 3 or 5, and --window at least 1s");
     }
-    List<Fault> possible = Stream.of(Fault.values()).filter(this::isPossible).toList();
-    if (!possible.containsAll(faults)) {
-      throw new IllegalArgumentException(
-          "this cluster allows only the faults "
-              + possible
-              + ". Others need --cut-links or --relays, and no --url.");
+    if (burst != 0 && (burst < 1000 || burst > 50_000_000)) {
+      throw new IllegalArgumentException("--burst must be 0, or from 1000 to 50000000");
     }
-    var chaos = new Chaos(seed, rate, duration, faults.isEmpty() ? possible : faults);
     Path file = record.orElse(where.scratch.resolve("chaos-" + seed + ".record"));
     try (Namespaces network = cutLinks && !where.isElsewhere() ? new Namespaces() : null;
-        TestCluster cluster = cluster(network)) {
-      chaos.record(cluster, network, file, System.out::println);
+        Volume volume = ownDisk && !where.isElsewhere() ? new Volume(where.scratch) : null) {
+      var rig = new Rig(network, volume);
+      var chaos = new Chaos(seed, rate, burst, duration, deck(rig));
+      if (volume != null) {
+        where.scratch = volume.folder();
+      }
+      try (TestCluster cluster = cluster(network)) {
+        chaos.record(cluster, rig, file, System.out::println);
+      }
     }
     return file;
   }
 
-  private boolean isPossible(Fault fault) {
-    return !where.isElsewhere()
-        && (cutLinks || !fault.cutsLinks())
-        && (relays > 0 || fault != Fault.KILL_RELAY);
+  private List<Fault> deck(Rig rig) {
+    List<Fault> possible =
+        Stream.of(Fault.values())
+            .filter(fault -> !where.isElsewhere() && rig.allows(fault))
+            .filter(fault -> relays > 0 || fault != Fault.KILL_RELAY)
+            .toList();
+    if (!possible.containsAll(faults)) {
+      throw new IllegalArgumentException(
+          "this cluster allows only the faults "
+              + possible
+              + ". Others need --cut-links, --own-disk or --relays, and no --url.");
+    }
+    return faults.isEmpty()
+        ? possible.stream().filter(fault -> fault != Fault.LOSE_FOR_GOOD).toList()
+        : faults;
   }
 
   private TestCluster cluster(@Nullable Namespaces network) {

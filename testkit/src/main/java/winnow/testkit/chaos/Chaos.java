@@ -5,38 +5,42 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.chaos.check.Checker;
 import winnow.testkit.chaos.check.Verdict;
 import winnow.testkit.chaos.fault.Disks;
 import winnow.testkit.chaos.fault.Fault;
-import winnow.testkit.chaos.fault.Namespaces;
 import winnow.testkit.chaos.fault.Nemesis;
+import winnow.testkit.chaos.fault.Rig;
 import winnow.testkit.chaos.load.Wire;
 import winnow.testkit.chaos.load.Workload;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.RecordFile;
 import winnow.testkit.chaos.record.Recorder;
 
-/** One recorded run: load, faults if there are any, and a last look. */
-public record Chaos(long seed, int rate, Duration duration, List<Fault> faults) {
-  /** {@code network} is where the cluster's nodes are, if links are to be cut. */
-  public void record(
-      TestCluster cluster, @Nullable Namespaces network, Path file, Consumer<String> progress) {
+/**
+ * One recorded run: load, faults if there are any, and a last look.
+ *
+ * @param burst the objects in each very large subtree that is dropped, or 0 for none
+ */
+public record Chaos(long seed, int rate, int burst, Duration duration, List<Fault> faults) {
+  private static final Duration BETWEEN_BURSTS = Duration.ofMinutes(2);
+
+  public void record(TestCluster cluster, Rig rig, Path file, Consumer<String> progress) {
     try (var recorder = new Recorder(file, progress);
         var wire = new Wire(cluster.access(), recorder)) {
       recorder.note(
           Entry.Kind.BEGAN,
           "",
           "seed %d, %,d commits a second, from %s".formatted(seed, rate, Instant.now()));
-      Workload workload = Workload.start(wire, recorder, seed, rate);
+      var workload = new Workload(wire, recorder, seed, burst);
+      workload.start(rate, cluster.client());
       try {
         if (faults.isEmpty()) {
-          Time.sleep(duration);
+          awaitOthersFaults(workload);
         } else {
-          new Nemesis(cluster, wire, recorder, network, faults, seed).run(duration);
+          new Nemesis(cluster, wire, recorder, rig, faults, seed).run(duration, workload);
         }
       } finally {
         workload.stop();
@@ -47,6 +51,16 @@ public record Chaos(long seed, int rate, Duration duration, List<Fault> faults) 
         Disks.copy(cluster.local().dir().resolve("logs"), Path.of(file + ".logs"));
       }
     }
+  }
+
+  private void awaitOthersFaults(Workload workload) {
+    long end = System.nanoTime() + duration.toNanos();
+    for (long next = System.nanoTime();
+        workload.hasBursts() && (next += BETWEEN_BURSTS.toNanos()) - end < 0; ) {
+      Time.sleepUntil(next);
+      workload.burst(() -> {});
+    }
+    Time.sleepUntil(end);
   }
 
   public static Verdict check(Path file) {

@@ -12,6 +12,7 @@ import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.chaos.check.Verdict;
 import winnow.testkit.chaos.fault.Fault;
+import winnow.testkit.chaos.fault.Rig;
 
 class ChaosTest {
   @Test
@@ -20,7 +21,8 @@ class ChaosTest {
     var faults = List.of(Fault.KILL_LEADER, Fault.PAUSE_ONE_OF_EACH, Fault.WIPE_ONE_OF_EACH);
     var options = new LocalCluster.Options().port(0).grace(Duration.ofSeconds(2));
     try (var cluster = TestCluster.throwaway(scratch, options)) {
-      new Chaos(1, 200, Duration.ZERO, faults).record(cluster, null, record, System.out::println);
+      new Chaos(1, 200, 0, Duration.ZERO, faults)
+          .record(cluster, Rig.NONE, record, System.out::println);
     }
 
     Verdict verdict = Chaos.check(record);

@@ -35,10 +35,14 @@ public final class Checker {
     void replay(Consumer<Entry> each);
   }
 
+  /** The client's default. */
+  private static final int JAVA_TIMEOUT_SECONDS = 60;
+
   private final Verdict verdict = new Verdict();
   private final Outcomes outcomes = new Outcomes(verdict);
   private final List<Entry.Note> notes = new ArrayList<>();
   private final List<Entry.Call> statuses = new ArrayList<>();
+  private final List<Entry.Call> controlCalls = new ArrayList<>();
   private final LongOpenHashSet askedForReferrers = new LongOpenHashSet();
   private final NavigableMap<Long, IdsReply> blocks = new TreeMap<>();
   private @Nullable StoredObject firstRoot;
@@ -59,6 +63,7 @@ public final class Checker {
           outcomes.attempt(call, request);
       case Entry.Call call when call.request() instanceof ReferrersRequest request ->
           askedForReferrers.add(request.getId());
+      case Entry.Call call when Controls.isControl(call) -> controlCalls.add(call);
       case Entry.Call call -> {
         switch (call.reply()) {
           case StatusReply _ -> statuses.add(call);
@@ -96,12 +101,16 @@ public final class Checker {
     committed.forEach(commit -> committing.set(Lateness.second(commit.firstKnown)));
     var history = new History(firstRoot, committed, window, askedForReferrers, verdict);
     var lateness = new Lateness(committing, statuses, history, verdict);
-    var reads = new ReadCheck(history, lateness, verdict);
+    var controls = new Controls(controlCalls, window, verdict);
+    var reads = new ReadCheck(history, lateness, controls, verdict);
     var commits = new CommitCheck(history, outcomes, reads, verdict);
-    var claims = new StatusCheck(history, verdict);
+    var claims = new StatusCheck(history, controls, verdict);
     record.replay(
         entry -> {
           if (entry instanceof Entry.Call call) {
+            if (call.gateway() == Entry.Call.JAVA_CLIENT) {
+              javaCall(call, committing);
+            }
             switch (call.reply()) {
               case ReadReply reply ->
                   reads.read(call, (ReadRequest) call.request(), reply, call.sent() >= lastLook);
@@ -122,6 +131,20 @@ public final class Checker {
     claims.finish();
     lateness.finish();
     new Costs(committed, statuses).report(notes, verdict);
+  }
+
+  /** The client may give up only in an outage: nobody committed in half of the call's seconds. */
+  private void javaCall(Entry.Call call, BitSet committing) {
+    int from = Lateness.second(call.sent());
+    int to = Lateness.second(call.received());
+    verdict.test(
+        Promise.CLIENT_CARRIES_ON,
+        !(call.reply() instanceof Failure failure && Outcomes.leavesOpen(failure))
+            || (to - from >= JAVA_TIMEOUT_SECONDS
+                && 2 * committing.get(from, to).cardinality() < to - from),
+        () ->
+            "a call from %s to %s got {%s}"
+                .formatted(Verdict.time(call.sent()), Verdict.time(call.received()), call.reply()));
   }
 
   private void refused(Entry.Call call, Failure failure, ReadCheck reads, CommitCheck commits) {

@@ -62,6 +62,7 @@ final class Costs {
                         note.at() / 1e6,
                         answers.length * 1e6 / note.at(),
                         Verdict.time(p99(commits))));
+        case BURST -> verdict.figure(describeBurst(note, notes));
         case LAST_LOOK -> {}
       }
     }
@@ -69,7 +70,7 @@ final class Costs {
       reportStalls(verdict);
       return;
     }
-    String row = "%-24s %5s %16s %16s %16s %16s";
+    String row = "%-26s %5s %16s %16s %16s %16s";
     verdict.figure(
         row.formatted(
             "seconds, median / worst",
@@ -88,6 +89,41 @@ final class Costs {
                     spread(costs, Cost::slowCommit),
                     spread(costs, Cost::recovery),
                     spread(costs, Cost::reclaimLag))));
+  }
+
+  /** Shows whether a fault and a rebalance did overlap the burst, which goes in one step. */
+  private String describeBurst(Entry.Note burst, List<Entry.Note> notes) {
+    long objects = Long.parseLong(burst.subject());
+    long before = Life.NEVER;
+    int moving = 0;
+    String head = "burst of %,d objects due at %s".formatted(objects, Verdict.time(burst.at()));
+    for (Entry.Call call : statuses) {
+      var status = (StatusReply) call.reply();
+      if (call.received() > burst.at()) {
+        moving = Math.max(moving, copiesToDrain(status));
+        if (status.getObjectsReclaimed() - before >= objects * 9 / 10) {
+          return "%s: reclaimed %s later; before that, up to %d copies to drain and the faults %s"
+              .formatted(
+                  head,
+                  Verdict.time(call.received() - burst.at()),
+                  moving,
+                  notes.stream()
+                      .filter(note -> note.kind() == Entry.Kind.FAULT)
+                      .filter(note -> note.at() > burst.at() && note.at() < call.received())
+                      .map(Entry.Note::subject)
+                      .toList());
+        }
+      }
+      before = status.getObjectsReclaimed();
+    }
+    return head + ": not seen to go in one step";
+  }
+
+  private static int copiesToDrain(StatusReply status) {
+    return status.getNodesList().stream()
+        .filter(StatusReply.Node::getDraining)
+        .mapToInt(StatusReply.Node::getCopies)
+        .sum();
   }
 
   /** For faults that someone else made, and can match by their times. */

@@ -1,7 +1,6 @@
 package winnow.testkit.chaos.check;
 
 import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -27,7 +26,7 @@ final class History {
   final Timeline timeline;
   final long window;
   private final Verdict verdict;
-  private final Long2ObjectLinkedOpenHashMap<Life> lives = new Long2ObjectLinkedOpenHashMap<>();
+  private final Lives lives = new Lives();
   private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
       new Long2ObjectOpenHashMap<>();
   private final Map<Long, Referrers> sortedReferrers = new HashMap<>();
@@ -43,10 +42,9 @@ final class History {
     this.verdict = verdict;
     this.timeline = new Timeline(commits, verdict);
     asked.forEach(id -> everReferrers.put(id, new LongArrayList()));
-    var root = new Life(0);
+    Life root = lives.create(0);
     root.add(
         new Life.Version(firstRoot.getVersion(), new long[0], Digest.value(firstRoot.getData())));
-    lives.put(0, root);
     commits.forEach(commit -> apply(commit.content(), commit.tid));
     root.used = Life.NEVER;
     spreadProtection();
@@ -57,7 +55,7 @@ final class History {
   }
 
   Collection<Life> lives() {
-    return lives.values();
+    return lives.all();
   }
 
   Life.@Nullable Version version(long id, long tid) {
@@ -71,7 +69,10 @@ final class History {
         _ -> {
           long[] ids = everReferrers.get(id).longStream().sorted().distinct().toArray();
           return new Referrers(
-              ids, LongStream.of(ids).map(source -> lives.get(source).created()).toArray());
+              ids,
+              LongStream.of(ids)
+                  .map(source -> Objects.requireNonNull(lives.get(source)).created())
+                  .toArray());
         });
   }
 
@@ -129,8 +130,7 @@ final class History {
             });
     touched.addAll(dropped);
     touched.add(id);
-    lives
-        .computeIfAbsent(id, Life::new)
+    (known == null ? lives.create(id) : known)
         .add(new Life.Version(tid, refs, Digest.value(write.getData())));
   }
 
@@ -143,7 +143,7 @@ final class History {
   private void spreadProtection() {
     var stack = new ArrayDeque<Life>();
     for (Life source :
-        lives.values().stream()
+        lives.all().stream()
             .sorted(Comparator.comparingLong((Life life) -> life.used).reversed())
             .toList()) {
       for (stack.push(source); !stack.isEmpty(); ) {

@@ -38,6 +38,7 @@ final class Lateness {
       silent.set(
           second,
           status.getBlockersCount() == 0
+              && status.getGraceMs() * 1000 == history.window
               && Math.max(status.getReclaimLagMs(), status.getAnalysisLagMs()) < NO_LAG_MS);
     }
     promised.and(working);

@@ -16,6 +16,7 @@ import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.ReadReply;
+import winnow.v1.StoredObject;
 
 /**
  * Decides from all its attempts whether each request committed. An unanswered attempt is settled by
@@ -44,6 +45,13 @@ final class Outcomes {
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException(e);
       }
+    }
+
+    /** A write may keep the body that it found, which is then no sign of it. */
+    private boolean replaces(StoredObject seen) {
+      return content().getWritesList().stream()
+          .anyMatch(
+              write -> write.getId() == seen.getId() && write.getVersion() == seen.getVersion());
     }
 
     private Stream<Request> withNamesakes() {
@@ -155,7 +163,7 @@ final class Outcomes {
                   object.hasVersion()
                       ? writers.get(new Body(object.getId(), Digest.value(object.getData())))
                       : null;
-              if (writer != null && writer.tid == 0) {
+              if (writer != null && writer.tid == 0 && !writer.replaces(object)) {
                 writer.tid = object.getVersion();
                 writer.firstKnown = call.received();
               }

@@ -19,11 +19,13 @@ import winnow.v1.StoredObject;
 final class ReadCheck {
   private final History history;
   private final Lateness lateness;
+  private final Controls controls;
   private final Verdict verdict;
   private final HighWater snapshots = new HighWater();
   private long closestCall = Life.NEVER;
 
-  ReadCheck(History history, Lateness lateness, Verdict verdict) {
+  ReadCheck(History history, Lateness lateness, Controls controls, Verdict verdict) {
+    this.controls = controls;
     this.history = history;
     this.lateness = lateness;
     this.verdict = verdict;
@@ -95,6 +97,9 @@ final class ReadCheck {
                     request.getAt(),
                     Verdict.time(replaced),
                     failure));
+    if (expired) {
+      controls.expired(request.getAt(), replaced + history.window, call.received());
+    }
   }
 
   /** A read or a refusal has said that the object is reclaimed. */
@@ -112,6 +117,7 @@ final class ReadCheck {
                         ? "the root reaches it"
                         : "commit %d protects it until %s"
                             .formatted(life.protectedAt, Verdict.time(end))));
+    controls.reclaimed(life.id, end, call.received());
     life.firstSeenReclaimed = Math.min(life.firstSeenReclaimed, call.received());
     closestCall = end == Life.NEVER ? closestCall : Math.min(closestCall, call.received() - end);
   }

@@ -9,6 +9,7 @@ import winnow.v1.StatusReply;
 /** Compares what the cluster says about itself with the history. */
 final class StatusCheck {
   private final History history;
+  private final Controls controls;
   private final Verdict verdict;
   private final long[] windowEnds;
   private final long orphanBytes;
@@ -18,7 +19,8 @@ final class StatusCheck {
   private boolean lookedAtLast;
   private long reachableAtLastAudit;
 
-  StatusCheck(History history, Verdict verdict) {
+  StatusCheck(History history, Controls controls, Verdict verdict) {
+    this.controls = controls;
     this.history = history;
     this.verdict = verdict;
     List<Life> orphans =
@@ -33,6 +35,7 @@ final class StatusCheck {
         Promise.READS_FRESH,
         history.timeline.latestAfter(status.getTid()) >= call.sent(),
         () -> "%s has the old TID %d".formatted(when, status.getTid()));
+    controls.status(call, status);
     neverBack(call, objects, status.getObjectsReclaimed(), "objectsReclaimed");
     neverBack(call, bytes, status.getBytesReclaimed(), "bytesReclaimed");
     if (status.getBlockersList().stream().anyMatch(blocker -> blocker.contains("built"))) {

@@ -36,10 +36,17 @@ public enum Fault {
   ROLLING_RESTART,
   REPLACE_LEDGER_MEMBER,
   REPLACE_STORE,
-  REPLACE_COLLECTOR;
+  REPLACE_COLLECTOR,
+  REBUILD_INDEX,
+  POWER_LOSS,
+  FILL_DISK,
+  EXHAUST_DISK,
+  /** Takes over five minutes, so it is dealt only when asked for by name. */
+  LOSE_FOR_GOOD;
 
-  public boolean cutsLinks() {
-    return compareTo(ISOLATE_LEADER) >= 0 && compareTo(ONE_WAY_CUTS) <= 0;
+  /** Such a fault cannot strike amid another rebalance. */
+  boolean changesNodes() {
+    return this == REPLACE_STORE || this == REPLACE_COLLECTOR || this == LOSE_FOR_GOOD;
   }
 
   @Override
@@ -85,6 +92,11 @@ public enum Fault {
       case REPLACE_LEDGER_MEMBER -> harm.wipe(List.of(stage.leader()));
       case REPLACE_STORE -> harm.replace(Role.STORE);
       case REPLACE_COLLECTOR -> harm.replace(Role.COLLECTOR);
+      case REBUILD_INDEX -> stage.rebuildIndex();
+      case POWER_LOSS -> harm.losePower();
+      case FILL_DISK -> harm.fillDisk(1L << 30);
+      case EXHAUST_DISK -> harm.fillDisk(16L << 20);
+      case LOSE_FOR_GOOD -> harm.loseForGood();
     }
   }
 }

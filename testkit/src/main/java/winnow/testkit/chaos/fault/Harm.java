@@ -1,13 +1,16 @@
 package winnow.testkit.chaos.fault;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import winnow.model.Role;
+import winnow.testkit.Time;
 
 /** The ways of harming nodes that faults are made of. */
 record Harm(Stage stage) {
   private static final int RANDOM_CUTS = 10;
+  private static final Duration GIVEN_UP_AFTER = Duration.ofMinutes(5);
 
   void kill(List<String> nodes) {
     whileDead(nodes, stage::linger);
@@ -91,12 +94,36 @@ record Harm(Stage stage) {
     }
   }
 
-  /** Adds a node, and drains an older one. The first stays, since it may be damaged. */
+  void losePower() {
+    whileDead(stage.all(), stage.volume()::losePower);
+  }
+
+  /** With little enough spared, the nodes' own writes take the rest, and fail. */
+  void fillDisk(long spared) {
+    stage.begin(spared + " bytes left");
+    stage.volume().fill(spared);
+    stage.linger();
+    stage.volume().free();
+  }
+
+  /** Adds a node, and drains an older one. */
   void replace(Role role) {
-    String old = stage.anyOf(stage.all(role).stream().skip(1).toList());
+    String old = stage.anyButFirst(role);
     stage.begin(old);
     stage.add(role);
     stage.drain(old);
+    stage.retireWhenEmpty(old);
+  }
+
+  /** Of four stores and four collectors, one each dies, and nobody tells the cluster. */
+  void loseForGood() {
+    stage.add(Role.STORE);
+    stage.add(Role.COLLECTOR);
+    stage.awaitHealth();
+    List<String> lost = List.of(stage.anyButFirst(Role.STORE), stage.anyButFirst(Role.COLLECTOR));
+    stage.begin(lost);
+    lost.forEach(stage::retire);
+    Time.sleep(GIVEN_UP_AFTER);
   }
 
   private void whileDead(List<String> nodes, Runnable meanwhile) {

@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
@@ -22,6 +21,7 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.Violation;
 import winnow.testkit.chaos.load.Wire;
+import winnow.testkit.chaos.load.Workload;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
 import winnow.v1.StatusReply;
@@ -36,34 +36,37 @@ final class Stage {
   /** Longer than the ledger takes to notice that a node has gone. */
   private static final Duration STEADY = Duration.ofSeconds(3);
 
+  private static final int WITH_SPARE = 4;
+  private static final List<Role> HOLDERS = List.of(Role.STORE, Role.COLLECTOR);
+
   final SplittableRandom random;
   private final TestCluster cluster;
   private final Wire wire;
   private final Recorder recorder;
-  private final @Nullable Namespaces network;
+  private final Rig rig;
   private final Set<String> retired = new HashSet<>();
   private String fault = "";
 
-  Stage(
-      TestCluster cluster,
-      Wire wire,
-      Recorder recorder,
-      @Nullable Namespaces network,
-      SplittableRandom random) {
+  Stage(TestCluster cluster, Wire wire, Recorder recorder, Rig rig, SplittableRandom random) {
     this.cluster = cluster;
     this.wire = wire;
     this.recorder = recorder;
-    this.network = network;
+    this.rig = rig;
     this.random = random;
   }
 
-  /** Returns whether the cluster was healthy again in time. */
-  boolean play(Fault next) {
-    fault = next.toString();
+  /**
+   * Returns whether the cluster was healthy again in time. With {@code amid}, the fault strikes as
+   * a burst falls due, while a store and a collector arrive and two others are drained.
+   */
+  boolean play(Fault next, Optional<Workload> amid) {
+    fault = next + (amid.isPresent() ? " *" : "");
     try {
+      List<String> leaving = amid.map(this::burstAndRebalance).orElse(List.of());
       next.strike(this);
       recorder.note(Entry.Kind.REPAIRED, fault, "");
       awaitHealth();
+      leaving.forEach(this::retireWhenEmpty);
       recorder.note(Entry.Kind.RECOVERED, fault, "");
       return true;
     } catch (Violation e) {
@@ -91,6 +94,11 @@ final class Stage {
     return anyOf(all(role));
   }
 
+  /** The first must stay, since it may be damaged. */
+  String anyButFirst(Role role) {
+    return anyOf(all(role).stream().skip(1).toList());
+  }
+
   String anyOf(List<String> nodes) {
     return nodes.get(random.nextInt(nodes.size()));
   }
@@ -112,12 +120,12 @@ final class Stage {
             random.nextInt(4) == 0 ? random.nextInt(200, 2000) : random.nextInt(3000, 15_000)));
   }
 
+  /** All die at once, and have let go of their files when this returns. */
   void kill(List<String> nodes) {
-    nodes.stream()
-        .flatMap(node -> cluster.local().process(node).stream())
-        .toList()
-        .forEach(ProcessHandle::destroyForcibly);
-    nodes.forEach(cluster.local()::kill);
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> cluster.local().process(node).stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
   }
 
   void start(List<String> nodes) {
@@ -139,28 +147,45 @@ final class Stage {
   }
 
   Namespaces network() {
-    return Objects.requireNonNull(network);
+    return Objects.requireNonNull(rig.network());
   }
 
-  /** Makes it four of the role. Every node that was drained comes back too, empty. */
+  Volume volume() {
+    return Objects.requireNonNull(rig.volume());
+  }
+
+  void rebuildIndex() {
+    begin("");
+    cluster.client().operator().rebuild();
+  }
+
+  /** Makes it four of the role. Every node that was retired comes back too, empty. */
   void add(Role role) {
-    int count = 4;
     retired.clear();
     var options =
         role == Role.STORE
-            ? new LocalCluster.Options().stores(count)
-            : new LocalCluster.Options().collectors(count);
-    LocalCluster.up(cluster.local().dir(), network == null ? options : network.place(options));
+            ? new LocalCluster.Options().stores(WITH_SPARE)
+            : new LocalCluster.Options().collectors(WITH_SPARE);
+    LocalCluster.up(
+        cluster.local().dir(), rig.network() == null ? options : network().place(options));
   }
 
-  /** Waits until the node holds nothing, and switches it off. */
   void drain(String node) {
+    awaitStatus(this::allAreUp);
     cluster.client().operator().drain(node);
+  }
+
+  void retireWhenEmpty(String node) {
     awaitStatus(
         status ->
             status.getHealthy()
                 && status.getNodesList().stream()
                     .noneMatch(each -> each.getName().equals(node) && each.getCopies() > 0));
+    retire(node);
+  }
+
+  /** Switches the node off, and throws its disk away. */
+  void retire(String node) {
     retired.add(node);
     kill(List.of(node));
     Disks.wipe(folder(node));
@@ -170,13 +195,30 @@ final class Stage {
     long repaired = System.nanoTime();
     awaitStatus(
         status ->
-            Time.since(repaired).compareTo(STEADY) > 0
-                && status.getHealthy()
-                && status.getNodesList().stream()
-                    .filter(StatusReply.Node::getUp)
-                    .map(StatusReply.Node::getName)
-                    .toList()
-                    .containsAll(all()));
+            Time.since(repaired).compareTo(STEADY) > 0 && status.getHealthy() && allAreUp(status));
+  }
+
+  private List<String> burstAndRebalance(Workload workload) {
+    HOLDERS.stream()
+        .filter(role -> cluster.nodes(role.word()).size() < WITH_SPARE)
+        .forEach(this::add);
+    List<String> leaving = HOLDERS.stream().map(this::anyButFirst).toList();
+    workload.burst(
+        () -> {
+          start(List.copyOf(retired));
+          retired.clear();
+        });
+    leaving.forEach(this::drain);
+    Time.sleep(Duration.ofMillis(random.nextInt(2000)));
+    return leaving;
+  }
+
+  private boolean allAreUp(StatusReply status) {
+    return status.getNodesList().stream()
+        .filter(StatusReply.Node::getUp)
+        .map(StatusReply.Node::getName)
+        .toList()
+        .containsAll(all());
   }
 
   private StatusReply awaitStatus(Predicate<StatusReply> wanted) {

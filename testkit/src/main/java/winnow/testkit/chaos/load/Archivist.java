@@ -8,44 +8,34 @@ import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
 /**
- * Now and then builds a large subtree over many commits, drops it whole, and may link one leaf
- * again as the window ends. Half of the subtrees have parent pointers, so that a leaf saves
- * everything.
+ * Builds a large subtree over many commits, drops it whole, and may link one leaf again as the
+ * window ends. Half of the subtrees have parent pointers, so that a leaf saves everything.
  */
 final class Archivist {
-  private static final int BRANCHES = 20;
+  private static final int FEWEST_BRANCHES = 20;
+  private static final int LARGEST_BRANCH = 5000;
 
   private final Client client;
   private final long folderId;
+  private final int branches;
   private final int branchSize;
+  private List<Long> newestHeads = List.of();
 
   Archivist(Client client, long folderId, int objects) {
     this.client = client;
     this.folderId = folderId;
-    this.branchSize = Math.max(2, objects / BRANCHES);
+    this.branches = Math.max(FEWEST_BRANCHES, Math.ceilDiv(objects, LARGEST_BRANCH));
+    this.branchSize = Math.max(2, objects / branches);
   }
 
   void step() {
-    boolean parents = client.chance(50);
-    long top = client.allocate(1 + BRANCHES * branchSize);
-    StoredObject folder = client.read(List.of(folderId)).getFirst();
-    if (!client.commit(
-        List.of(client.rewrite(folder, List.of(top)), client.write(top, 0, List.of())))) {
-      return;
-    }
-    List<Long> heads = new ArrayList<>();
-    for (int branch = 0; branch < BRANCHES; branch++) {
-      long head = top + 1 + (long) branch * branchSize;
-      heads.add(head);
-      if (!addBranch(top, heads, parents)) {
-        return;
-      }
-    }
-    link(List.of());
+    long top = build();
+    List<Long> heads = newestHeads;
+    drop();
     client.atWindowsEnd(
         () -> {
           if (client.chance(60)) {
-            link(List.of(heads.getLast() + 1));
+            linkLeaf();
           }
           heads.forEach(
               head ->
@@ -57,7 +47,30 @@ final class Archivist {
         });
   }
 
-  private boolean addBranch(long top, List<Long> heads, boolean parents) {
+  /** Returns the subtree's top. It takes the place of whatever the folder held. */
+  long build() {
+    boolean parents = client.chance(50);
+    long top = client.allocate(1);
+    StoredObject folder = client.read(List.of(folderId)).getFirst();
+    client.require(List.of(client.rewrite(folder, List.of(top)), client.write(top, 0, List.of())));
+    List<Long> heads = new ArrayList<>();
+    while (heads.size() < branches) {
+      heads.add(client.allocate(branchSize));
+      addBranch(top, heads, parents);
+    }
+    newestHeads = heads;
+    return top;
+  }
+
+  void drop() {
+    link(List.of());
+  }
+
+  void linkLeaf() {
+    link(newestHeads.stream().limit(1).map(head -> head + 1).toList());
+  }
+
+  private void addBranch(long top, List<Long> heads, boolean parents) {
     long head = heads.getLast();
     List<Long> leaves = LongStream.range(head + 1, head + branchSize).boxed().toList();
     List<Write> writes = new ArrayList<>();
@@ -66,7 +79,7 @@ final class Archivist {
         client.write(
             head, 0, parents ? Stream.concat(leaves.stream(), Stream.of(top)).toList() : leaves));
     leaves.forEach(leaf -> writes.add(client.write(leaf, 0, parents ? List.of(head) : List.of())));
-    return client.commit(writes);
+    client.require(writes);
   }
 
   private void link(List<Long> refs) {

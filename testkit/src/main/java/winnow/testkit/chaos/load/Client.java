@@ -28,7 +28,7 @@ final class Client {
   static final class NoAnswer extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    NoAnswer(Message reply) {
+    NoAnswer(Object reply) {
       super("the cluster answered " + reply);
     }
   }
@@ -47,12 +47,14 @@ final class Client {
   final SplittableRandom random;
   final Shared shared;
   private final String name;
+  private final Caller caller;
   private final PriorityQueue<Errand> errands =
       new PriorityQueue<>(Comparator.comparingLong(Errand::due));
   private long requests;
   private long acknowledged;
 
-  Client(String name, Shared shared, SplittableRandom random) {
+  Client(String name, Shared shared, Caller caller, SplittableRandom random) {
+    this.caller = caller;
     this.name = name;
     this.shared = shared;
     this.random = random;
@@ -94,8 +96,7 @@ final class Client {
 
   long allocate(int count) {
     Message reply =
-        shared.wire.call(
-            WinnowGrpc.getIdsMethod(), IdsRequest.newBuilder().setCount(count).build());
+        caller.call(WinnowGrpc.getIdsMethod(), IdsRequest.newBuilder().setCount(count).build());
     if (!(reply instanceof IdsReply ids)) {
       throw new NoAnswer(reply);
     }
@@ -106,13 +107,13 @@ final class Client {
   /** Reads the newest state. Some snapshots are read again, inside the window or outside it. */
   List<StoredObject> read(List<Long> ids) {
     var request = ReadRequest.newBuilder().addAllIds(ids);
-    Message reply = shared.wire.call(WinnowGrpc.getReadMethod(), request.build());
+    Message reply = caller.call(WinnowGrpc.getReadMethod(), request.build());
     if (!(reply instanceof ReadReply read) || read.getObjectsCount() != ids.size()) {
       throw new NoAnswer(reply);
     }
     if (chance(8)) {
       Runnable again =
-          () -> shared.wire.call(WinnowGrpc.getReadMethod(), request.setAt(read.getTid()).build());
+          () -> caller.call(WinnowGrpc.getReadMethod(), request.setAt(read.getTid()).build());
       if (chance(50)) {
         atWindowsEnd(again);
       } else {
@@ -144,6 +145,13 @@ final class Client {
 
   boolean commit(List<Write> writes) {
     return commit(CommitRequest.newBuilder().addAllWrites(writes));
+  }
+
+  /** A commit without which the work cannot go on. */
+  void require(List<Write> writes) {
+    if (!commit(writes)) {
+      throw new NoAnswer("a commit with a failure");
+    }
   }
 
   /**
@@ -189,6 +197,6 @@ final class Client {
   }
 
   private Message send(CommitRequest request) {
-    return shared.wire.call(WinnowGrpc.getCommitMethod(), request);
+    return caller.call(WinnowGrpc.getCommitMethod(), request);
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import winnow.testkit.Violation;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
@@ -23,9 +22,7 @@ record Office(long first, int folders) {
     List<Long> ids = LongStream.range(first, first + count).boxed().toList();
     List<Write> writes = new ArrayList<>(List.of(client.rewrite(root, ids)));
     ids.forEach(id -> writes.add(client.write(id, 0, List.of())));
-    if (!client.commit(writes)) {
-      throw new Violation("the first commit was refused");
-    }
+    client.require(writes);
     return new Office(first, folders);
   }
 

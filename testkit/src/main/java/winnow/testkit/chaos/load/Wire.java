@@ -36,8 +36,8 @@ import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.WinnowGrpc;
 
-/** The public gRPC API, recorded. The Java client is not used, because it hides its attempts. */
-public final class Wire implements AutoCloseable {
+/** The public gRPC API, with each attempt recorded. */
+public final class Wire implements Caller, AutoCloseable {
   /** With the latest repeat of a commit, still inside the 10 minutes for which it is recognised. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -74,7 +74,9 @@ public final class Wire implements AutoCloseable {
   }
 
   /** Repeats the request, through one gateway after another, until it has a reply or a refusal. */
-  <Q extends Message> Message call(MethodDescriptor<Q, ? extends Message> method, Q request) {
+  @Override
+  public <Q extends Message> Message call(
+      MethodDescriptor<Q, ? extends Message> method, Q request) {
     long start = System.nanoTime();
     for (int failures = 0; ; failures++) {
       Duration deadline = FIRST_DEADLINE.plus(Time.since(start));
@@ -92,6 +94,15 @@ public final class Wire implements AutoCloseable {
 
   <Q extends Message> Message attempt(
       MethodDescriptor<Q, ? extends Message> method, Q request, Duration deadline) {
+    return attemptAs(request, method, request, deadline);
+  }
+
+  /** Records the call as {@code meaning}, a request that must have the same effect and answer. */
+  <Q extends Message> Message attemptAs(
+      Message meaning,
+      MethodDescriptor<Q, ? extends Message> method,
+      Q request,
+      Duration deadline) {
     int gateway = pick();
     var call =
         gateways.get(gateway).newCall(method, CallOptions.DEFAULT.withDeadlineAfter(deadline));
@@ -104,7 +115,7 @@ public final class Wire implements AutoCloseable {
     } catch (ExecutionException e) {
       reply = failure(gateway, (StatusRuntimeException) Objects.requireNonNull(e.getCause()));
     }
-    recorder.call(gateway, sent, request, reply);
+    recorder.call(gateway, sent, meaning, reply);
     return reply;
   }
 

@@ -5,10 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.client.WinnowClient;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
 import winnow.testkit.chaos.record.Entry;
@@ -29,52 +33,100 @@ public final class Workload {
   /** After a stall, clerks make up for this much of it. */
   private static final Duration BACKLOG = Duration.ofSeconds(10);
 
+  /** One clerk in so many uses the Java client. */
+  private static final int JAVA_CLERKS = 25;
+
   private static final Duration BETWEEN_ARCHIVES = Duration.ofSeconds(40);
   private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(90);
+
+  /**
+   * Rare enough that most orphans are still reclaimed at their window's end, where the races are.
+   */
+  private static final int WINDOWS_BETWEEN_CONTROLS = 5;
 
   private final Wire wire;
   private final Recorder recorder;
   private final Client.Shared shared;
+  private final SplittableRandom random;
+  private final Warden warden;
+  private final int burstSize;
   private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+  private @Nullable Bursts bursts;
   private volatile boolean stopped;
 
-  private Workload(Wire wire, Recorder recorder, Duration window) {
-    this.wire = wire;
-    this.recorder = recorder;
-    this.shared = new Client.Shared(wire, window);
-  }
-
   /** The checker must know every commit, so the database has to be new, with no other client. */
-  public static Workload start(Wire wire, Recorder recorder, long seed, int rate) {
+  public Workload(Wire wire, Recorder recorder, long seed, int burstSize) {
     var status = wire.call(WinnowGrpc.getStatusMethod(), StatusRequest.getDefaultInstance());
     if (!(status instanceof StatusReply first)) {
       throw new Client.NoAnswer(status);
     }
-    var workload = new Workload(wire, recorder, Duration.ofMillis(first.getGraceMs()));
-    var random = new SplittableRandom(seed);
-    var archivist = new Client("archivist", workload.shared, random.split());
-    StoredObject root = archivist.read(List.of(0L)).getFirst();
-    if (root.getRefsCount() > 0 || first.getObjectsReclaimed() > 0) {
-      throw new IllegalArgumentException(
-          "this database has been used. Give chaos a new one, with no other client.");
+    this.wire = wire;
+    this.recorder = recorder;
+    this.burstSize = burstSize;
+    shared = new Client.Shared(wire, Duration.ofMillis(first.getGraceMs()));
+    random = new SplittableRandom(seed);
+    warden = new Warden(new Client("warden", shared, wire, random.split()));
+    if (first.getObjectsReclaimed() > 0) {
+      throw usedDatabase();
+    }
+  }
+
+  public void start(int rate, WinnowClient javaClient) {
+    Client founder = client("founder", wire);
+    StoredObject root = founder.read(List.of(0L)).getFirst();
+    if (root.getRefsCount() > 0) {
+      throw usedDatabase();
     }
     int clerks = Math.ceilDiv(rate, COMMITS_A_CLERK);
-    Office office = Office.open(archivist, root, clerks + 1);
+    Office office = Office.open(founder, root, clerks + 3);
+    var java = new JavaClient(javaClient, recorder);
     for (int i = 0; i < clerks; i++) {
-      var client = new Client("clerk-" + i, workload.shared, random.split());
+      Client client = client("clerk-" + i, i % JAVA_CLERKS == 0 ? java : wire);
       var clerk = new Clerk(client, office, office.folder(i));
-      workload.launch(() -> workload.pace(client, clerk, 1_000_000_000L * clerks / rate));
+      launch(() -> pace(client, clerk, 1_000_000_000L * clerks / rate));
     }
-    workload.launchArchivist(archivist, new Archivist(archivist, office.folder(clerks), 10 * rate));
-    workload.launch(() -> workload.every(Duration.ofMillis(250), wire::status));
-    workload.launch(() -> workload.every(BETWEEN_AUDITS, workload::audit));
-    return workload;
+    repeat(
+        "archivist",
+        BETWEEN_ARCHIVES,
+        client -> new Archivist(client, office.folder(clerks), 10 * rate)::step);
+    repeat(
+        "rescuer",
+        Duration.ofSeconds(1),
+        client -> new Rescuer(client, office.folder(clerks + 1))::step);
+    repeat("vigil", Duration.ZERO, client -> new Vigil(client)::step);
+    repeat("operator", shared.window().multipliedBy(WINDOWS_BETWEEN_CONTROLS), _ -> this::control);
+    if (burstSize > 0) {
+      bursts = new Bursts(client("bursts", wire), office.folder(clerks + 2), burstSize);
+    }
+    launch(() -> every(Duration.ofMillis(250), wire::status));
+    launch(() -> every(BETWEEN_AUDITS, this::audit));
+  }
+
+  public boolean hasBursts() {
+    return bursts != null;
+  }
+
+  /**
+   * Drops a very large subtree, and returns as its window ends. {@code first} runs just before the
+   * drop, which waits until the subtree is built and no pause or hold would delay it.
+   */
+  public void burst(Runnable first) {
+    Bursts ready = Objects.requireNonNull(bursts);
+    ready.awaitBuilt();
+    synchronized (warden) {
+      first.run();
+      ready.drop();
+    }
+    recorder.note(Entry.Kind.BURST, Integer.toString(burstSize), "");
   }
 
   public void stop() {
     recorder.note(Entry.Kind.LOAD_ENDED, "", "");
     stopped = true;
     clients.forEach(Parallel::join);
+    if (bursts != null) {
+      bursts.awaitBuilt();
+    }
   }
 
   /** Gives the collector its time, and then reads every id that was handed out. */
@@ -82,6 +134,7 @@ public final class Workload {
     Time.sleep(shared.window());
     long start = System.nanoTime();
     do {
+      warden.tidyUp();
       for (int i = 0; i < 6; i++) {
         wire.status();
         Time.sleep(Duration.ofMillis(500));
@@ -122,17 +175,35 @@ public final class Workload {
     clients.add(Parallel.start(client));
   }
 
-  private void launchArchivist(Client client, Archivist archivist) {
+  private Client client(String name, Caller caller) {
+    return new Client(name, shared, caller, random.split());
+  }
+
+  private void control() {
+    synchronized (warden) {
+      warden.step();
+    }
+  }
+
+  /** Starts a client that takes a step, and then only runs its errands for a rest. */
+  private void repeat(String name, Duration rest, Function<Client, Runnable> role) {
+    Client client = client(name, wire);
+    Runnable step = role.apply(client);
     launch(
         () -> {
           while (!stopped) {
-            client.work(archivist::step);
-            for (long built = System.nanoTime();
-                !stopped && Time.since(built).compareTo(BETWEEN_ARCHIVES) < 0; ) {
+            client.work(step);
+            for (long since = System.nanoTime();
+                !stopped && Time.since(since).compareTo(rest) < 0; ) {
               client.work(() -> Time.sleep(Duration.ofMillis(50)));
             }
           }
         });
+  }
+
+  private static IllegalArgumentException usedDatabase() {
+    return new IllegalArgumentException(
+        "this database has been used. Give chaos a new one, with no other client.");
   }
 
   /** Only acknowledged commits count toward the rate. */

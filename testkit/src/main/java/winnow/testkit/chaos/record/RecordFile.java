@@ -8,20 +8,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import winnow.testkit.Parallel;
+import winnow.v1.AddHoldRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Done;
 import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.PauseRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
 import winnow.v1.ReferrersRequest;
+import winnow.v1.ReleaseHoldRequest;
+import winnow.v1.ResumeRequest;
+import winnow.v1.SetGraceRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 
@@ -29,6 +38,7 @@ import winnow.v1.StatusRequest;
 public final class RecordFile {
   static final String FORMAT = "winnow chaos record 1";
   static final int BUFFER = 1 << 16;
+  private static final int BATCH = 2000;
 
   /** Stored by position. */
   private static final List<Message> TYPES =
@@ -45,24 +55,32 @@ public final class RecordFile {
           StatusRequest.getDefaultInstance(),
           StatusReply.getDefaultInstance(),
           AuditRequest.getDefaultInstance(),
-          AuditReply.getDefaultInstance());
+          AuditReply.getDefaultInstance(),
+          PauseRequest.getDefaultInstance(),
+          ResumeRequest.getDefaultInstance(),
+          AddHoldRequest.getDefaultInstance(),
+          ReleaseHoldRequest.getDefaultInstance(),
+          SetGraceRequest.getDefaultInstance(),
+          Done.getDefaultInstance());
 
   private RecordFile() {}
 
+  /** Decodes a batch ahead, on another thread. */
   public static void read(Path file, Consumer<Entry> each) {
     try (var bytes = new GZIPInputStream(Files.newInputStream(file), BUFFER)) {
       var in = CodedInputStream.newInstance(bytes, BUFFER);
       if (!in.readString().equals(FORMAT)) {
         throw new IOException("it is not a " + FORMAT);
       }
-      while (!in.isAtEnd()) {
-        each.accept(readEntry(in));
-        in.resetSizeCounter();
+      List<Entry> batch = readBatch(in, file);
+      while (batch.size() == BATCH) {
+        var next = CompletableFuture.supplyAsync(() -> readBatch(in, file));
+        batch.forEach(each);
+        batch = Parallel.join(next);
       }
-    } catch (EOFException _) {
-      // An interrupted run is checked as far as it got, and fails for want of a last look.
+      batch.forEach(each);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the record " + file + ": " + e.getMessage(), e);
+      throw unreadable(file, e);
     }
   }
 
@@ -83,6 +101,26 @@ public final class RecordFile {
         out.writeStringNoTag(note.detail());
       }
     }
+  }
+
+  private static List<Entry> readBatch(CodedInputStream in, Path file) {
+    List<Entry> batch = new ArrayList<>(BATCH);
+    try {
+      while (batch.size() < BATCH && !in.isAtEnd()) {
+        batch.add(readEntry(in));
+        in.resetSizeCounter();
+      }
+    } catch (EOFException _) {
+      // An interrupted run is checked as far as it got, and fails for want of a last look.
+    } catch (IOException e) {
+      throw unreadable(file, e);
+    }
+    return batch;
+  }
+
+  private static UncheckedIOException unreadable(Path file, IOException cause) {
+    return new UncheckedIOException(
+        "cannot read the record " + file + ": " + cause.getMessage(), cause);
   }
 
   private static Entry readEntry(CodedInputStream in) throws IOException {

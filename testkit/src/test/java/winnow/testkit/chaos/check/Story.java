@@ -13,6 +13,7 @@ import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Done;
 import winnow.v1.Failure;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
@@ -41,6 +42,26 @@ final class Story {
 
   Story call(Message request, Message reply) {
     entries.add(new Entry.Call(0, now + 1, now += 1000, request, reply));
+    return this;
+  }
+
+  Story done(Message control) {
+    return call(control, Done.getDefaultInstance());
+  }
+
+  /** A read through the Java client that fails after so long, while others commit or do not. */
+  Story javaClientGivesUp(int seconds, boolean othersCommit) {
+    long sent = now;
+    for (int i = 0; i < seconds; i++) {
+      after(1);
+      if (othersCommit) {
+        commit(request("edit " + i, write(1, 20 + i)), 21 + i);
+      }
+    }
+    var failure = Failure.newBuilder().setError(Failure.Error.UNAVAILABLE).build();
+    entries.add(
+        new Entry.Call(
+            Entry.Call.JAVA_CLIENT, sent, now, ReadRequest.getDefaultInstance(), failure));
     return this;
   }
 

@@ -1,0 +1,88 @@
+package winnow.testkit.chaos.fault;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import winnow.testkit.Time;
+
+/**
+ * A file system for the whole cluster, in a sparse file, so that it can lose power or fill up. It
+ * needs root, a loop device, e2fsprogs and xfsprogs.
+ */
+public final class Volume implements AutoCloseable {
+  private static final String SIZE = "48G";
+
+  private final Path base;
+  private final Path folder;
+  private final Path image;
+  private final Path filler;
+  private final Thread disposal = new Thread(this::disposeAfterCluster);
+
+  public Volume(Path parent) {
+    try {
+      base = Files.createTempDirectory(Files.createDirectories(parent), "volume-");
+      folder = Files.createDirectory(base.resolve("disk"));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
+    }
+    image = base.resolve("image");
+    filler = folder.resolve("filler");
+    Command.run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init=1", image.toString(), SIZE);
+    // Each `ip netns exec` copies the mounts. Only under a shared one does an unmount reach those.
+    Command.run("mount", "--bind", "--make-shared", base.toString(), base.toString());
+    mount();
+    Runtime.getRuntime().addShutdownHook(disposal);
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** Drops whatever has not reached the device, the journal's tail included. Nodes must be dead. */
+  void losePower() {
+    Command.run("xfs_io", "-x", "-c", "shutdown", folder.toString());
+    Command.run("umount", folder.toString());
+    mount();
+  }
+
+  /** Takes all the free space but this many bytes. That takes no room in the image. */
+  void fill(long spared) {
+    long length = folder.toFile().getUsableSpace() - spared;
+    Command.run("fallocate", "-l", Long.toString(length), filler.toString());
+  }
+
+  void free() {
+    Command.run("rm", filler.toString());
+  }
+
+  @Override
+  public void close() {
+    if (Runtime.getRuntime().removeShutdownHook(disposal)) {
+      dispose();
+    }
+  }
+
+  /** Hooks run side by side, and the cluster's needs its folder to find the nodes. */
+  private void disposeAfterCluster() {
+    Time.await(
+        Duration.ofMinutes(1),
+        () -> "a cluster is still in " + folder + ". Stop it, and unmount that folder.",
+        () ->
+            Objects.requireNonNull(folder.toFile().list((_, name) -> name.startsWith("winnow")))
+                    .length
+                == 0);
+    dispose();
+  }
+
+  private void dispose() {
+    Command.run("umount", "--recursive", base.toString());
+    Command.run("rm", "-d", "--", image.toString(), folder.toString(), base.toString());
+  }
+
+  private void mount() {
+    Command.run("mount", "-o", "loop,discard,noinit_itable", image.toString(), folder.toString());
+  }
+}

@@ -1,0 +1,42 @@
+package winnow.testkit.chaos.load;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.testkit.chaos.record.Entry;
+import winnow.testkit.chaos.record.Recorder;
+import winnow.v1.CommitReply;
+import winnow.v1.CommitRequest;
+import winnow.v1.IdsReply;
+import winnow.v1.IdsRequest;
+import winnow.v1.ReadRequest;
+
+/** The Java client. It hides its attempts, so each call is recorded as one. */
+record JavaClient(WinnowClient client, Recorder recorder) implements Caller {
+  @Override
+  public <Q extends Message> Message call(
+      MethodDescriptor<Q, ? extends Message> method, Q request) {
+    long sent = recorder.now();
+    Message reply = answer(request);
+    recorder.call(Entry.Call.JAVA_CLIENT, sent, request, reply);
+    return reply;
+  }
+
+  private Message answer(Message request) {
+    try {
+      return switch (request) {
+        case CommitRequest commit -> CommitReply.newBuilder().setTid(client.commit(commit)).build();
+        case ReadRequest read -> client.read(read);
+        case IdsRequest ids ->
+            IdsReply.newBuilder()
+                .setFirst(client.allocate(ids.getCount()))
+                .setCount(ids.getCount())
+                .build();
+        default -> throw new IllegalArgumentException("no clerk sends " + request);
+      };
+    } catch (WinnowException e) {
+      return e.failure();
+    }
+  }
+}
