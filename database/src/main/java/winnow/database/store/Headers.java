@@ -15,10 +15,10 @@ final class Headers {
 
   private static final int CACHED_PAGES = 256;
 
-  /** One scan costs about as much as two look-ups, so it takes over once misses run in order. */
+  /** A scan takes over once misses run in order for longer than a document's would. */
   private static final int READ_AHEAD_PAGES = 64;
 
-  private static final int MISSES_IN_ORDER = 2;
+  private static final int MISSES_IN_ORDER = 6;
   private static final int MAX_STEP_PAGES = 8;
 
   private final Rows rows;

@@ -48,6 +48,9 @@ final class OldVersions {
   /** All that was due at this time, on the log's clock, is pruned. */
   private long prunedThroughMs;
 
+  /** The last TID in the oldest group, or 0 if it has not been read. */
+  private long oldestDueAt;
+
   OldVersions(Replica replica, Totals totals, Deaths deaths) {
     this.replica = replica;
     this.rows = replica.rows();
@@ -110,12 +113,13 @@ final class OldVersions {
   }
 
   long settledMs(long nowMs) {
-    return oldestDue(replica.time()) == null ? nowMs : prunedThroughMs;
+    return isDue(replica.time()) ? prunedThroughMs : nowMs;
   }
 
   private void prune() {
     Notice.Tick start = replica.time();
-    for (Group group = oldestDue(start); group != null; group = oldestDue(start)) {
+    while (isDue(start)) {
+      Group group = toPrune.get(0).work();
       replica.pace(replica.time().clockMs() - prunedThroughMs);
       Ranges.Builder bodies = new Ranges.Builder();
       for (Replaced version : group.versions()) {
@@ -124,6 +128,7 @@ final class OldVersions {
       }
       deaths.add(bodies.build(), prunedThroughMs);
       toPrune.removeOldest(1);
+      oldestDueAt = 0;
       totals.churn += group.versions().size();
       pruned.add(group.versions().size());
     }
@@ -131,12 +136,11 @@ final class OldVersions {
     replica.loop().sleep(POLL_MS);
   }
 
-  private @Nullable Group oldestDue(Notice.Tick time) {
-    if (toPrune.size() == 0) {
-      return null;
+  private boolean isDue(Notice.Tick time) {
+    if (oldestDueAt == 0 && toPrune.size() > 0) {
+      oldestDueAt = toPrune.get(0).work().versions().getLast().tid();
     }
-    Group oldest = toPrune.get(0).work();
-    return oldest.versions().getLast().tid() <= time.oldestSnapshot() ? oldest : null;
+    return oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot();
   }
 
   private static byte[] key(long id, long replacedAt) {

@@ -27,6 +27,7 @@ public final class Lane<S> {
   private static final long DISK_CHECK_MS = 1_000;
   private static final long COPY_TURN_POLL_MS = 20;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
+  private static final long NODE_CACHE_BYTES = 96 << 20;
   private static final long LEAST_UNSAVED_BYTES = 2 << 20;
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
@@ -96,6 +97,10 @@ public final class Lane<S> {
   long unsavedLimit() {
     long each = NODE_UNSAVED_BYTES / host.lanes() / Math.max(1, keepers.size());
     return Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES);
+  }
+
+  long cacheLimit() {
+    return NODE_CACHE_BYTES / host.lanes() / Math.max(1, keepers.size());
   }
 
   private Follower<S> follower(Consumer<LocalReplica<S>> afterApply) {

@@ -65,7 +65,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.folder = opened.folder();
     this.table = opened.table();
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
-    this.rows = new Overlay(scope, table);
+    this.rows = new Overlay(scope, table, lane::cacheLimit);
     this.saver =
         new Saver(scope, table, rows, this, opened.bookmark().position(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);

@@ -6,7 +6,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValues;
@@ -36,11 +38,13 @@ final class Overlay implements Rows {
 
   private final Loop loop;
   private final KeyValues table;
+  private final RowCache cache;
 
   /** Newest first. */
   private final List<Layer> layers = new ArrayList<>(List.of(new Layer()));
 
-  Overlay(Loop loop, KeyValues table) {
+  Overlay(Loop loop, KeyValues table, LongSupplier cacheBytes) {
+    this.cache = new RowCache(cacheBytes);
     this.loop = loop;
     this.table = table;
   }
@@ -52,13 +56,22 @@ final class Overlay implements Rows {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    byte[] value = cache.get(key);
+    if (value == null) {
+      value = lookUp(key);
+      cache.add(key, value);
+    }
+    return isRemoved(value) ? null : value;
+  }
+
+  private byte[] lookUp(byte[] key) {
     for (Layer layer : layers) {
       byte[] value = layer.rows.get(key);
       if (value != null) {
-        return isRemoved(value) ? null : value;
+        return value;
       }
     }
-    return table.get(key);
+    return Objects.requireNonNullElse(table.get(key), REMOVED);
   }
 
   @Override
@@ -76,6 +89,9 @@ final class Overlay implements Rows {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    if (cache.remove(key) && !isRemoved(value)) {
+      cache.add(key, value);
+    }
     Layer layer = layers.getFirst();
     byte[] before = layer.rows.put(key, value);
     layer.bytes +=

@@ -17,11 +17,11 @@ import winnow.world.World;
 
 class OverlayTest {
   @Test
-  void readsLikeOneSortedMapWhateverIsSavedOrFrozen() {
+  void readsLikeOneSortedMapWhateverIsSavedFrozenOrCached() {
     World world = new World(1);
     RandomGenerator random = world.random();
     KeyValues table = world.host("a").disk().openKeyValues("rows");
-    Overlay overlay = new Overlay(world.host("a").newLoop("rows"), table);
+    Overlay overlay = new Overlay(world.host("a").newLoop("rows"), table, () -> 2_000);
     ArrayDeque<Overlay.Layer> frozen = new ArrayDeque<>();
     NavigableMap<Long, Integer> lengths = new TreeMap<>();
 

@@ -1,0 +1,49 @@
+package winnow.replica.partition;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that were looked up last. The table has a cache too, but a look-up through its levels
+ * costs some twenty times one here. Scans pass it by, so a purge or an audit does not empty it.
+ */
+final class RowCache {
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+  private static final int LARGEST_ROW_BYTES = 64 << 10;
+
+  private final Object2ObjectLinkedOpenCustomHashMap<byte[], byte[]> rows =
+      new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+  private final LongSupplier limit;
+  private long bytes;
+
+  RowCache(LongSupplier limit) {
+    this.limit = limit;
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return rows.getAndMoveToLast(key);
+  }
+
+  void add(byte[] key, byte[] value) {
+    if (value.length <= LARGEST_ROW_BYTES) {
+      rows.put(key, value);
+      bytes += weight(key, value);
+      while (bytes > limit.getAsLong()) {
+        remove(rows.firstKey());
+      }
+    }
+  }
+
+  /** Says whether the row was there. */
+  boolean remove(byte[] key) {
+    byte[] value = rows.remove(key);
+    bytes -= value == null ? 0 : weight(key, value);
+    return value != null;
+  }
+
+  private static long weight(byte[] key, byte[] value) {
+    return (long) key.length + value.length + ENTRY_OVERHEAD_BYTES;
+  }
+}
