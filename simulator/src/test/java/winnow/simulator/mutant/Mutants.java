@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 final class Mutants {
   record Told(Mutant mutant, String stories, String story) {}
 
-  private static final String PUNCHER = "database/store/Puncher";
+  private static final String CLEANER = "database/store/Cleaner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
@@ -233,11 +233,16 @@ final class Mutants {
   static final List<Told> TOLD =
       List.of(
           new Told(
-              new Mutant("save_before_punch", drop(PUNCHER, "replica.awaitSaved();")),
+              new Mutant(
+                  "save_before_punch",
+                  swap(
+                      CLEANER,
+                      "deaths.awaitSaved(); segments.awaitOffloaded();",
+                      "segments.awaitOffloaded();")),
               "PunchStoriesTest",
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace"),
           new Told(
-              new Mutant("fsync_after_punch", drop(PUNCHER, "file.sync();")),
+              new Mutant("fsync_after_punch", drop(CLEANER, "open.sync();")),
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut"));
 
