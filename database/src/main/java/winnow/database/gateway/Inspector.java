@@ -69,21 +69,26 @@ final class Inspector {
   }
 
   private List<Head> askStores(long[] ids, int withRefs) {
+    int partitions = cluster.topology().partitions();
+    Allowance refs =
+        new Allowance(
+            Api.MAX_REPLACED_REFS, Math.clamp(withRefs, 1, partitions), Inspector::replacesTooMuch);
     return Scatter.ask(
         loop,
-        cluster.topology().partitions(),
+        partitions,
         ids,
         (partition, own, positions) -> {
           int found = Arrays.binarySearch(positions, withRefs);
           int split = found < 0 ? -found - 1 : found;
+          long[] written = Arrays.copyOf(own, split);
+          long[] others = Arrays.copyOfRange(own, split, own.length);
           StoreCalls.Inspected answer =
-              cluster.askCopy(
-                  Role.STORE,
-                  new StoreCalls.Inspect(
-                      partition,
-                      need,
-                      Arrays.copyOf(own, split),
-                      Arrays.copyOfRange(own, split, own.length)));
+              refs.fetch(
+                  maxRefs ->
+                      cluster.askCopy(
+                          Role.STORE,
+                          new StoreCalls.Inspect(partition, need, written, others, maxRefs)),
+                  Inspector::refsIn);
           position = Math.min(position, answer.position());
           // Those that are about to be written would be out of date at once.
           for (int i = split; i < own.length; i++) {
@@ -91,5 +96,19 @@ final class Inspector {
           }
           return answer.heads();
         });
+  }
+
+  private static long refsIn(StoreCalls.Inspected answer) {
+    return answer.heads().isEmpty()
+        ? Allowance.EXCEEDED
+        : answer.heads().stream().mapToLong(head -> head.refs().length).sum();
+  }
+
+  static Refusal replacesTooMuch() {
+    return new Refusal(
+        Refusal.Code.TOO_LARGE,
+        "the versions that this commit replaces hold more than "
+            + Api.MAX_REPLACED_REFS
+            + " references; write fewer of these objects at a time");
   }
 }

@@ -3,8 +3,6 @@ package winnow.database.gateway;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.log.Write;
@@ -14,7 +12,6 @@ import winnow.model.message.StoreCalls.State;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Reads objects from one snapshot, across partitions. */
@@ -80,7 +77,7 @@ final class SnapshotReads {
         throw new Unavailable("the ledger's leader changed, or the read took too long; try again");
       }
       for (int i : since.which()) {
-        objects.set(i, new Stored(ids[i], State.RECLAIMED, 0, new long[0], new byte[0]));
+        objects.set(i, Stored.missing(ids[i], State.RECLAIMED));
       }
     }
     return new Api.Snapshot(at, objects);
@@ -89,63 +86,45 @@ final class SnapshotReads {
   /** A copy that has each object's last change can answer, however far it is from {@code at}. */
   private List<Stored> askStores(long[] ids, long at, IntToLongFunction settled) {
     int partitions = cluster.topology().partitions();
-    // Partitions that need more than an even share of the limit are asked again, one at a time.
-    long share = Api.MAX_READ_BYTES / Math.clamp(ids.length, 1, partitions);
-    Budget budget = new Budget();
+    Allowance bytes =
+        new Allowance(
+            Api.MAX_READ_BYTES, Math.clamp(ids.length, 1, partitions), SnapshotReads::tooLarge);
     return Scatter.ask(
         loop,
         partitions,
         ids,
         (partition, own, positions) -> {
           long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
-          LongFunction<StoreCalls.ReadResult> ask =
-              maxBytes ->
-                  cluster.askCopy(
-                      Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes));
-          StoreCalls.ReadResult result = ask.apply(share);
-          if (result instanceof StoreCalls.TooLarge) {
-            return budget.inTurn(() -> budget.spend(ask.apply(budget.left), at));
+          StoreCalls.ReadResult result =
+              bytes.fetch(
+                  maxBytes ->
+                      cluster.askCopy(
+                          Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes)),
+                  SnapshotReads::sizeOf);
+          if (result instanceof StoreCalls.TooOld old) {
+            throw tooOld(at, old.oldestSnapshot());
           }
-          return budget.spend(result, at);
+          return ((StoreCalls.Found) result).objects();
         });
   }
 
-  /** Bounds the bytes that one read brings into the gateway. */
-  private static final class Budget {
-    private long left = Api.MAX_READ_BYTES;
-    private Promise<Boolean> lastTurn = Promise.of(true);
+  private static long sizeOf(StoreCalls.ReadResult result) {
+    return switch (result) {
+      case StoreCalls.Found found ->
+          found.objects().stream()
+              .mapToLong(object -> Write.bytes(object.refs(), object.body().length))
+              .sum();
+      case StoreCalls.TooOld _ -> 0;
+      case StoreCalls.TooLarge _ -> Allowance.EXCEEDED;
+    };
+  }
 
-    List<Stored> spend(StoreCalls.ReadResult result, long at) {
-      if (result instanceof StoreCalls.TooOld old) {
-        throw tooOld(at, old.oldestSnapshot());
-      }
-      if (result instanceof StoreCalls.Found found) {
-        for (Stored object : found.objects()) {
-          left -= Write.bytes(object.refs(), object.body().length);
-        }
-        if (left >= 0) {
-          return found.objects();
-        }
-      }
-      left = 0;
-      throw new Refusal(
-          Refusal.Code.TOO_LARGE,
-          "these objects are over "
-              + (Api.MAX_READ_BYTES >> 20)
-              + " MiB together; read fewer at a time, with the same \"at\"");
-    }
-
-    List<Stored> inTurn(Supplier<List<Stored>> read) {
-      Promise<Boolean> previous = lastTurn;
-      Promise<Boolean> mine = new Promise<>();
-      lastTurn = mine;
-      previous.await();
-      try {
-        return read.get();
-      } finally {
-        mine.complete(true);
-      }
-    }
+  private static Refusal tooLarge() {
+    return new Refusal(
+        Refusal.Code.TOO_LARGE,
+        "these objects are over "
+            + (Api.MAX_READ_BYTES >> 20)
+            + " MiB together; read fewer at a time, with the same \"at\"");
   }
 
   private static Refusal tooOld(long at, long oldest) {

@@ -75,10 +75,9 @@ final class Validation {
       writtenBytes += Write.bytes(put.refs(), put.body().length) + (put.version() == 0 ? 1 : 0);
       replacedBytes += Write.bytes(head.refs(), head.size());
     }
-    Limits.atMost(
-        replacedRefs,
-        Api.MAX_REPLACED_REFS,
-        "references in the versions that this commit replaces");
+    if (replacedRefs > Api.MAX_REPLACED_REFS) {
+      throw Inspector.replacesTooMuch();
+    }
 
     // What the commit writes exists, and the ledger watches it anyway.
     long[] linked =

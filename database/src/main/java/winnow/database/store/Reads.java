@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
 import winnow.replica.Replica;
@@ -59,11 +60,11 @@ final class Reads {
       boolean reclaimed = replica.reclaimed().contains(id);
       Header header = reclaimed ? null : contents.at(id, request.at());
       if (header == null) {
-        objects.add(new StoreCalls.Stored(id, missing(reclaimed), 0, NO_REFS, NO_BODY));
+        objects.add(StoreCalls.Stored.missing(id, missing(reclaimed)));
         continue;
       }
       long[] refs = header.refs(replica.rows());
-      size += header.body().size() + (long) Long.BYTES * refs.length;
+      size += Write.bytes(refs, header.body().size());
       if (size > maxBytes) {
         return new StoreCalls.TooLarge();
       }
@@ -83,8 +84,13 @@ final class Reads {
     replica.awaitPosition(request.need());
     List<StoreCalls.Head> heads =
         new ArrayList<>(request.withRefs().length + request.withoutRefs().length);
+    long refs = 0;
     for (long id : request.withRefs()) {
       heads.add(head(id, true));
+      refs += heads.getLast().refs().length;
+      if (refs > request.maxRefs()) {
+        return new StoreCalls.Inspected(replica.position(), List.of());
+      }
     }
     for (long id : request.withoutRefs()) {
       heads.add(head(id, false));

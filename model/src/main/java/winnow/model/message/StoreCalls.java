@@ -17,7 +17,11 @@ public final class StoreCalls {
   }
 
   /** An object at one snapshot. Unless it is present, all but its id and state is zero or empty. */
-  public record Stored(long id, State state, long version, long[] refs, byte[] body) {}
+  public record Stored(long id, State state, long version, long[] refs, byte[] body) {
+    public static Stored missing(long id, State state) {
+      return new Stored(id, state, 0, new long[0], new byte[0]);
+    }
+  }
 
   /** Reads the snapshot {@code at}. The objects did not change between {@code need} and it. */
   public record Read(int partition, long need, long at, long[] ids, long maxBytes)
@@ -46,7 +50,7 @@ public final class StoreCalls {
    * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
    * references.
    */
-  public record Inspect(int partition, long need, long[] withRefs, long[] withoutRefs)
+  public record Inspect(int partition, long need, long[] withRefs, long[] withoutRefs, long maxRefs)
       implements Request<Inspected> {
     @Override
     public boolean brief() {
@@ -54,7 +58,10 @@ public final class StoreCalls {
     }
   }
 
-  /** The heads in the order asked, {@code withRefs} first, all as of {@code position}. */
+  /**
+   * The heads in the order asked, {@code withRefs} first, all as of {@code position}. There are
+   * none if their references are more than {@code maxRefs}.
+   */
   public record Inspected(long position, List<Head> heads) {}
 
   /** An object's newest version, without its body. */

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,10 +94,13 @@ final class Requests {
     }
     fate.refused = true;
     boolean justified =
-        refusal.code() == Refusal.Code.INVALID
-            ? committedById.containsKey(transaction.requestId())
-            : refusal.ids().length > 0
-                && atFault(transaction, refusal.code()).containsAll(Graph.list(refusal.ids()));
+        switch (refusal.code()) {
+          case INVALID -> committedById.containsKey(transaction.requestId());
+          case TOO_LARGE -> referencesReplacedBy(transaction) > Api.MAX_REPLACED_REFS;
+          default ->
+              refusal.ids().length > 0
+                  && atFault(transaction, refusal.code()).containsAll(Graph.list(refusal.ids()));
+        };
     if (!justified) {
       throw new Violation(
           WRONG_ANSWER,
@@ -121,6 +125,14 @@ final class Requests {
               .toList();
       default -> List.of();
     };
+  }
+
+  private long referencesReplacedBy(Api.Transaction transaction) {
+    return transaction.writes().stream()
+        .map(put -> graph.find(put.id()))
+        .filter(Objects::nonNull)
+        .mapToLong(life -> life.newest().refs().size())
+        .sum();
   }
 
   private boolean isReclaimed(long id) {
