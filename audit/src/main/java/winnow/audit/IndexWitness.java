@@ -13,7 +13,7 @@ import winnow.replica.Slices;
 /** An index copy's part in audits: it sums its rows, and tells what it has yet to look at. */
 public final class IndexWitness {
   private final Replica replica;
-  private final Slices<IndexView> slices;
+  private final Slices<IndexView, IndexView.Row> slices;
 
   /** Serves audits for as long as the copy lives. */
   public static void attach(Replica replica, Function<Replica.Checkpoint, IndexView> view) {
@@ -30,7 +30,7 @@ public final class IndexWitness {
             request -> new Calls.Queued(witness.slices.step(request.marker(), IndexView::queued)));
   }
 
-  private IndexWitness(Replica replica, Slices<IndexView> slices) {
+  private IndexWitness(Replica replica, Slices<IndexView, IndexView.Row> slices) {
     this.replica = replica;
     this.slices = slices;
   }
@@ -46,8 +46,6 @@ public final class IndexWitness {
         slices.scan(
             request.marker(),
             request.from(),
-            IndexView::scan,
-            IndexView.Row::id,
             row -> {
               if (!row.reclaimed()) {
                 sums.rows += Hashes.row(row.id(), row.size(), row.referents());

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.ReferenceDiff;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
@@ -29,7 +28,7 @@ public final class StoreWitness {
   }
 
   private final Replica replica;
-  private final Slices<StoreView> slices;
+  private final Slices<StoreView, StoreView.Header> slices;
   private final Map<Long, Marking> markings = new TreeMap<>();
 
   /** Serves audits for as long as the copy lives. */
@@ -42,7 +41,7 @@ public final class StoreWitness {
     return witness;
   }
 
-  private StoreWitness(Replica replica, Slices<StoreView> slices) {
+  private StoreWitness(Replica replica, Slices<StoreView, StoreView.Header> slices) {
     this.replica = replica;
     this.slices = slices;
   }
@@ -64,10 +63,8 @@ public final class StoreWitness {
         slices.scan(
             request.marker(),
             request.from(),
-            StoreView::scan,
-            StoreView.Header::id,
             header -> {
-              long[] referents = ReferenceDiff.referents(header.id(), header.refs());
+              long[] referents = header.referents();
               sums.objects++;
               sums.contents += Hashes.contents(header);
               sums.rows += Hashes.row(header.id(), header.size(), referents);
@@ -149,13 +146,8 @@ public final class StoreWitness {
 
   private Calls.Unmarked unmarked(Calls.GetUnmarked request) {
     IdBits all = new IdBits();
-    long next =
-        slices.scan(
-            request.marker(),
-            request.from(),
-            StoreView::scan,
-            StoreView.Header::id,
-            header -> all.add(header.id()));
+    long next = slices.scan(request.marker(), request.from(), header -> all.add(header.id()));
+
     return new Calls.Unmarked(next, all.without(marks(request.marker())));
   }
 

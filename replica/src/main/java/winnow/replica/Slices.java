@@ -3,10 +3,10 @@ package winnow.replica;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import winnow.model.view.View;
 
 /** Reads a replica's checkpoint off its loop, in small steps that are paced as background work. */
-public final class Slices<V> {
+public final class Slices<V extends View<R>, R extends View.Item> {
   /** Where a scan goes on after the last row. */
   public static final long END = -1;
 
@@ -17,11 +17,6 @@ public final class Slices<V> {
 
   /** Enough that round trips cost little, and few enough that a reply is never long in coming. */
   public static final int STEPS_IN_A_SLICE = 8;
-
-  /** A view's scan method. */
-  public interface Pages<V, R> {
-    List<R> read(V view, long from, int limit);
-  }
 
   private final Replica replica;
   private final Function<Replica.Checkpoint, V> view;
@@ -39,8 +34,7 @@ public final class Slices<V> {
   }
 
   /** In a fiber: visits one slice of rows, on other threads, and returns where the next starts. */
-  public <R> long scan(
-      long marker, long from, Pages<V, R> pages, ToLongFunction<R> idOf, Consumer<R> visitor) {
+  public long scan(long marker, long from, Consumer<R> visitor) {
     long next = from;
     for (int i = 0; i < STEPS_IN_A_SLICE && next != END; i++) {
       long start = next;
@@ -48,11 +42,11 @@ public final class Slices<V> {
           step(
               marker,
               frozen -> {
-                List<R> rows = pages.read(frozen, start, STEP_ROWS);
+                List<R> rows = frozen.scan(start, STEP_ROWS);
                 rows.forEach(visitor);
-                return rows.isEmpty() || idOf.applyAsLong(rows.getLast()) == Long.MAX_VALUE
+                return rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE
                     ? END
-                    : idOf.applyAsLong(rows.getLast()) + 1;
+                    : rows.getLast().id() + 1;
               });
     }
     return next;

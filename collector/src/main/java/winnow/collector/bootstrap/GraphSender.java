@@ -12,7 +12,6 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import winnow.collector.index.IndexBuilder;
 import winnow.model.Ids;
-import winnow.model.ReferenceDiff;
 import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.RefillCalls;
@@ -54,7 +53,7 @@ public final class GraphSender {
   }
 
   private final Replica replica;
-  private final Slices<StoreView> slices;
+  private final Slices<StoreView, StoreView.Header> slices;
 
   /** Serves bootstraps for as long as the copy lives. */
   public static void attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
@@ -66,7 +65,7 @@ public final class GraphSender {
             new GraphSender(replica, new Slices<>(replica, view))::send);
   }
 
-  private GraphSender(Replica replica, Slices<StoreView> slices) {
+  private GraphSender(Replica replica, Slices<StoreView, StoreView.Header> slices) {
     this.replica = replica;
     this.slices = slices;
   }
@@ -80,10 +79,8 @@ public final class GraphSender {
         slices.scan(
             request.marker(),
             request.from(),
-            StoreView::scan,
-            StoreView.Header::id,
             header -> {
-              long[] referents = ReferenceDiff.referents(header.id(), header.refs());
+              long[] referents = header.referents();
               shareOf
                   .apply(header.id())
                   .objects()

@@ -25,11 +25,16 @@ public final class FrozenIndex implements IndexView {
   @Override
   public List<IndexView.Row> scan(long from, int limit) {
     List<IndexView.Row> found = new ArrayList<>();
+    long refs = 0;
     for (var row : RowTable.scan(stored, from, limit)) {
       long id = row.id();
       Referrers in = visitor -> referrers.forEach(id, row.referrers(), visitor);
       long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
       found.add(new IndexView.Row(id, reclaimed.contains(id), row.size(), out, in));
+      refs += out.length;
+      if (refs >= SCAN_REFS) {
+        break;
+      }
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import winnow.model.IdSet;
@@ -20,9 +21,16 @@ final class CheckpointView implements StoreView {
 
   @Override
   public List<StoreView.Header> scan(long from, int limit) {
-    return HeaderPage.scan(rows, id -> !reclaimed.contains(id), from, limit).stream()
-        .map(this::describe)
-        .toList();
+    List<StoreView.Header> found = new ArrayList<>();
+    long refs = 0;
+    for (var header : HeaderPage.scan(rows, id -> !reclaimed.contains(id), from, limit)) {
+      found.add(describe(header));
+      refs += found.getLast().refs().length;
+      if (refs >= SCAN_REFS) {
+        break;
+      }
+    }
+    return found;
   }
 
   @Override

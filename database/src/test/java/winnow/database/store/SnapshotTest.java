@@ -71,6 +71,17 @@ class SnapshotTest {
   }
 
   @Test
+  void aScanOfWideObjectsStopsEarlyAndGoesOnFromThere() {
+    long[] wide = new long[StoreView.SCAN_REFS / 2];
+    LongStream.range(0, 3).forEach(id -> log.write(id, stores.body(1), wide).commit());
+    stores.passWindow();
+
+    StoreView view = StoreKind.view(stores.replica().checkpoint(0));
+    assertThat(view.scan(0, 10)).extracting(StoreView.Header::id).containsExactly(0L, 1L);
+    assertThat(view.scan(2, 10)).extracting(StoreView.Header::id).containsExactly(2L);
+  }
+
+  @Test
   void aReadPastItsLimitIsRefused() {
     long at = log.write(1, stores.body(100), 2, 3).commit();
 
