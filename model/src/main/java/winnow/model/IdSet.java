@@ -1,11 +1,15 @@
 package winnow.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ContainerPointer;
+import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -21,8 +25,8 @@ public final class IdSet {
 
   private static final long LOW_MASK = 0xFFFF_FFFFL;
 
-  private int[] highs = new int[0];
-  private RoaringBitmap[] lows = new RoaringBitmap[0];
+  /** By the ids' high halves. No bitmap is empty, so work follows what the set holds now. */
+  private final NavigableMap<Integer, RoaringBitmap> spans = new TreeMap<>();
 
   public static IdSet of(long... ids) {
     IdSet set = new IdSet();
@@ -41,41 +45,41 @@ public final class IdSet {
   public void addRun(long first, int length) {
     if (length == 1) {
       lowsOrNew(high(first)).add((int) first);
-    } else {
+    } else if (length > 1) {
       lowsOrNew(high(first)).add(first & LOW_MASK, (first & LOW_MASK) + length);
     }
   }
 
   /** Returns whether the id was in the set. */
   public boolean remove(long id) {
-    RoaringBitmap bitmap = lows(high(id));
-    return bitmap != null && bitmap.checkedRemove((int) id);
+    RoaringBitmap lows = spans.get(high(id));
+    if (lows == null || !lows.checkedRemove((int) id)) {
+      return false;
+    }
+    dropIfEmpty(high(id), lows);
+    return true;
   }
 
   public boolean contains(long id) {
-    RoaringBitmap bitmap = lows(high(id));
-    return bitmap != null && bitmap.contains((int) id);
+    RoaringBitmap lows = spans.get(high(id));
+    return lows != null && lows.contains((int) id);
   }
 
   public void addAll(IdSet other) {
-    for (int i = 0; i < other.highs.length; i++) {
-      lowsOrNew(other.highs[i]).or(other.lows[i]);
-    }
+    other.spans.forEach((high, theirs) -> lowsOrNew(high).or(theirs));
   }
 
   public void removeAll(IdSet other) {
-    for (int i = 0; i < highs.length; i++) {
-      RoaringBitmap theirs = other.lows(highs[i]);
-      if (theirs != null) {
-        lows[i].andNot(theirs);
-      }
+    for (int high : sharedSpans(other)) {
+      RoaringBitmap lows = lows(high);
+      lows.andNot(other.lows(high));
+      dropIfEmpty(high, lows);
     }
   }
 
   public boolean intersects(IdSet other) {
-    for (int i = 0; i < highs.length; i++) {
-      RoaringBitmap theirs = other.lows(highs[i]);
-      if (theirs != null && RoaringBitmap.intersects(lows[i], theirs)) {
+    for (int high : sharedSpans(other)) {
+      if (RoaringBitmap.intersects(lows(high), other.lows(high))) {
         return true;
       }
     }
@@ -85,11 +89,8 @@ public final class IdSet {
   /** A new set of the ids that are in both. */
   public IdSet and(IdSet other) {
     IdSet both = new IdSet();
-    for (int i = 0; i < highs.length; i++) {
-      RoaringBitmap theirs = other.lows(highs[i]);
-      if (theirs != null) {
-        both.insert(highs[i], RoaringBitmap.and(lows[i], theirs));
-      }
+    for (int high : sharedSpans(other)) {
+      both.put(high, RoaringBitmap.and(lows(high), other.lows(high)));
     }
     return both;
   }
@@ -97,11 +98,11 @@ public final class IdSet {
   /** A new set of the ids that are not in {@code other}. */
   public IdSet without(IdSet other) {
     IdSet rest = new IdSet();
-    for (int i = 0; i < highs.length; i++) {
-      RoaringBitmap theirs = other.lows(highs[i]);
-      rest.insert(
-          highs[i], theirs == null ? lows[i].clone() : RoaringBitmap.andNot(lows[i], theirs));
-    }
+    spans.forEach(
+        (high, lows) -> {
+          RoaringBitmap theirs = other.spans.get(high);
+          rest.put(high, theirs == null ? lows.clone() : RoaringBitmap.andNot(lows, theirs));
+        });
     return rest;
   }
 
@@ -112,64 +113,70 @@ public final class IdSet {
   /** Removes and returns the lowest {@code count} ids, or all if there are fewer. */
   public IdSet take(int count) {
     IdSet taken = new IdSet();
-    for (int i = 0; i < highs.length && count > 0; i++) {
-      RoaringBitmap lowest = lows[i].limit(count);
-      if (!lowest.isEmpty()) {
-        lows[i].remove(0L, (lowest.last() & LOW_MASK) + 1);
-        count -= lowest.getCardinality();
-        taken.insert(highs[i], lowest);
-      }
+    while (count > 0 && !isEmpty()) {
+      int high = spans.firstKey();
+      RoaringBitmap lows = lows(high);
+      RoaringBitmap lowest = lows.limit(count);
+      lows.remove(0L, (lowest.last() & LOW_MASK) + 1);
+      dropIfEmpty(high, lows);
+      count -= lowest.getCardinality();
+      taken.put(high, lowest);
     }
     return taken;
   }
 
   /** The lowest id at or above {@code from}, or -1. */
   public long next(long from) {
-    for (int i = 0; i < highs.length; i++) {
-      if (highs[i] >= high(from)) {
-        long low = lows[i].nextValue(highs[i] == high(from) ? (int) from : 0);
-        if (low >= 0) {
-          return ((long) highs[i] << 32) | low;
-        }
+    for (var span = spans.ceilingEntry(high(from));
+        span != null;
+        span = spans.higherEntry(span.getKey())) {
+      long low = span.getValue().nextValue(span.getKey() == high(from) ? (int) from : 0);
+      if (low >= 0) {
+        return base(span.getKey()) | low;
       }
     }
     return -1;
   }
 
   public boolean isEmpty() {
-    for (RoaringBitmap bitmap : lows) {
-      if (!bitmap.isEmpty()) {
-        return false;
-      }
-    }
-    return true;
+    return spans.isEmpty();
   }
 
   public long size() {
     long size = 0;
-    for (RoaringBitmap bitmap : lows) {
-      size += bitmap.getLongCardinality();
+    for (RoaringBitmap lows : spans.values()) {
+      size += lows.getLongCardinality();
     }
     return size;
   }
 
   /** Visits the ids in ascending order. */
   public void forEach(LongConsumer action) {
-    for (int i = 0; i < highs.length; i++) {
-      long base = (long) highs[i] << 32;
-      lows[i].forEach(
-          (org.roaringbitmap.IntConsumer) low -> action.accept(base | (low & LOW_MASK)));
-    }
+    spans.forEach(
+        (high, lows) -> {
+          long base = base(high);
+          lows.forEach((IntConsumer) low -> action.accept(base | (low & LOW_MASK)));
+        });
   }
 
   /** Visits the ids in ascending runs, which end at block boundaries. */
   public void forEachRun(RunConsumer action) {
-    for (int i = 0; i < highs.length; i++) {
-      for (ContainerPointer at = lows[i].getContainerPointer();
-          at.getContainer() != null;
-          at.advance()) {
-        Runs.visit(at.getContainer(), ((long) highs[i] << 32) | ((long) at.key() << 16), action);
-      }
+    spans.forEach(
+        (high, lows) -> {
+          for (ContainerPointer at = lows.getContainerPointer();
+              at.getContainer() != null;
+              at.advance()) {
+            Runs.visit(at.getContainer(), base(high) | ((long) at.key() << 16), action);
+          }
+        });
+  }
+
+  /** Visits the lowest id in each block that has any, ascending. */
+  public void forEachBlock(LongConsumer action) {
+    for (long id = next(0); id >= 0; ) {
+      action.accept(id);
+      long nextBlock = (Ids.block(id) + 1) << Ids.BLOCK_BITS;
+      id = nextBlock < 0 ? -1 : next(nextBlock);
     }
   }
 
@@ -210,34 +217,37 @@ public final class IdSet {
     return (int) (id >>> 32);
   }
 
-  private @Nullable RoaringBitmap lows(int high) {
-    int at = Arrays.binarySearch(highs, high);
-    return at < 0 ? null : lows[at];
+  private static long base(int high) {
+    return (long) high << 32;
+  }
+
+  private RoaringBitmap lows(int high) {
+    return Objects.requireNonNull(spans.get(high));
   }
 
   private RoaringBitmap lowsOrNew(int high) {
-    RoaringBitmap bitmap = lows(high);
-    return bitmap != null ? bitmap : insert(high, new RoaringBitmap());
+    return spans.computeIfAbsent(high, _ -> new RoaringBitmap());
   }
 
-  private RoaringBitmap insert(int high, RoaringBitmap bitmap) {
-    int at = -Arrays.binarySearch(highs, high) - 1;
-    int after = highs.length - at;
-    highs = Arrays.copyOf(highs, highs.length + 1);
-    lows = Arrays.copyOf(lows, lows.length + 1);
-    System.arraycopy(highs, at, highs, at + 1, after);
-    System.arraycopy(lows, at, lows, at + 1, after);
-    highs[at] = high;
-    lows[at] = bitmap;
-    return bitmap;
-  }
-
-  /** Visits the lowest id in each block that has any, ascending. */
-  public void forEachBlock(LongConsumer action) {
-    for (long id = next(0); id >= 0; ) {
-      action.accept(id);
-      long nextBlock = (Ids.block(id) + 1) << Ids.BLOCK_BITS;
-      id = nextBlock < 0 ? -1 : next(nextBlock);
+  private void put(int high, RoaringBitmap lows) {
+    if (!lows.isEmpty()) {
+      spans.put(high, lows);
     }
+  }
+
+  private void dropIfEmpty(int high, RoaringBitmap lows) {
+    if (lows.isEmpty()) {
+      spans.remove(high);
+    }
+  }
+
+  /** Takes time by the smaller set. */
+  private List<Integer> sharedSpans(IdSet other) {
+    if (other.spans.size() < spans.size()) {
+      return other.sharedSpans(this);
+    }
+    List<Integer> shared = new ArrayList<>(spans.keySet());
+    shared.removeIf(high -> !other.spans.containsKey(high));
+    return shared;
   }
 }

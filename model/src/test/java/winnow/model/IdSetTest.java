@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,12 @@ class IdSetTest {
     assertThat(rejoined).isEqualTo(a);
     assertThat(Codec.of(IdSet.class).decode(Codec.of(IdSet.class).encode(a))).isEqualTo(a);
 
+    IdSet rest = a.copy();
+    rest.removeAll(b);
+    assertThat(rest).isEqualTo(a.without(b));
+    left.forEach(rest::remove);
+    assertThat(rest.isEmpty()).isTrue();
+
     assertThat(a.take(150).toArray()).containsExactly(array(left.stream().limit(150)));
     assertThat(a.toArray()).containsExactly(array(left.stream().skip(150)));
   }
@@ -74,6 +81,26 @@ class IdSetTest {
         .isEqualTo(Codec.of(IdSet.class).encode(oneByOne));
     assertThat(Codec.of(IdSet.class).decode(Codec.of(IdSet.class).encode(fromRuns)))
         .isEqualTo(oneByOne);
+  }
+
+  /** Work that is quadratic in the ids would not end here. */
+  @Test
+  void aMillionScatteredIdsGoThroughEveryOperation() {
+    long[] ids = new SplittableRandom(1).longs(1_000_000, 0, Long.MAX_VALUE).toArray();
+    IdSet set = IdSet.of(ids);
+    Arrays.sort(ids);
+
+    LongStream.Builder blocks = LongStream.builder();
+    set.forEachBlock(blocks);
+    assertThat(Arrays.equals(blocks.build().toArray(), ids)).isTrue();
+
+    IdSet rest = Codec.of(IdSet.class).decode(Codec.of(IdSet.class).encode(set));
+    while (!rest.isEmpty()) {
+      IdSet few = rest.take(3);
+      assertThat(set.and(few)).isEqualTo(few);
+      set.removeAll(few);
+    }
+    assertThat(set.isEmpty()).isTrue();
   }
 
   @Test
