@@ -19,11 +19,15 @@ import winnow.runtime.Unavailable;
 public record Loading(long tid) {
   private static final int RECLAIMED_A_RECORD = 1 << 20;
 
-  /** Closes the database to commits, if it is new. All later TIDs are above {@code aboveTid}. */
-  public static Loading begin(Calls calls, long aboveTid) {
+  /**
+   * Closes the database to commits, if it is new, or takes up an import that was interrupted.
+   *
+   * @param load names the objects: an import is taken up only with the same
+   * @param aboveTid all later TIDs are higher
+   */
+  public static Loading begin(Calls calls, long load, long aboveTid) {
     calls.partitions();
-    return new Loading(
-        order(calls, new ImportCalls.Begin(calls.loop().random().nextLong(), aboveTid)));
+    return new Loading(order(calls, new ImportCalls.Begin(load, aboveTid)));
   }
 
   /** Makes objects of one partition durable on its copies. */

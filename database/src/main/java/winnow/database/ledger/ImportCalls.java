@@ -11,7 +11,7 @@ public final class ImportCalls {
   /**
    * Closes a new database to commits.
    *
-   * @param load a random number that names the import
+   * @param load names what is imported. With the same, an import that was interrupted goes on
    * @param aboveTid all TIDs from here on are higher
    */
   public record Begin(long load, long aboveTid) implements Request<Answer> {}

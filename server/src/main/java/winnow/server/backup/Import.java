@@ -20,7 +20,8 @@ import winnow.model.Ids;
  * <p>One process calls {@link #begin}, and others {@link #join} with its {@link #tid}. Each thread
  * takes a {@link #writer}, adds its share and flushes. Then one process calls {@link #finish}. The
  * caller vouches that the root is among the objects, and that every reference names one of them.
- * Failures are {@link TransferFailure}s, after which the cluster must be replaced.
+ * Failures are {@link TransferFailure}s. After one, begin again with the same {@code load}, and add
+ * all the objects again.
  */
 public final class Import {
   private static final long BATCH_BYTES = 2 << 20;
@@ -38,9 +39,14 @@ public final class Import {
     this.partitions = cluster.call(Calls::partitions);
   }
 
-  /** Refused unless the database has had no commit. Its TIDs will be above {@code aboveTid}. */
-  public static Import begin(Visit cluster, long aboveTid) {
-    return new Import(cluster, cluster.call(calls -> Loading.begin(calls, aboveTid)));
+  /**
+   * Refused unless the database has had no commit.
+   *
+   * @param load any number that stands for exactly these objects, such as their hash
+   * @param aboveTid the database's TIDs will be higher
+   */
+  public static Import begin(Visit cluster, long load, long aboveTid) {
+    return new Import(cluster, cluster.call(calls -> Loading.begin(calls, load, aboveTid)));
   }
 
   public static Import join(Visit cluster, long tid) {

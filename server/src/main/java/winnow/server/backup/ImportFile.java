@@ -1,5 +1,7 @@
 package winnow.server.backup;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -23,12 +25,15 @@ public final class ImportFile {
 
   private final Path path;
   private final Progress progress;
-  private final Inventory checked;
+  private final Reading checked;
+
+  /** {@code hash} is of all the file's bytes. */
+  private record Reading(Inventory inventory, long hash) {}
 
   private ImportFile(Path path, Progress progress) {
     this.path = path;
     this.progress = progress;
-    checked = read("checking", _ -> {});
+    checked = read();
   }
 
   public static ImportFile check(Path path, Progress progress) {
@@ -43,46 +48,51 @@ public final class ImportFile {
   }
 
   public long objects() {
-    return checked.objects();
+    return checked.inventory().objects();
   }
 
   /** Whether it is an export, after whose import reclaiming is paused. */
   public boolean restores() {
-    return checked.restores();
+    return checked.inventory().restores();
   }
 
-  /** The rules are checked once more on the way, since the file may have changed. */
+  /** Loads it, or finishes a load of the same file that was interrupted. */
   public void loadInto(Visit cluster) {
-    Import load = Import.begin(cluster, checked.tid());
+    Inventory inventory = checked.inventory();
+    Import load = Import.begin(cluster, checked.hash(), inventory.tid());
+    Import.Writer writer = load.writer();
+    Consumer<Format.Placed> sender =
+        placed -> {
+          if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
+            orAgain(() -> writer.add(item.id(), item.refs(), item.body()));
+          }
+        };
+    if (visit("loading", sender, () -> {}) != checked.hash()) {
+      throw new TransferFailure(
+          path
+              + " changed while it was loaded. Delete this cluster, start a new one and import again");
+    }
+    orAgain(
+        () -> {
+          writer.flush();
+          load.finish(objects(), inventory.nextId(), inventory.reclaimed.copy(), restores());
+        });
+  }
+
+  private static void orAgain(Runnable step) {
     try {
-      Import.Writer writer = load.writer();
-      Inventory loaded =
-          read(
-              "loading",
-              placed -> {
-                if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-                  writer.add(item.id(), item.refs(), item.body());
-                }
-              });
-      writer.flush();
-      load.finish(loaded.objects(), loaded.nextId(), loaded.reclaimed, loaded.restores());
+      step.run();
     } catch (TransferFailure e) {
       throw new TransferFailure(
           e.getMessage()
-              + ". The import is incomplete: delete this cluster, start a new one and import again");
+              + ". The import is incomplete: run it again, with the same file, once the cluster is healthy");
     }
   }
 
-  private Inventory read(String stage, Consumer<Format.Placed> receiver) {
+  private Reading read() {
     Inventory inventory = new Inventory();
     IdSet missing = new IdSet();
-    visit(
-        stage,
-        placed -> {
-          inventory.add(placed);
-          receiver.accept(placed);
-        },
-        () -> missing.addAll(inventory.close()));
+    long hash = visit("checking", inventory::add, () -> missing.addAll(inventory.close()));
     if (!missing.isEmpty()) {
       visit(
           "looking for a dangling reference",
@@ -91,7 +101,7 @@ public final class ImportFile {
             throw new TransferFailure(path + " changed while it was read");
           });
     }
-    return inventory;
+    return new Reading(inventory, hash);
   }
 
   private static void refuseDangling(Format.Placed placed, IdSet missing) {
@@ -107,10 +117,14 @@ public final class ImportFile {
     }
   }
 
-  /** Parses on several threads, and hands the records over in file order on this one. */
-  private void visit(String stage, Consumer<Format.Placed> receiver, Runnable atEnd) {
+  /**
+   * Parses on several threads, and hands the records over in file order on this one. Returns the
+   * file's hash.
+   */
+  private long visit(String stage, Consumer<Format.Placed> receiver, Runnable atEnd) {
     try (CountingInputStream counted = new CountingInputStream(Files.newInputStream(path));
-        BufferedInputStream file = new BufferedInputStream(counted)) {
+        HashingInputStream hashed = new HashingInputStream(Hashing.murmur3_128(), counted);
+        BufferedInputStream file = new BufferedInputStream(hashed)) {
       long size = Files.size(path);
       Format format = Format.of(file);
       try {
@@ -122,6 +136,7 @@ public final class ImportFile {
                   progress.at(stage, counted.getCount(), size);
                 });
         atEnd.run();
+        return hashed.hash().asLong();
       } catch (Format.Flaw flaw) {
         throw new TransferFailure(
             path + ", " + format.describe(flaw.place) + ": " + flaw.getMessage());

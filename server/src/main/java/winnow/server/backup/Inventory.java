@@ -1,6 +1,5 @@
 package winnow.server.backup;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Api;
 import winnow.database.store.BulkCalls;
@@ -13,16 +12,13 @@ final class Inventory {
   /** A forced recovery moves the id counter up to a TID, so ids need the same range. */
   static final long ID_LIMIT = 1L << 62;
 
-  /** Ids come from a counter, and id sets are only quick while they look like it. */
-  private static final int MAX_SPANS = 1 << 12;
-
   private static final long TID_LIMIT = 1L << 62;
   private static final long MAX_RUN = 1 << 20;
 
   final IdSet reclaimed = new IdSet();
   private final IdSet defined = new IdSet();
   private final IdSet referenced = new IdSet();
-  private final LongOpenHashSet spans = new LongOpenHashSet();
+
   private Part.@Nullable Start start;
   private boolean ended;
   private long objects;
@@ -121,11 +117,7 @@ final class Inventory {
           "id %s is out of range: imported ids are below %d"
               .formatted(Long.toUnsignedString(id), ID_LIMIT));
     }
-    if (spans.add(id >>> Integer.SIZE) && spans.size() > MAX_SPANS) {
-      throw flaw(
-          "with id %d, the ids lie in more than %d ranges of 2^32; number the objects densely"
-              .formatted(id, MAX_SPANS));
-    }
+
     return id;
   }
 

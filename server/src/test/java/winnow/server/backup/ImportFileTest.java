@@ -112,13 +112,13 @@ class ImportFileTest {
   }
 
   @Test
-  void idsThatLookLikeHashesAreRefused() {
+  void idsThatLookLikeHashesAreTaken() throws IOException {
     String lines =
         IntStream.range(0, 5_000)
             .mapToObj(i -> "{\"id\":" + ((long) i << 40) + "}\n")
             .collect(Collectors.joining());
 
-    assertThatThrownBy(() -> check(lines)).hasMessageContainingAll("line 4097: ", "densely");
+    assertThat(check(lines).objects()).isEqualTo(5_000);
   }
 
   @Test

@@ -91,7 +91,21 @@ class TransferStoriesTest {
         .hasMessageContaining("the stores hold 39");
     assertThatThrownBy(() -> call(() -> calls.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
-    assertThatThrownBy(this::begin).hasMessageContaining("another import has begun");
+    assertThatThrownBy(() -> begin(2)).hasMessageContaining("another import has begun");
+  }
+
+  @Test
+  void anInterruptedImportIsFinishedByRunningItAgain() {
+    send(begin(), items.subList(0, 20));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.restart(story.fleet.nodes(Role.STORE));
+
+    Loading again = begin();
+    send(again, items);
+    run(() -> again.finish(calls, 40, NEXT_ID, IdSet.of(5), false));
+
+    assertThat(story.present(ids())).hasSize(40);
+    assertThatThrownBy(this::begin).hasMessageContaining("imported already");
   }
 
   @Test
@@ -179,6 +193,10 @@ class TransferStoriesTest {
   }
 
   private Loading begin() {
+    return begin(1);
+  }
+
+  private Loading begin(long load) {
     story.oracle.expectImport(
         items.stream()
             .map(
@@ -187,7 +205,7 @@ class TransferStoriesTest {
                         ? Write.replacing(item.id(), new long[0], item.refs(), item.body())
                         : Write.creating(item.id(), item.refs(), item.body()))
             .toList());
-    return call(() -> Loading.begin(calls, FAR_TID));
+    return call(() -> Loading.begin(calls, load, FAR_TID));
   }
 
   private void send(Loading loading, List<Item> some) {

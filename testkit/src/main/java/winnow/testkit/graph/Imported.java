@@ -3,6 +3,7 @@ package winnow.testkit.graph;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -18,7 +19,7 @@ public record Imported(Site site, Archive archive) {
     List<Known> holders = List.of(new Known(Ids.FIRST), new Known(Ids.FIRST + 1));
     long firstId = Ids.FIRST + holders.size();
     Region region = plan.at(position -> firstId + position, holders.getLast().id(), Ids.ROOT);
-    Import load = Import.begin(nodes, 0);
+    Import load = Import.begin(nodes, ThreadLocalRandom.current().nextLong(), 0);
     Parallel.each(WRITERS, WRITERS, share -> addBranches(load.writer(), region, share));
 
     Import.Writer writer = load.writer();

@@ -36,12 +36,16 @@ final class Imports {
           sequencer.appendAbove(request.aboveTid(), _ -> new Notice.Loading(request.load())).tid();
       current = new LedgerState.Import(request.load(), tid, true);
     }
-    if (current.tid() != 0 && current.load() == request.load()) {
-      return accept();
+    boolean same = current.tid() != 0 && current.load() == request.load();
+    if (current.open()) {
+      return same
+          ? accept()
+          : refuse(
+              "another import has begun here; run it again with the same file, or delete this cluster and start a new one");
     }
     return refuse(
-        current.open()
-            ? "another import has begun here; if it failed, delete this cluster and start a new one"
+        same
+            ? "this file has been imported already"
             : "this database has data already; import into a new cluster");
   }
 
