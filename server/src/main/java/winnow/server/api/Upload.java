@@ -4,9 +4,7 @@ import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
@@ -17,12 +15,18 @@ import winnow.database.gateway.Api;
  * do not look for an answer until they have sent everything.
  */
 final class Upload implements Subscriber<HttpObject> {
+  private static final byte[] NOTHING = {};
+
   private final CompletableFuture<Long> arrival = new CompletableFuture<>();
-  private final List<HttpData> received = new ArrayList<>(2);
+
   private final long announced;
   private final int maxBytes;
   private final Budget.Share share;
-  private long length;
+
+  /** One array: a sender may cut its body into pieces that take far more memory than they hold. */
+  private byte[] body = NOTHING;
+
+  private int length;
 
   private Upload(long announced, int maxBytes, Budget.Share share) {
     this.announced = announced;
@@ -44,10 +48,9 @@ final class Upload implements Subscriber<HttpObject> {
 
   /** Hands the body over, once. */
   byte[] take() {
-    ByteBuffer body = ByteBuffer.allocate((int) length);
-    received.forEach(part -> body.put(part.array()));
-    received.clear();
-    return body.array();
+    byte[] whole = body.length == length ? body : Arrays.copyOf(body, length);
+    body = NOTHING;
+    return whole;
   }
 
   @Override
@@ -63,13 +66,12 @@ final class Upload implements Subscriber<HttpObject> {
     if (arrival.isDone() || !(object instanceof HttpData part)) {
       return;
     }
-    length += part.length();
     try {
-      if (length > maxBytes) {
+      if (part.length() > maxBytes - length) {
         throw tooLarge();
       }
       share.take(part.length());
-      received.add(part);
+      append(part.array());
     } catch (Rejection rejection) {
       refuse(rejection);
     }
@@ -82,12 +84,22 @@ final class Upload implements Subscriber<HttpObject> {
 
   @Override
   public void onComplete() {
-    arrival.complete(length);
+    arrival.complete((long) length);
+  }
+
+  private void append(byte[] part) {
+    int end = length + part.length;
+    if (end > body.length) {
+      long doubled = Math.min(2L * body.length, announced < 0 ? maxBytes : announced);
+      body = Arrays.copyOf(body, (int) Math.max(end, doubled));
+    }
+    System.arraycopy(part, 0, body, length, part.length);
+    length = end;
   }
 
   private void refuse(Rejection rejection) {
     if (!arrival.isDone()) {
-      received.clear();
+      body = NOTHING;
       share.giveBack();
       arrival.completeExceptionally(rejection);
     }

@@ -98,6 +98,17 @@ class LimitsTest {
   }
 
   @Test
+  void aBodyThatComesOneByteAtATimeIsTaken() throws IOException {
+    String json = "{\"ids\": [" + " ".repeat(100_000) + "\"0\"]}";
+    try (Socket socket = post("/v1/read", "Transfer-Encoding: chunked")) {
+      String chunks = json.replaceAll("(?s).", "1\r\n$0\r\n") + "0\r\n\r\n";
+      socket.getOutputStream().write(chunks.getBytes(StandardCharsets.UTF_8));
+
+      assertThat(statusLine(socket)).contains("200");
+    }
+  }
+
+  @Test
   void idsPastTheSignedRangeAreRefusedOverGrpcToo() {
     assertThatThrownBy(() -> client.referrers(ReferrersRequest.newBuilder().setAfter(-1).build()))
         .hasMessageStartingWith("INVALID")
@@ -136,14 +147,19 @@ class LimitsTest {
   }
 
   private Socket upload(long announcedBytes, int sentMib) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.server.port());
-    String head =
-        "POST /v1/commit HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-            .formatted(TestGateway.APPLICATION, announcedBytes);
-    socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+    Socket socket = post("/v1/commit", "Content-Length: " + announcedBytes);
     for (int i = 0; i < sentMib; i++) {
       socket.getOutputStream().write(new byte[1 << 20]);
     }
+    return socket;
+  }
+
+  private Socket post(String path, String framing) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.server.port());
+    String head =
+        "POST %s HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n"
+            .formatted(path, TestGateway.APPLICATION, framing);
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
     return socket;
   }
 
