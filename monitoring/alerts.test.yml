@@ -33,6 +33,20 @@ tests:
           - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
           - { labels: '{alertname="WinnowAuditFindings"}', value: 1 }
 
+  - name: a filling disk pages while commits are still taken
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x30 }
+      - { series: 'winnow_node_up{node="filling",role="store"}', values: 1x30 }
+      - { series: 'winnow_node_up{node="steady",role="store"}', values: 1x30 }
+      - { series: 'winnow_node_free_bytes{node="filling",role="store"}', values: 100000000000-500000000x30 }
+      - { series: 'winnow_node_free_bytes{node="steady",role="store"}', values: 10000000000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WinnowDiskFilling",node="filling"}', value: 1 }
+
   - name: silence is an alarm
     interval: 1m
     input_series: []

@@ -45,6 +45,17 @@ groups:
         annotations:
           summary: "{{ $labels.node }} sends no heartbeats."
 
+      - alert: WinnowDiskFilling
+        # Commits are refused below 4 GiB.
+        expr: |
+          min by (node) (
+            predict_linear(winnow_node_free_bytes{role=~"store|ledger"}[1h], 6 * 3600) and winnow_node_up == 1
+          ) < 4 * 2^30
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full, or will be within 6 hours."
+
       - alert: WinnowSweepAwaitsApproval
         expr: max(winnow_sweeps_awaiting_approval) > 0
         labels: { severity: page }
