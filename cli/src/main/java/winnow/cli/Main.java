@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -27,6 +28,7 @@ import winnow.server.node.Durations;
 @Command(
     name = "winnow",
     description = "An incremental garbage collector and the object database that it runs beside.",
+    versionProvider = Main.Version.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nIn a checkout, 'test' runs every test and 'release' builds the release archive.",
     subcommands = {
@@ -68,10 +70,28 @@ public final class Main {
       description = "Shows where a failure arose.")
   boolean stackTrace;
 
+  @Option(names = "--version", versionHelp = true, description = "Shows the version.")
+  boolean version;
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"winnow " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    try {
+      System.exit(commandLine().execute(args));
+    } catch (OutOfMemoryError e) {
+      System.err.printf(
+          "winnow: %,d MiB of memory were too little. Give it more, as with WINNOW_JAVA_OPTS=-Xmx16g.%n",
+          Runtime.getRuntime().maxMemory() >> 20);
+      System.exit(CommandLine.ExitCode.SOFTWARE);
+    }
   }
 
   static CommandLine commandLine() {
@@ -95,7 +115,11 @@ public final class Main {
     CommandLine command = mistake.getCommandLine();
     command.getErr().println("winnow: " + mistake.getMessage());
     UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
-    command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      command.usage(command.getErr());
+    }
     return CommandLine.ExitCode.USAGE;
   }
 

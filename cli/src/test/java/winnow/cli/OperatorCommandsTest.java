@@ -36,6 +36,10 @@ class OperatorCommandsTest {
     assertThat(succeeds("explain", document))
         .contains("is detached", "Commit " + detach, "grace window", "relink " + folder);
 
+    Output underItself = cluster.winnow("relink", folder, "--under", document);
+    assertThat(underItself.exitCode()).isOne();
+    assertThat(underItself.err()).contains("STILL DETACHED");
+
     succeeds("relink", folder, "--under", 0);
     succeeds("relink", folder, "--under", 0);
 
@@ -76,6 +80,7 @@ class OperatorCommandsTest {
 
     await("a sweep asks for approval", () -> succeeds("status").contains("winnow sweep approve"));
     assertThat(cluster.client.read(folder).getState()).isEqualTo(StoredObject.State.PRESENT);
+    await("explain says so", () -> succeeds("explain", folder).contains("awaits approval"));
 
     await(
         "the approved sweeps take the folder",
@@ -142,6 +147,16 @@ class OperatorCommandsTest {
     assertThat(pause.exitCode()).isOne();
     assertThat(pause.err()).contains("needs the operator's token");
     assertThat(SharedCluster.command("status").err()).contains("--dir");
+  }
+
+  @Test
+  void aNewcomersFirstGuessesAreAnswered() {
+    assertThat(cluster.winnow("hold").err()).contains("add", "list", "release");
+    assertThat(SharedCluster.command().err()).contains("Commands:", "explain");
+    assertThat(SharedCluster.command("--version").out()).startsWith("winnow ");
+    assertThat(cluster.winnow("explain", -5).err()).contains("'-5' is not a whole number from 0");
+    assertThat(SharedCluster.command("status", "--url", "127.0.0.1:1", "--token", "x").err())
+        .contains("http://HOST:PORT");
   }
 
   private void awaitReclaimed(long id) {

@@ -75,6 +75,9 @@ abstract class ClusterCommand implements Callable<Integer> {
       Path own = cluster.authority() == null ? null : Path.of(cluster.authority());
       return connect(cluster.gateways(), Objects.requireNonNullElse(token, cluster.token()), own);
     }
+    if (!urls.stream().allMatch(url -> url.matches("https?://.*"))) {
+      throw mistake("--url takes http://HOST:PORT or https://HOST:PORT, not " + urls);
+    }
     String given = token != null ? token : System.getenv(TOKEN_VARIABLE);
     if (given == null) {
       throw mistake("--url needs --token, or a token in $" + TOKEN_VARIABLE);

@@ -8,7 +8,7 @@ import winnow.v1.ExplainReply;
 
 @Command(name = "explain", description = "Says what keeps an object, or when and why it went.")
 public final class ExplainCommand extends ClusterCommand {
-  @Parameters(paramLabel = "ID")
+  @Parameters(paramLabel = "ID", converter = WholeNumber.class)
   long id;
 
   @Override

@@ -82,7 +82,7 @@ public final class StatusCommand extends ClusterCommand {
               node.getAddress(),
               state,
               copies,
-              Figures.bytes(node.getFreeBytes())));
+              node.getUp() ? Figures.bytes(node.getFreeBytes()) : ""));
     }
     screen.table(rows);
     if (leftOut > 0) {

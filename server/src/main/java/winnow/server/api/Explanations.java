@@ -89,18 +89,21 @@ final class Explanations {
     String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
       return "The hold '%s' keeps it for another %s.%s"
-          .formatted(hold.get().name(), seconds(hold.get().remainingMs()), pause);
+          .formatted(hold.get().name(), span(hold.get().remainingMs()), pause);
     }
     if (windowMs > 0) {
       String use =
           found.lastUse() > found.detachedBy()
               ? ", counted from its last use in commit " + moment(found.lastUse())
               : "";
-      return "The grace window keeps it for another " + seconds(windowMs) + use + "." + pause;
+      return "The grace window keeps it for another " + span(windowMs) + use + "." + pause;
     }
-    return pause.isEmpty()
-        ? "Its window is over, and the next sweep takes it."
-        : "Its window is over; only the pause keeps it.";
+    if (!pause.isEmpty()) {
+      return "Its window is over; only the pause keeps it.";
+    }
+    return status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)
+        ? "Its window is over. It goes with the next sweep, unless it is in one that awaits approval."
+        : "Its window is over, and the next sweep takes it.";
   }
 
   private static long dueInMs(long lastUse, long now, Status status) {
@@ -123,7 +126,11 @@ final class Explanations {
     return tid + " (" + Instant.ofEpochSecond(tid / 1_000_000) + ")";
   }
 
-  private static String seconds(long millis) {
-    return Math.ceilDiv(millis, 1000) + " s";
+  private static String span(long millis) {
+    long seconds = Math.ceilDiv(millis, 1000);
+    if (seconds < 120) {
+      return seconds + " s";
+    }
+    return seconds < 7_200 ? seconds / 60 + " min" : seconds / 3_600 + " h";
   }
 }

@@ -67,8 +67,11 @@ final class StatusReport {
       verdict = "is suspended for a sweep that awaits approval";
     } else {
       reply.setPromiseKept(true);
-      boolean worrying = lagMs >= WORRYING_MS || !status.healthy();
-      verdict = worrying ? "is being kept so far, but is at risk: " + waited : "is being kept";
+      String risk = "is being kept so far, but is at risk: ";
+      verdict =
+          lagMs >= WORRYING_MS
+              ? risk + waited
+              : status.healthy() ? "is being kept" : risk + "the cluster is not healthy";
     }
     reply.setSummary("The 10-minute promise " + verdict + ".");
   }

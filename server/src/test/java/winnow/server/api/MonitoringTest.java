@@ -46,7 +46,7 @@ class MonitoringTest {
     assertThat(verdict(900, true, "", List.of(), List.of())).endsWith("is being kept.");
     assertThat(verdict(900, false, "", List.of(), List.of()))
         .startsWith("true")
-        .contains("at risk");
+        .contains("at risk: the cluster is not healthy");
     assertThat(verdict(90_000, true, "", List.of(), List.of())).contains("at risk", "90 s");
     assertThat(verdict(600_000, true, "", List.of(), List.of()))
         .startsWith("false")
