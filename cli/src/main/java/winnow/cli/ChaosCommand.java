@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,6 +15,7 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.Violation;
 import winnow.testkit.chaos.Chaos;
 import winnow.testkit.chaos.check.Verdict;
+import winnow.testkit.chaos.fault.Clocks;
 import winnow.testkit.chaos.fault.Fault;
 import winnow.testkit.chaos.fault.Namespaces;
 import winnow.testkit.chaos.fault.Rig;
@@ -61,6 +61,11 @@ final class ChaosCommand implements Runnable {
       description =
           "Gives the cluster a file system of its own, so that it can lose power or fill up. Needs root and xfsprogs.")
   boolean ownDisk;
+
+  @Option(
+      names = "--jump-clocks",
+      description = "Gives each node a time of day of its own. Needs libfaketime.")
+  boolean jumpClocks;
 
   @Option(
       names = "--burst",
@@ -113,13 +118,14 @@ final class ChaosCommand implements Runnable {
     }
     Path file = record.orElse(where.scratch.resolve("chaos-" + seed + ".record"));
     try (Namespaces network = cutLinks && !where.isElsewhere() ? new Namespaces() : null;
-        Volume volume = ownDisk && !where.isElsewhere() ? new Volume(where.scratch) : null) {
-      var rig = new Rig(network, volume);
+        Volume volume = ownDisk && !where.isElsewhere() ? new Volume(where.scratch) : null;
+        Clocks clocks = jumpClocks && !where.isElsewhere() ? new Clocks(where.scratch) : null) {
+      var rig = new Rig(network, volume, clocks);
       var chaos = new Chaos(seed, rate, burst, duration, deck(rig));
       if (volume != null) {
         where.scratch = volume.folder();
       }
-      try (TestCluster cluster = cluster(network)) {
+      try (TestCluster cluster = cluster(rig)) {
         chaos.record(cluster, rig, file, System.out::println);
       }
     }
@@ -136,17 +142,17 @@ final class ChaosCommand implements Runnable {
       throw new IllegalArgumentException(
           "this cluster allows only the faults "
               + possible
-              + ". Others need --cut-links, --own-disk or --relays, and no --url.");
+              + ". Others need --cut-links, --own-disk, --jump-clocks or --relays, and no --url.");
     }
     return faults.isEmpty()
         ? possible.stream().filter(fault -> fault != Fault.LOSE_FOR_GOOD).toList()
         : faults;
   }
 
-  private TestCluster cluster(@Nullable Namespaces network) {
+  private TestCluster cluster(Rig rig) {
     var options = new LocalCluster.Options().grace(window).ledgers(ledgers).relays(relays);
     return where.open(
-        network == null ? options : network.place(options),
+        rig.place(options),
         () -> {
           throw new IllegalStateException("chaos uses only the public API");
         });

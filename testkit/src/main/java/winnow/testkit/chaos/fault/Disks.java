@@ -24,6 +24,14 @@ public final class Disks {
 
   private Disks() {}
 
+  static Path newFolder(Path parent, String prefix) {
+    try {
+      return Files.createTempDirectory(Files.createDirectories(parent), prefix).toAbsolutePath();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
+    }
+  }
+
   static void wipe(Path folder) {
     try {
       MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -41,6 +41,7 @@ public enum Fault {
   POWER_LOSS,
   FILL_DISK,
   EXHAUST_DISK,
+  JUMP_CLOCKS,
   /** Takes over five minutes, so it is dealt only when asked for by name. */
   LOSE_FOR_GOOD;
 
@@ -94,8 +95,9 @@ public enum Fault {
       case REPLACE_COLLECTOR -> harm.replace(Role.COLLECTOR);
       case REBUILD_INDEX -> stage.rebuildIndex();
       case POWER_LOSS -> harm.losePower();
-      case FILL_DISK -> harm.fillDisk(1L << 30);
-      case EXHAUST_DISK -> harm.fillDisk(16L << 20);
+      case FILL_DISK -> harm.fillDisk(Volume::fill);
+      case EXHAUST_DISK -> harm.fillDisk(Volume::exhaust);
+      case JUMP_CLOCKS -> harm.jumpClocks();
       case LOSE_FOR_GOOD -> harm.loseForGood();
     }
   }

@@ -1,8 +1,11 @@
 package winnow.testkit.chaos.fault;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.testkit.Time;
@@ -10,6 +13,7 @@ import winnow.testkit.Time;
 /** The ways of harming nodes that faults are made of. */
 record Harm(Stage stage) {
   private static final int RANDOM_CUTS = 10;
+  private static final List<Long> JUMP_SECONDS = List.of(7L, 900L, 86_400L, 400 * 86_400L);
   private static final Duration GIVEN_UP_AFTER = Duration.ofMinutes(5);
 
   void kill(List<String> nodes) {
@@ -98,10 +102,26 @@ record Harm(Stage stage) {
     whileDead(stage.all(), stage.volume()::losePower);
   }
 
-  /** With little enough spared, the nodes' own writes take the rest, and fail. */
-  void fillDisk(long spared) {
-    stage.begin(spared + " bytes left");
-    stage.volume().fill(spared);
+  /** Every clock jumps by itself. Then some nodes restart, which may also change the leader. */
+  void jumpClocks() {
+    Map<String, Duration> jumps = new LinkedHashMap<>();
+    for (String node : stage.all()) {
+      long seconds = JUMP_SECONDS.get(stage.random.nextInt(JUMP_SECONDS.size()));
+      jumps.put(node, Duration.ofSeconds(stage.random.nextBoolean() ? seconds : -seconds));
+    }
+    stage.begin(jumps);
+    jumps.forEach(stage.clocks()::set);
+    stage.linger();
+    List<String> restarted = stage.oneOfEach();
+    stage.kill(restarted);
+    stage.start(restarted);
+    stage.awaitHealth();
+    jumps.keySet().forEach(node -> stage.clocks().set(node, Duration.ZERO));
+  }
+
+  void fillDisk(Consumer<Volume> how) {
+    stage.begin("");
+    how.accept(stage.volume());
     stage.linger();
     stage.volume().free();
   }

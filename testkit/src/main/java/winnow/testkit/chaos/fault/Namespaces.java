@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import winnow.server.local.LocalCluster;
 
 /**
  * A network namespace for each node, joined by one more that routes between them. The router drops
@@ -39,10 +38,9 @@ public final class Namespaces implements AutoCloseable {
     ip("route add %s0/24 via %s1", subnet, subnet);
   }
 
-  public LocalCluster.Options place(LocalCluster.Options options) {
-    return options
-        .hosts(this::address)
-        .wrappers(node -> List.of("ip", "netns", "exec", namespace(node)));
+  /** A command that execs the node's own. */
+  List<String> wrapper(String node) {
+    return List.of("ip", "netns", "exec", namespace(node));
   }
 
   /** Drops what one node sends to another. */
@@ -64,7 +62,7 @@ public final class Namespaces implements AutoCloseable {
     }
   }
 
-  private String address(String node) {
+  String address(String node) {
     return addresses.computeIfAbsent(node, _ -> connect(node, addresses.size() + 1));
   }
 

@@ -154,6 +154,10 @@ final class Stage {
     return Objects.requireNonNull(rig.volume());
   }
 
+  Clocks clocks() {
+    return Objects.requireNonNull(rig.clocks());
+  }
+
   void rebuildIndex() {
     begin("");
     cluster.client().operator().rebuild();
@@ -166,8 +170,7 @@ final class Stage {
         role == Role.STORE
             ? new LocalCluster.Options().stores(WITH_SPARE)
             : new LocalCluster.Options().collectors(WITH_SPARE);
-    LocalCluster.up(
-        cluster.local().dir(), rig.network() == null ? options : network().place(options));
+    LocalCluster.up(cluster.local().dir(), rig.place(options));
   }
 
   void drain(String node) {

@@ -1,9 +1,9 @@
 package winnow.testkit.chaos.fault;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
 import winnow.testkit.Time;
@@ -22,12 +22,8 @@ public final class Volume implements AutoCloseable {
   private final Thread disposal = new Thread(this::disposeAfterCluster);
 
   public Volume(Path parent) {
-    try {
-      base = Files.createTempDirectory(Files.createDirectories(parent), "volume-");
-      folder = Files.createDirectory(base.resolve("disk"));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
-    }
+    base = Disks.newFolder(parent, "volume-");
+    folder = Disks.newFolder(base, "disk-");
     image = base.resolve("image");
     filler = folder.resolve("filler");
     Command.run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init=1", image.toString(), SIZE);
@@ -48,10 +44,21 @@ public final class Volume implements AutoCloseable {
     mount();
   }
 
-  /** Takes all the free space but this many bytes. That takes no room in the image. */
-  void fill(long spared) {
-    long length = folder.toFile().getUsableSpace() - spared;
-    Command.run("fallocate", "-l", Long.toString(length), filler.toString());
+  /** Leaves less than nodes want to have free, and takes no room in the image. */
+  void fill() {
+    takeAllBut(1L << 30);
+  }
+
+  /** Leaves nothing, so that the nodes' own writes fail. */
+  void exhaust() {
+    takeAllBut(64L << 20);
+    try (var out = Files.newOutputStream(filler, StandardOpenOption.APPEND)) {
+      for (byte[] block = new byte[4096]; ; ) {
+        out.write(block);
+      }
+    } catch (IOException _) {
+      // The disk is full.
+    }
   }
 
   void free() {
@@ -80,6 +87,11 @@ public final class Volume implements AutoCloseable {
   private void dispose() {
     Command.run("umount", "--recursive", base.toString());
     Command.run("rm", "-d", "--", image.toString(), folder.toString(), base.toString());
+  }
+
+  private void takeAllBut(long bytes) {
+    long length = folder.toFile().getUsableSpace() - bytes;
+    Command.run("fallocate", "-l", Long.toString(length), filler.toString());
   }
 
   private void mount() {

@@ -34,7 +34,7 @@ public final class Workload {
   private static final Duration BACKLOG = Duration.ofSeconds(10);
 
   /** One clerk in so many uses the Java client. */
-  private static final int JAVA_CLERKS = 25;
+  private static final int JAVA_CLERKS = 4;
 
   private static final Duration BETWEEN_ARCHIVES = Duration.ofSeconds(40);
   private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(90);
