@@ -3,6 +3,7 @@ package winnow.database.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.ledger.CommitCalls.Committed;
 import winnow.database.ledger.CommitCalls.NotCommitted;
@@ -71,6 +72,16 @@ class LedgerTest {
     accepted(1, seal, new SweepStep.Execute(0, 7));
     assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(NotCommitted.class);
     assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isEqualTo(1);
+  }
+
+  @Test
+  void aLinkThatWasValidatedBeforeAHugeExecuteIsStopped() {
+    long first = ledger.ask(new CommitCalls.Allocate(1_000_000)).first();
+    Propose link = write(x, first + 999_999);
+    long condemned = condemn(1, LongStream.range(first, first + 1_000_000).toArray());
+    accepted(1, accepted(1, condemned, new SweepStep.Seal()), new SweepStep.Execute(0, 0));
+
+    assertThat(ledger.ask(link)).isInstanceOf(NotCommitted.class);
   }
 
   @Test

@@ -18,9 +18,8 @@ final class Mutants {
   private static final String RECLAMATION = "collector/sweep/Reclamation";
   private static final String ANCHOR = "collector/search/Anchor";
 
-  private static final Mutant.Edit SEAL_IGNORES_WRITES =
-      never(SWEEPS, "sealed.contains(write.id())");
-  private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "sealed.contains(id)");
+  private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "isSealed(write.id())");
+  private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "isSealed(id)");
 
   /** Validation and admission of commits. */
   private static final List<Mutant> COMMITS =
@@ -70,11 +69,11 @@ final class Mutants {
       List.of(
           new Mutant("chain", never(SWEEPS, "request.previous() != sweep.lastTid")),
           new Mutant("hold_lease", never(SWEEPS, "loop.millis() >= sweep.leaseUntilMs")),
-          new Mutant("holds", never(SWEEPS, "!taken.isEmpty()")),
+          new Mutant("holds", never(SWEEPS, "oldestHolder.isPresent()")),
           new Mutant("seal_writes_and_links", SEAL_IGNORES_WRITES, SEAL_IGNORES_LINKS),
           new Mutant("seal_writes", SEAL_IGNORES_WRITES),
           new Mutant("seal_links", SEAL_IGNORES_LINKS),
-          new Mutant("live_seal", never(SWEEPS, "!sweep.sealed")),
+          new Mutant("live_seal", never(SWEEPS, "!sealed.contains(sweep)")),
           new Mutant(
               "abandon",
               drop(LEADER, "sweeps.closeAll();"),

@@ -3,8 +3,11 @@ package winnow.database.ledger.leader;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.IdSet;
@@ -39,7 +42,6 @@ final class OpenSweeps {
     long lastTid;
     long leaseUntilMs;
     long sealUntilMs;
-    boolean sealed;
     boolean awaitsApproval;
     boolean approved;
 
@@ -59,8 +61,10 @@ final class OpenSweeps {
   private final LedgerState state;
   private final RecentChanges recent;
   private final Map<Long, Sweep> open = new LinkedHashMap<>();
-  private final IdSet held = new IdSet();
-  private final IdSet sealed = new IdSet();
+
+  /** Their sets are not merged: one of 50M ids would hold up every commit while it was copied. */
+  private final Set<Sweep> sealed = new LinkedHashSet<>();
+
   private Promise<Boolean> sealChange = new Promise<>();
   private boolean paused;
 
@@ -105,12 +109,21 @@ final class OpenSweeps {
   /** Whether the commit writes or links a member of a sealed set. */
   boolean sealsAny(CommitCalls.Propose proposal) {
     for (Write write : proposal.commit().writes()) {
-      if (sealed.contains(write.id())) {
+      if (isSealed(write.id())) {
         return true;
       }
     }
     for (long id : proposal.linked()) {
-      if (sealed.contains(id)) {
+      if (isSealed(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSealed(long id) {
+    for (Sweep sweep : sealed) {
+      if (sweep.members.contains(id)) {
         return true;
       }
     }
@@ -169,7 +182,7 @@ final class OpenSweeps {
                     sweep.id,
                     sweep.members.size(),
                     loop.millis() - sweep.openedMs,
-                    sweep.sealed,
+                    sealed.contains(sweep),
                     sweep.awaitsApproval))
         .toList();
   }
@@ -178,17 +191,17 @@ final class OpenSweeps {
     if (ids.contains(Ids.ROOT)) {
       return new Outcome.Refused(Reason.ROOT);
     }
-    IdSet taken = ids.and(held).without(sweep.members);
-    if (!taken.isEmpty()) {
-      boolean older =
-          open.values().stream()
-              .anyMatch(other -> AGE.compare(other, sweep) < 0 && other.members.intersects(taken));
+    Optional<Sweep> oldestHolder =
+        open.values().stream()
+            .filter(other -> other.id != sweep.id && other.members.intersects(ids))
+            .min(AGE);
+    if (oldestHolder.isPresent()) {
+      boolean older = AGE.compare(oldestHolder.get(), sweep) < 0;
       return new Outcome.Refused(older ? Reason.OLDER_HOLDS : Reason.YOUNGER_HOLDS);
     }
     unseal(sweep); // A seal vouches only for the members that it has covered from its start.
     open.put(sweep.id, sweep);
     sweep.members.addAll(ids);
-    held.addAll(ids);
     ids.forEachBlock(id -> sweep.partitions.set(state.topology().partitionOf(id)));
     return log(sweep, new SweepRecord.Condemn(sweep.id, ids));
   }
@@ -198,21 +211,19 @@ final class OpenSweeps {
     if (sweep.awaitsApproval) {
       return new Outcome.Refused(Reason.AWAITS_APPROVAL);
     }
-    sweep.sealed = true;
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
-    sealed.addAll(sweep.members);
+    sealed.add(sweep);
     return log(sweep, new SweepRecord.Seal(sweep.id));
   }
 
   private Outcome spare(Sweep sweep, IdSet ids) {
     sweep.members.removeAll(ids);
-    held.removeAll(ids);
-    lift(ids);
+    wakeCommits();
     return log(sweep, new SweepRecord.Spare(sweep.id, ids));
   }
 
   private Outcome execute(Sweep sweep, SweepStep.Execute execute) {
-    if (!sweep.sealed) {
+    if (!sealed.contains(sweep)) {
       return new Outcome.Refused(Reason.NOT_SEALED);
     }
     if (execute.horizon() > state.clock().time().floor()) {
@@ -233,19 +244,16 @@ final class OpenSweeps {
 
   private void close(Sweep sweep) {
     unseal(sweep);
-    held.removeAll(sweep.members);
     open.remove(sweep.id);
   }
 
   private void unseal(Sweep sweep) {
-    if (sweep.sealed) {
-      sweep.sealed = false;
-      lift(sweep.members);
+    if (sealed.remove(sweep)) {
+      wakeCommits();
     }
   }
 
-  private void lift(IdSet ids) {
-    sealed.removeAll(ids);
+  private void wakeCommits() {
     sealChange.complete(true);
     sealChange = new Promise<>();
   }

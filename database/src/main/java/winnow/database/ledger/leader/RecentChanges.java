@@ -1,6 +1,8 @@
 package winnow.database.ledger.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.IdSet;
 
@@ -12,9 +14,22 @@ final class RecentChanges {
   /** A generation's life. The memory reaches back at least this far. */
   static final long GENERATION_MS = 10_000;
 
-  private record Generation(long after, Long2LongOpenHashMap written, IdSet reclaimed) {
+  /** A larger set is kept as it is, because merging it would hold up commits. */
+  private static final long MERGED_IDS = 500_000;
+
+  private record Generation(
+      long after, Long2LongOpenHashMap written, IdSet reclaimed, List<IdSet> bursts) {
     Generation(long after, int expectedWrites) {
-      this(after, new Long2LongOpenHashMap(expectedWrites), new IdSet());
+      this(after, new Long2LongOpenHashMap(expectedWrites), new IdSet(), new ArrayList<>());
+    }
+
+    boolean hasReclaimed(long id) {
+      for (IdSet burst : bursts) {
+        if (burst.contains(id)) {
+          return true;
+        }
+      }
+      return reclaimed.contains(id);
     }
   }
 
@@ -36,8 +51,13 @@ final class RecentChanges {
     newer.written().put(id, tid);
   }
 
+  /** The set must not change afterwards. */
   void reclaimed(IdSet ids) {
-    newer.reclaimed().addAll(ids);
+    if (ids.size() > MERGED_IDS) {
+      newer.bursts().add(ids);
+    } else {
+      newer.reclaimed().addAll(ids);
+    }
   }
 
   /** Whether nothing that the validation relied on can have changed since. */
@@ -81,6 +101,6 @@ final class RecentChanges {
   }
 
   boolean wasReclaimed(long id) {
-    return newer.reclaimed().contains(id) || older.reclaimed().contains(id);
+    return newer.hasReclaimed(id) || older.hasReclaimed(id);
   }
 }
