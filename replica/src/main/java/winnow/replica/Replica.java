@@ -66,6 +66,12 @@ public interface Replica {
   void pace(long overdueMs);
 
   /**
+   * In a fiber: like {@link #pace}, for a slice of half a millisecond or less that does all its
+   * work on the loop. It is charged only the time that it takes.
+   */
+  void paceBriefly(long overdueMs);
+
+  /**
    * In a fiber: like {@link #pace}, but runs a slice that waits for the disk, and counts that wait.
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice);

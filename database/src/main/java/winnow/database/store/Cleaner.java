@@ -21,8 +21,8 @@ final class Cleaner {
   private static final int MAX_REGIONS = 256;
   private static final int PUNCHES_A_SLICE = 8;
 
-  /** Moving takes space before it gives any. */
-  private static final long MAX_MOVED_BYTES = 16 << 20;
+  /** Moving takes space before it gives any, and the first holes wait for the last move. */
+  private static final long MAX_MOVED_BYTES = 4 << 20;
 
   private static final int FREE_SPACE_SHARE = 256;
 
@@ -53,25 +53,25 @@ final class Cleaner {
   }
 
   private void turn() {
-    List<Deaths.Dead> due = deaths.due(MAX_REGIONS);
+    List<Deaths.Dead> due = deaths.due();
     // Deaths from before a pin are of no use to whoever holds it, so these may still be applied.
     int visited = due.isEmpty() || pinned.getAsBoolean() ? 0 : clean(due);
     if (visited == 0 && deaths.hasUnsaved()) {
       deaths.awaitSaved();
     }
-    if (visited == 0 || (visited == due.size() && visited < MAX_REGIONS)) {
+    if (visited == 0 || visited == due.size()) {
       replica.loop().sleep(POLL_MS);
     }
   }
 
   /** Returns how many of the regions it had room for. */
   private int clean(List<Deaths.Dead> due) {
-    long dueMs = due.getFirst().dueMs;
+    long dueMs = deaths.settledMs(replica.time().clockMs());
     long room = Math.min(MAX_MOVED_BYTES, replica.disk().freeBytes() / FREE_SPACE_SHARE);
     List<Deaths.Dead> visited = new ArrayList<>();
     Ranges.Builder holes = new Ranges.Builder();
     long returned = 0;
-    while (visited.size() < due.size() && room >= 0) {
+    while (visited.size() < Math.min(due.size(), MAX_REGIONS) && room >= 0) {
       Deaths.Dead dead = due.get(visited.size());
       Repack repack = repack(dead, dueMs);
       holes.add(repack.holes(dead.resumed));
@@ -88,7 +88,7 @@ final class Cleaner {
   }
 
   private Repack repack(Deaths.Dead dead, long dueMs) {
-    replica.pace(overdueMs(dueMs));
+    replica.paceBriefly(overdueMs(dueMs));
     Ranges ranges = dead.ranges();
     Region before = space.region(dead.region);
     Region rest = before.without(ranges);

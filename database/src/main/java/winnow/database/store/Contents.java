@@ -3,9 +3,11 @@ package winnow.database.store;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
+import winnow.runtime.KeyValueReader;
 
 /** All that one copy of a partition holds, in rows and in segments. */
 record Contents(
+    KeyValueReader rows,
     Totals totals,
     Headers headers,
     OldVersions oldVersions,
@@ -18,6 +20,7 @@ record Contents(
     Space space = new Space(replica.rows());
     Deaths deaths = new Deaths(replica, totals);
     return new Contents(
+        replica.rows(),
         totals,
         new Headers(replica.rows()),
         new OldVersions(replica, totals, deaths),
@@ -39,7 +42,7 @@ record Contents(
   /** Null if the object did not exist at the snapshot, or that version is pruned or purged. */
   @Nullable Header at(long id, long snapshot) {
     Header newest = headers.get(id);
-    return newest == null ? null : oldVersions.at(newest, snapshot);
+    return newest == null ? null : OldVersions.at(rows, newest, snapshot);
   }
 
   /** Returns the blocking work that must finish before the rows are written. */

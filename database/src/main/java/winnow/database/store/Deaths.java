@@ -1,6 +1,6 @@
 package winnow.database.store;
 
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +18,18 @@ final class Deaths {
   private static final long LEAST_WAIT_MS = 2_000;
   private static final long LONGEST_WAIT_MS = 20_000;
 
-  /** Bounds the memory. Beyond it the oldest are due at once, and the newest stay in the rows. */
+  /**
+   * These bound the memory. Beyond either all are due at once, and newer deaths stay in the rows.
+   */
   private static final int MAX_RANGES = 65_536;
+
+  private static final int MAX_REGIONS = 4_096;
 
   private static final int RANGES_A_TURN = 1_024;
 
   /** What has died in one region. */
   static final class Dead {
     final long region;
-
-    /** When the first of it fell due, on the log's clock. */
-    final long dueMs;
 
     /** Whether a visit may have begun before the last restart. */
     final boolean resumed;
@@ -39,9 +40,8 @@ final class Deaths {
     private int count;
     private long bytes;
 
-    private Dead(long region, long dueMs, boolean resumed, long firstItem, long sinceMs) {
+    private Dead(long region, boolean resumed, long firstItem, long sinceMs) {
       this.region = region;
-      this.dueMs = dueMs;
       this.resumed = resumed;
       this.firstItem = firstItem;
       this.sinceMs = sinceMs;
@@ -51,11 +51,11 @@ final class Deaths {
       return ranges.build();
     }
 
-    /** It costs a punch for each range, or else writing all the rest. */
-    private boolean isDue(long nowMs) {
+    /** Its age, in waits. It costs a punch for each range, or else writing all the rest. */
+    private double ripeness(long nowMs) {
       long cost = Math.min((long) count * Repack.PUNCH_BYTES, Region.BYTES - bytes);
-      long waitMs = Math.clamp(LEAST_WAIT_MS * cost / bytes, LEAST_WAIT_MS, LONGEST_WAIT_MS);
-      return nowMs - sinceMs >= waitMs;
+      return (double) (nowMs - sinceMs)
+          / Math.clamp(LEAST_WAIT_MS * cost / bytes, LEAST_WAIT_MS, LONGEST_WAIT_MS);
     }
   }
 
@@ -110,17 +110,17 @@ final class Deaths {
     saved = end;
   }
 
-  /** In a fiber: the regions to visit now, oldest first. All their deaths are saved. */
-  List<Dead> due(int limit) {
+  /**
+   * In a fiber: the regions to visit now, ripest first, so that a disk that cannot keep up spends
+   * its time where most comes back. All their deaths are saved.
+   */
+  List<Dead> due() {
     sort();
-    List<Dead> due = new ArrayList<>();
     long nowMs = replica.loop().millis();
-    for (Dead dead : waiting.values()) {
-      if (due.size() < limit && (waitingRanges >= MAX_RANGES || dead.isDue(nowMs))) {
-        due.add(dead);
-      }
-    }
-    return due;
+    return waiting.values().stream()
+        .filter(dead -> isFull() || dead.ripeness(nowMs) >= 1)
+        .sorted(Comparator.comparingDouble(dead -> -dead.ripeness(nowMs)))
+        .toList();
   }
 
   /** The space of these is back, durably. */
@@ -134,10 +134,13 @@ final class Deaths {
     removed = firstNeeded;
   }
 
+  private boolean isFull() {
+    return waitingRanges >= MAX_RANGES || waiting.size() >= MAX_REGIONS;
+  }
+
   private void sort() {
-    for (int rested = waitingRanges; sorted < saved && waitingRanges < MAX_RANGES; sorted++) {
-      Backlog.Item<Ranges> item = backlog.get(sorted - removed);
-      item.work().forEachUnit(Region.BYTES, (region, part) -> note(region, part, item.dueMs()));
+    for (int rested = waitingRanges; sorted < saved && !isFull(); sorted++) {
+      backlog.get(sorted - removed).work().forEachUnit(Region.BYTES, this::note);
       if (waitingRanges - rested >= RANGES_A_TURN) {
         rested = waitingRanges;
         replica.loop().giveWay();
@@ -145,11 +148,10 @@ final class Deaths {
     }
   }
 
-  private void note(long region, Ranges part, long dueMs) {
+  private void note(long region, Ranges part) {
     Dead dead =
         waiting.computeIfAbsent(
-            region,
-            _ -> new Dead(region, dueMs, sorted < inherited, sorted, replica.loop().millis()));
+            region, _ -> new Dead(region, sorted < inherited, sorted, replica.loop().millis()));
     dead.ranges.add(part);
     dead.count += part.count();
     dead.bytes += part.bytes();

@@ -78,7 +78,7 @@ final class OldVersions {
   }
 
   /** The object at a snapshot, or null if it was created later or that version is pruned. */
-  @Nullable Header at(Header newest, long snapshot) {
+  static @Nullable Header at(KeyValueReader rows, Header newest, long snapshot) {
     if (newest.version() <= snapshot) {
       return newest;
     }
@@ -120,7 +120,7 @@ final class OldVersions {
     Notice.Tick start = replica.time();
     while (isDue(start)) {
       Group group = toPrune.get(0).work();
-      replica.pace(replica.time().clockMs() - prunedThroughMs);
+      replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
       Ranges.Builder bodies = new Ranges.Builder();
       for (Replaced version : group.versions()) {
         rows.delete(key(version.id(), version.tid()));

@@ -8,7 +8,7 @@ import winnow.runtime.Loop;
  * between neighbouring ids and scattered ones, and a commit may be waiting behind it.
  */
 final class Slice {
-  private static final long NANOS = 750_000;
+  private static final long NANOS = 500_000;
 
   private final Loop loop;
   private final long endNanos;
@@ -22,7 +22,7 @@ final class Slice {
 
   /** In a fiber: waits for a turn, for work that fell due at {@code dueMs} on the log's clock. */
   static Slice await(Replica replica, long dueMs, int maxSteps) {
-    replica.pace(replica.time().clockMs() - dueMs);
+    replica.paceBriefly(replica.time().clockMs() - dueMs);
     return new Slice(replica.loop(), maxSteps);
   }
 

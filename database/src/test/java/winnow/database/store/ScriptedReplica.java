@@ -200,6 +200,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public void paceBriefly(long overdueMs) {
+    pace(overdueMs);
+  }
+
+  @Override
   public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     pace(overdueMs);
     return slice.get();

@@ -280,6 +280,12 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public void paceBriefly(long overdueMs) {
+    awaitRoom(BACKGROUND_ROOM);
+    lane.pacer().paceBriefly(overdueMs);
+  }
+
+  @Override
   public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     return lane.pacer().paceDisk(overdueMs, slice);
   }

@@ -21,6 +21,9 @@ final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
   private static final long SLICE_NANOS = 1_500_000;
 
+  /** Requests get through between slices, however short those are. */
+  private static final long SHORTEST_REST_NANOS = 1_000_000;
+
   /** Rests are whole milliseconds, so one that ran over is made up for, within this. */
   private static final long SLACK_NANOS = 2_000_000;
 
@@ -37,7 +40,8 @@ final class Pacer {
   /** A slice whose copy was closed meanwhile never ends. */
   private static final long LONGEST_DISK_SLICE_MS = 1_000;
 
-  private record Turn(DoubleSupplier share, Promise<Boolean> granted, Promise<Boolean> ended) {}
+  private record Turn(
+      DoubleSupplier share, long leastNanos, Promise<Boolean> granted, Promise<Boolean> ended) {}
 
   private final Loop loop;
   private final int lanes;
@@ -78,7 +82,12 @@ final class Pacer {
 
   /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
   void pace(long overdueMs) {
-    loopTurns.await(() -> Math.max(share, urgency(overdueMs)), Promise.of(true));
+    loopTurns.await(() -> Math.max(share, urgency(overdueMs)), SLICE_NANOS, Promise.of(true));
+  }
+
+  /** In a fiber: like {@link #pace}, for a short slice that does all its work on the loop. */
+  void paceBriefly(long overdueMs) {
+    loopTurns.await(() -> Math.max(share, urgency(overdueMs)), 0, Promise.of(true));
   }
 
   /**
@@ -87,7 +96,7 @@ final class Pacer {
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskTurns.await(() -> Math.max(share / lanes, urgency(overdueMs)), ended);
+    diskTurns.await(() -> Math.max(share / lanes, urgency(overdueMs)), 0, ended);
     try {
       return slice.get();
     } finally {
@@ -104,8 +113,8 @@ final class Pacer {
     final ArrayDeque<Turn> waiting = new ArrayDeque<>();
     private long nextTurnNanos = Long.MIN_VALUE / 2;
 
-    void await(DoubleSupplier share, Promise<Boolean> ended) {
-      Turn turn = new Turn(share, new Promise<>(), ended);
+    void await(DoubleSupplier share, long leastNanos, Promise<Boolean> ended) {
+      Turn turn = new Turn(share, leastNanos, new Promise<>(), ended);
       waiting.add(turn);
       if (waiting.size() == 1) {
         loop.spawn(this::grant);
@@ -120,8 +129,12 @@ final class Pacer {
         turn.granted().complete(true);
         loop.giveWay();
         turn.ended().doneWithin(LONGEST_DISK_SLICE_MS);
-        long took = Math.max(SLICE_NANOS, loop.nanos() - start);
-        long rest = Math.min((long) (took / turn.share().getAsDouble()) - took, LONGEST_REST_NANOS);
+        long took = Math.max(turn.leastNanos(), loop.nanos() - start);
+        double part = turn.share().getAsDouble();
+        long rest =
+            part == 1
+                ? 0
+                : Math.clamp((long) (took / part) - took, SHORTEST_REST_NANOS, LONGEST_REST_NANOS);
         nextTurnNanos = Math.max(nextTurnNanos, start - SLACK_NANOS) + took + rest;
         waiting.remove();
       }

@@ -1,7 +1,8 @@
 package winnow.replica.partition;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,25 @@ final class RowCache {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int LARGEST_ROW_BYTES = 64 << 10;
 
+  /** Keys hold counters, and {@link Arrays#hashCode} gives one value to dozens of neighbours. */
+  private static final class ByContent implements Hash.Strategy<byte[]> {
+    @Override
+    public int hashCode(byte[] key) {
+      int hash = 0;
+      for (byte next : key) {
+        hash = hash * 0x01000193 + next;
+      }
+      return hash;
+    }
+
+    @Override
+    public boolean equals(byte @Nullable [] one, byte @Nullable [] other) {
+      return Arrays.equals(one, other);
+    }
+  }
+
   private final Object2ObjectLinkedOpenCustomHashMap<byte[], byte[]> rows =
-      new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+      new Object2ObjectLinkedOpenCustomHashMap<>(new ByContent());
   private final LongSupplier limit;
   private long bytes;
 

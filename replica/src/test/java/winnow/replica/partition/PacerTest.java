@@ -67,7 +67,6 @@ class PacerTest {
 
   @Test
   void longSlicesGetNoMoreOfTheLoopThanShortOnes() {
-    long start = loop.nanos();
     for (int fiber = 0; fiber < 10; fiber++) {
       loop.repeat(
           0,
@@ -76,9 +75,23 @@ class PacerTest {
             loop.busyNanos += 30_000_000;
           });
     }
-    world.runFor(2_000);
 
-    assertThat((double) loop.busyNanos / (loop.nanos() - start)).isBetween(0.55, 0.65);
+    assertThat(busyShare()).isBetween(0.55, 0.65);
+  }
+
+  @Test
+  void briefSlicesLeaveGapsAndStillGetTheLeastShareUnderStrain() {
+    loop.repeat(
+        0,
+        () -> {
+          pacer.paceBriefly(0);
+          loop.busyNanos += 500_000;
+        });
+    assertThat(busyShare()).isBetween(0.25, 0.35);
+
+    tick(20, SLOW_MICROS, false);
+
+    assertThat(busyShare()).isBetween(0.09, 0.11);
   }
 
   @Test
@@ -99,6 +112,13 @@ class PacerTest {
     world.runFor(10_000);
 
     assertThat(busyMs[0] / 10_000.0).isBetween(0.25, 0.35);
+  }
+
+  private double busyShare() {
+    long start = loop.nanos();
+    long busyBefore = loop.busyNanos;
+    world.runFor(2_000);
+    return (double) (loop.busyNanos - busyBefore) / (loop.nanos() - start);
   }
 
   private void tick(int times, long commitMicros, boolean behind) {
