@@ -1,9 +1,7 @@
 package winnow.database.ledger.leader;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.CommitCalls.Propose;
 import winnow.database.ledger.CommitCalls.Verdict;
@@ -13,7 +11,6 @@ import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
-import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
@@ -21,34 +18,32 @@ import winnow.runtime.Unavailable;
  * wait is checked again from the top.
  */
 final class Admission {
-  /** Commits slow down once stores are this far behind, and stop at the second limit. */
-  private static final long SLOW_AT_LAG_MS = 2_000;
-
-  private static final long REFUSE_AT_LAG_MS = 15_000;
 
   private record RequestId(long high, long low) {}
 
-  private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
   private final RecentChanges recent;
   private final OpenSweeps sweeps;
-  private final Map<RequestId, Sequencer.Appended> inFlight = new HashMap<>();
+  private final Backpressure backpressure;
+  private final Set<RequestId> inFlight = new HashSet<>();
   private long nextId;
-  private long storeLagMs;
-  private String fullNode = "";
   private boolean importing;
 
   /** What was validated at or before this TID saw the stores before an import ended. */
   private long staleThrough;
 
   Admission(
-      Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, OpenSweeps sweeps) {
-    this.loop = loop;
+      Sequencer sequencer,
+      LedgerState state,
+      RecentChanges recent,
+      OpenSweeps sweeps,
+      Backpressure backpressure) {
     this.sequencer = sequencer;
     this.state = state;
     this.recent = recent;
     this.sweeps = sweeps;
+    this.backpressure = backpressure;
     importing = state.lastImport().open();
   }
 
@@ -72,11 +67,9 @@ final class Admission {
     }
   }
 
-  /** {@code fullNode} names a node whose disk is full, or is empty. */
-  void observe(long storeLagMs, String fullNode) {
-    this.storeLagMs = storeLagMs;
-
-    this.fullNode = fullNode;
+  /** An import changes objects without a record for each. A store at this position has them all. */
+  long importedBy(long end) {
+    return importing ? end : Math.min(end, staleThrough + 1);
   }
 
   CommitCalls.Allocated allocate(CommitCalls.Allocate request) {
@@ -87,51 +80,23 @@ final class Admission {
     return new CommitCalls.Allocated(first);
   }
 
-  CommitCalls.Changes changes(long[] ids) {
-    long end = state.position();
-    // An import changes objects without a record for each.
-    long least = importing ? end : Math.min(end, staleThrough + 1);
-    long[] settled = new long[ids.length];
-    Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
-    return new CommitCalls.Changes(state.newest(), settled, sequencer.newest());
-  }
-
-  /** In a fiber. Its memory includes what is only appended, so it waits for that to commit. */
-  CommitCalls.Reclaimed reclaimed(CommitCalls.GetReclaimed request) {
-    long[] ids = request.ids();
-    boolean known = recent.reachesBackTo(request.since());
-    int[] which = IntStream.range(0, ids.length).filter(i -> recent.wasReclaimed(ids[i])).toArray();
-    sequencer.confirm();
-    return new CommitCalls.Reclaimed(known, which, state.newest().oldestSnapshot());
-  }
-
   Verdict propose(Propose proposal) {
-    if (storeLagMs > REFUSE_AT_LAG_MS) {
-      return new CommitCalls.Overloaded("stores are " + storeLagMs + " ms behind the log");
-    }
-    if (storeLagMs > SLOW_AT_LAG_MS) {
-      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    String lag = backpressure.awaitStores();
+    if (!lag.isEmpty()) {
+      return new CommitCalls.Overloaded(lag);
     }
     while (sweeps.sealsAny(proposal)) {
       sweeps.awaitSealChange();
     }
     refuseWhileImporting();
     RequestKey key = proposal.commit().request();
-    if (inFlight.containsKey(idOf(key))
+    if (inFlight.contains(idOf(key))
         || state.requests().find(key) != null
         || !stillValid(proposal)) {
       return recall(key);
     }
-    if (proposal.grows() && !fullNode.isEmpty()) {
-      return new CommitCalls.Overloaded(
-          "the disk of "
-              + fullNode
-              + " is full; only commits that detach or empty objects are taken until space is reclaimed or added");
-    }
-    if (sequencer.overloaded()) {
-      return new CommitCalls.Overloaded("the ledger's queue is full");
-    }
-    return admit(proposal.commit());
+    String objection = backpressure.objectionTo(proposal);
+    return objection.isEmpty() ? admit(proposal.commit()) : new CommitCalls.Overloaded(objection);
   }
 
   /** Whether the request has committed, once every copy that was admitted before this call has. */
@@ -165,7 +130,7 @@ final class Admission {
       recent.written(write.id(), appended.tid());
     }
     RequestId id = idOf(commit.request());
-    inFlight.put(id, appended);
+    inFlight.add(id);
     appended.durable().whenDone(() -> inFlight.remove(id));
     return new CommitCalls.Committed(appended.await());
   }

@@ -37,10 +37,10 @@ public final class Leader {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Peers peers;
-  private final Mandate mandate;
   private final Roster roster;
   private final OpenSweeps sweeps;
   private final Admission admission;
+  private final ReadAnswers reads;
   private final Steward steward;
   private final Orders orders;
   private final Imports imports;
@@ -52,11 +52,9 @@ public final class Leader {
     router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
     router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
-    router.serve(
-        CommitCalls.GetChanges.class,
-        (it, request) -> it.confirmed(it.admission.changes(request.ids())));
-    router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.admission.reclaimed(request));
-    router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.confirmed(it.state.newest()));
+    router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
+    router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
+    router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(SweepStep.class, (it, step) -> it.sweeps.step(step));
@@ -100,13 +98,15 @@ public final class Leader {
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
     Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
-    mandate = new Mandate(loop, network, sequencer, peers);
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent);
     if (forced) {
       sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
     }
-    admission = new Admission(loop, sequencer, state, recent, sweeps);
+    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    admission = new Admission(sequencer, state, recent, sweeps, backpressure);
+    Mandate mandate = new Mandate(loop, network, sequencer, peers);
+    reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
     orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
@@ -114,10 +114,10 @@ public final class Leader {
     every(Timekeeper.TICK_MS, timekeeper::tick);
     every(Timekeeper.TICK_MS, sweeps::expire);
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
-    every(Heartbeat.INTERVAL_MS, () -> admission.observe(steward.storeLagMs(), steward.fullNode()));
+    every(Heartbeat.INTERVAL_MS, backpressure::observe);
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
-    every(CUT_EVERY_MS, steward::watchForLostIndex);
+    every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
   }
 
   public Sequencer sequencer() {
@@ -159,12 +159,6 @@ public final class Leader {
             // The term is over.
           }
         });
-  }
-
-  /** The state at the question is new enough, and stores have had longer to reach it. */
-  private <T> T confirmed(T answer) {
-    mandate.confirm();
-    return answer;
   }
 
   private Outcome submit(LedgerCalls.Submit request) {

@@ -1,0 +1,95 @@
+package winnow.database.ledger.leader;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import winnow.database.ledger.CommitCalls.Propose;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Roster;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.Heartbeat.Progress;
+import winnow.runtime.Loop;
+
+/** Slows and refuses commits when the stores or the log cannot take more. */
+final class Backpressure {
+  /** Commits slow down once stores are this far behind, and stop at the second limit. */
+  private static final long SLOW_AT_LAG_MS = 2_000;
+
+  private static final long REFUSE_AT_LAG_MS = 15_000;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Roster roster;
+  private long storeLagMs;
+  private String fullNode = "";
+
+  Backpressure(Loop loop, Sequencer sequencer, LedgerState state, Roster roster) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+  }
+
+  /** Reads the heartbeats, which would cost too much for each commit. */
+  void observe() {
+    storeLagMs = measureStoreLagMs();
+    fullNode = findFullNode();
+  }
+
+  /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
+  String awaitStores() {
+    if (storeLagMs > REFUSE_AT_LAG_MS) {
+      return "stores are " + storeLagMs + " ms behind the log";
+    }
+    if (storeLagMs > SLOW_AT_LAG_MS) {
+      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    }
+    return "";
+  }
+
+  /** Why there is no room for the commit, or nothing. It never waits. */
+  String objectionTo(Propose proposal) {
+    if (proposal.grows() && !fullNode.isEmpty()) {
+      return "the disk of "
+          + fullNode
+          + " is full; only commits that detach or empty objects are taken until space is reclaimed or added";
+    }
+    return sequencer.overloaded() ? "the ledger's queue is full" : "";
+  }
+
+  /** A node that holds commits and is down to its reserve of disk, or nothing. */
+  private String findFullNode() {
+    return roster.up().stream()
+        .filter(Heartbeat::full)
+        .map(Heartbeat::member)
+        .filter(member -> member.role() == Role.STORE || member.role() == Role.LEDGER)
+        .map(Member::name)
+        .findFirst()
+        .orElse("");
+  }
+
+  /**
+   * How far behind the worst partition's second-best store is. With a copy down, the best counts
+   * instead, so that a store that is catching up after a restart does not stop commits.
+   */
+  private long measureStoreLagMs() {
+    long lag = 0;
+    for (int partition = 0; partition < state.topology().partitions(); partition++) {
+      LongArrayList clocks = new LongArrayList();
+      for (Topology.Node node : state.topology().copies(Role.STORE, partition)) {
+        String name = node.member().name();
+        Progress progress = roster.progress(name, partition);
+        if (progress != null && roster.serves(name, partition)) {
+          clocks.add(progress.clockMs() + roster.silentMs(name));
+        }
+      }
+      clocks.sort(null);
+      if (!clocks.isEmpty()) {
+        lag = Math.max(lag, state.clockMs() - clocks.getLong(clocks.size() / 2));
+      }
+    }
+    return lag;
+  }
+}

@@ -1,0 +1,70 @@
+package winnow.database.ledger.leader;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Planner;
+import winnow.database.placement.Roster;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat.Progress;
+
+/** Notices an index partition that has no copy left. */
+final class LostIndexWatch {
+  /** How many checks in a row, a second apart, must find an index partition lost. */
+  private static final int CHECKS_UNTIL_LOST = 15;
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Roster roster;
+  private int checksWithLostIndex;
+  private LedgerState.Rebuild watched;
+
+  LostIndexWatch(Sequencer sequencer, LedgerState state, Roster roster) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+    watched = state.rebuild();
+  }
+
+  /** In a fiber. Asks for a rebuild if some index partition can neither replay nor copy a peer. */
+  void check() {
+    OptionalInt lost =
+        IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).findFirst();
+    LedgerState.Rebuild rebuild = state.rebuild();
+    // Each attempt gets the full count, since its copies need time to report that they have begun.
+    checksWithLostIndex = lost.isPresent() && rebuild.equals(watched) ? checksWithLostIndex + 1 : 0;
+    watched = rebuild;
+    boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
+    if (checksWithLostIndex >= CHECKS_UNTIL_LOST && !awaitsAttempt && !state.lastImport().open()) {
+      checksWithLostIndex = 0;
+      sequencer
+          .append(
+              new LedgerRecord.WantRebuild(
+                  "no copy of index partition " + lost.getAsInt() + " is left"))
+          .await();
+    }
+  }
+
+  private boolean isIndexLost(int partition) {
+    List<String> holders =
+        state.topology().copies(Role.COLLECTOR, partition).stream()
+            .map(node -> node.member().name())
+            .toList();
+    return holders.stream().anyMatch(roster::isUp)
+        && holders.stream()
+            .allMatch(
+                name ->
+                    roster.isUp(name)
+                        ? !roster.serves(name, partition) && !isBeingBuilt(name, partition)
+                        : roster.silentMs(name) >= Planner.DEAD_MS);
+  }
+
+  /** Such a copy pins the log at the marker, which it has not reached. */
+  private boolean isBeingBuilt(String name, int partition) {
+    Progress progress = roster.progress(name, partition);
+    long marker = state.rebuild().marker();
+    return progress != null && progress.durable() == marker && progress.position() < marker;
+  }
+}
