@@ -21,7 +21,8 @@ public record ReferenceDiff(long[] added, long[] dropped) {
     long[] was = referents(self, Arrays.copyOfRange(before, head, before.length - tail));
     long[] is = referents(self, Arrays.copyOfRange(after, head, after.length - tail));
     return new ReferenceDiff(
-        notAround(minus(is, was), after, head, tail), notAround(minus(was, is), after, head, tail));
+        notAround(SortedIds.minus(is, was), after, head, tail),
+        notAround(SortedIds.minus(was, is), after, head, tail));
   }
 
   /** How many references at the end of both lists are the same, after the first {@code head}. */
@@ -36,15 +37,8 @@ public record ReferenceDiff(long[] added, long[] dropped) {
 
   /** The other objects that {@code refs} names: ascending, each once. */
   public static long[] referents(long self, long[] refs) {
-    long[] sorted = refs.clone();
-    Arrays.sort(sorted);
-    int kept = 0;
-    for (long id : sorted) {
-      if (id != self && (kept == 0 || sorted[kept - 1] != id)) {
-        sorted[kept++] = id;
-      }
-    }
-    return kept == sorted.length ? sorted : Arrays.copyOf(sorted, kept);
+    long[] ids = SortedIds.of(refs);
+    return Arrays.binarySearch(ids, self) < 0 ? ids : SortedIds.minus(ids, new long[] {self});
   }
 
   /** Those of the ascending ids that are in neither the head nor the tail of {@code refs}. */
@@ -55,22 +49,6 @@ public record ReferenceDiff(long[] added, long[] dropped) {
         repeated.add(refs[i]);
       }
     }
-    return repeated.isEmpty() ? ids : minus(ids, repeated.toArray());
-  }
-
-  /** Those of the ascending {@code ids} that are not among the ascending {@code unwanted}. */
-  public static long[] minus(long[] ids, long[] unwanted) {
-    long[] rest = new long[ids.length];
-    int kept = 0;
-    int next = 0;
-    for (long id : ids) {
-      while (next < unwanted.length && unwanted[next] < id) {
-        next++;
-      }
-      if (next == unwanted.length || unwanted[next] != id) {
-        rest[kept++] = id;
-      }
-    }
-    return Arrays.copyOf(rest, kept);
+    return repeated.isEmpty() ? ids : SortedIds.minus(ids, repeated.toArray());
   }
 }

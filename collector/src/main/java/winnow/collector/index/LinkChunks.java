@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import winnow.model.SortedIds;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.runtime.KeyValueReader;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import winnow.model.ReferenceDiff;
+import winnow.model.SortedIds;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 
@@ -45,11 +45,9 @@ final class LinkEditor {
     if (ids.length == 0) {
       return links;
     }
-    long[] inline = ReferenceDiff.minus(links.inline(), ids);
+    long[] inline = SortedIds.minus(links.inline(), ids);
     long change =
-        links.isWhole()
-            ? 0
-            : edit(owner, ReferenceDiff.minus(ids, links.inline()), ReferenceDiff::minus);
+        links.isWhole() ? 0 : edit(owner, SortedIds.minus(ids, links.inline()), SortedIds::minus);
     return new Links(inline, links.spilled() + change);
   }
 

@@ -10,6 +10,7 @@ import winnow.database.gateway.Refusal.Code;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
+import winnow.model.SortedIds;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -22,7 +23,6 @@ import winnow.model.message.StoreCalls.State;
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
-  private static final long NO_ID = -1;
 
   private final Inspector inspector;
   private final Api.Transaction transaction;
@@ -81,7 +81,8 @@ final class Validation {
 
     // What the commit writes exists, and the ledger watches it anyway.
     long[] linked =
-        ReferenceDiff.minus(ascending(added), ascending(LongArrayList.wrap(expected, puts.size())));
+        SortedIds.minus(
+            SortedIds.of(added.toLongArray()), SortedIds.of(Arrays.copyOf(expected, puts.size())));
     Head[] targets = inspector.inspect(linked, new long[0], 0);
     for (int i = 0; i < linked.length; i++) {
       if (targets[i].state() != State.PRESENT) {
@@ -93,11 +94,6 @@ final class Validation {
     boolean grows = writtenBytes > (drops ? replacedBytes : replacedBytes / 2);
     return new CommitCalls.Propose(
         new Commit(key, writes), inspector.position(), expected, versions, linked, grows);
-  }
-
-  /** Each once. */
-  private static long[] ascending(LongArrayList ids) {
-    return ReferenceDiff.referents(NO_ID, ids.toLongArray());
   }
 
   private void compare(long id, long version, Head head, boolean written) {
@@ -120,7 +116,7 @@ final class Validation {
         List.of(Code.INVALID, Code.RECLAIMED, Code.DANGLING_REFERENCE, Code.CONFLICT)) {
       LongArrayList found = faults.get(code);
       if (found != null) {
-        long[] ids = ascending(found);
+        long[] ids = SortedIds.of(found.toLongArray());
         String which =
             "object " + ids[0] + (ids.length > 1 ? " (and " + (ids.length - 1) + " more)" : "");
         throw new Refusal(
