@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.codec.Malformed;
 import winnow.replica.Rows;
 import winnow.runtime.Counters;
 import winnow.runtime.Keys;
@@ -50,13 +49,7 @@ final class Totals {
             .toList();
     byte[] row = rows.get(KEY);
     if (row != null) {
-      Decoder in = new Decoder(row);
-      long format = in.number();
-      if (format != FORMAT) {
-        throw new Malformed(
-            "this store has format %d and this version reads format %d; upgrade this node"
-                .formatted(format, FORMAT));
-      }
+      Decoder in = new Decoder(row).requireFormat(FORMAT, "this store");
       end = in.number();
       objects = in.number();
       liveBytes = in.number();
