@@ -39,6 +39,9 @@ final class Reclamation {
   private final Steps steps;
   private final Inquiry inquiry;
   private final Evidence evidence;
+  private final long beganAtMs;
+  private long sealedAtMs;
+  private long longestSealMs;
 
   /**
    * Grows with each repair that overruns it, or steady re-links could hold a sweep off for ever.
@@ -52,6 +55,7 @@ final class Reclamation {
     steps = new Steps(replica, scout.sweep());
     inquiry = new Inquiry(scout.copies(), replica.partitions(), scout.sweep());
     evidence = inquiry.evidence();
+    beganAtMs = replica.loop().millis();
   }
 
   /**
@@ -108,19 +112,20 @@ final class Reclamation {
   private void sealAndExecute() {
     boolean catchUp = scout.view().background();
     while (true) {
-      while (catchUp && !members.isEmpty()) {
-        catchUp = repairUnsealed();
+      if (catchUp) {
+        repairUnsealed();
       }
       if (members.isEmpty()) {
         return;
       }
+      long asked = replica.loop().millis();
       if (!steps.takeUnless(Outcome.Reason.AWAITS_APPROVAL, new SweepStep.Seal())) {
         replica.loop().sleep(APPROVAL_PAUSE_MS);
         catchUp = true;
         continue;
       }
-      Viewpoint sealed = now().inBackground(false);
-      inquiry.report(sealed);
+      sealedAtMs = asked;
+      inquiry.report(now().inBackground(false));
       IdSet unfit = unfit();
       if (!unfit.isEmpty() && !repairSealed(unfit)) {
         catchUp = true;
@@ -130,18 +135,23 @@ final class Reclamation {
     }
   }
 
-  /** Returns whether the repair was long, so that more uses will have gathered behind it. */
-  private boolean repairUnsealed() {
-    long began = replica.loop().millis();
-    inquiry.report(now());
-    IdSet unfit = unfit();
-    if (unfit.isEmpty()) {
-      return false;
+  /**
+   * Uses gather behind each repair, so it repairs for as long as that leaves fewer for the seal.
+   */
+  private void repairUnsealed() {
+    for (long before = Long.MAX_VALUE; !members.isEmpty(); ) {
+      inquiry.report(now());
+      IdSet unfit = unfit();
+      long count = unfit.size();
+      if (count == 0) {
+        return;
+      }
+      spare(withdraw(unfit, now().inBackground(count > scout.limits().followRows())));
+      if (count > before / 2) {
+        return;
+      }
+      before = count;
     }
-    long before = members.size();
-    spare(withdraw(unfit, now().inBackground(unfit.size() > scout.limits().followRows())));
-    boolean large = before - members.size() > scout.limits().confirmRows();
-    return large && replica.loop().millis() - began > SEALED_REPAIR_MS;
   }
 
   /** Returns whether the seal was kept. */
@@ -151,7 +161,8 @@ final class Reclamation {
     boolean quick = spared.doneWithin(repairAllowanceMs);
     if (!quick) {
       steps.take(new SweepStep.Unseal());
-      repairAllowanceMs = Math.min(repairAllowanceMs * 3 / 2, SweepStep.SEAL_MS / 2);
+      noteSealLifted();
+      repairAllowanceMs = Math.min(repairAllowanceMs * 5 / 4, SweepStep.SEAL_MS / 2);
     }
     spare(spared.await());
     return quick;
@@ -205,7 +216,21 @@ final class Reclamation {
     }
     replica.counters().get("sweeps_executed").increment();
     replica.counters().get("objects_swept").add(members.size());
+    noteSealLifted();
+    if (members.size() > scout.limits().quickRows()) {
+      LOG.info(
+          "sweep {} reclaimed {} objects and spared {}, {} ms after its search; it was sealed for at most {} ms at a time",
+          scout.sweep(),
+          members.size(),
+          evidence.spared().size(),
+          replica.loop().millis() - beganAtMs,
+          longestSealMs);
+    }
     return true;
+  }
+
+  private void noteSealLifted() {
+    longestSealMs = Math.max(longestSealMs, replica.loop().millis() - sealedAtMs);
   }
 
   /** Reads that see this sweep's newest record. */
