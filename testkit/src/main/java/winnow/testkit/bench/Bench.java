@@ -100,8 +100,21 @@ final class Bench {
     try (Visit nodes = cluster.visit()) {
       Imported imported = Imported.load(nodes, session, plan);
       site = imported.site();
+      awaitBootstrap();
       return imported.archive();
     }
+  }
+
+  /** Nothing is reclaimed until the index is built and the audit that seeds its queue has ended. */
+  private void awaitBootstrap() {
+    long start = System.nanoTime();
+    report.progress("imported; waiting for the bootstrap");
+    awaitCaughtUp();
+    Time.await(
+        Time.PROMISE,
+        () -> "the bootstrap has not ended: " + cluster.client().status().getBlockersList(),
+        () -> cluster.client().status().getBlockersCount() == 0);
+    report.add("bootstrap", Time.since(start));
   }
 
   /** Starts the editorial load, and lets it warm up. */

@@ -103,10 +103,13 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     return numbers;
   }
 
-  /** Reads on from the end of the list until it meets an object that is still there. */
+  /**
+   * Reads on from the end of the list until it meets an object that is still there. The reads start
+   * small, so that waiting adds next to nothing to the load that is being measured.
+   */
   private boolean dropReclaimed(LongArrayList numbers) {
-    while (!numbers.isEmpty()) {
-      var tail = numbers.subList(Math.max(0, numbers.size() - READ_SIZE), numbers.size());
+    for (int size = 1; !numbers.isEmpty(); size = Math.min(READ_SIZE, 2 * size)) {
+      var tail = numbers.subList(Math.max(0, numbers.size() - size), numbers.size());
       long[] asked = tail.toLongArray();
       tail.clear();
       int done = numbers.size();

@@ -1,5 +1,7 @@
 package winnow.testkit.measure;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
+
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Bodies;
@@ -28,7 +32,8 @@ import winnow.testkit.graph.Bodies;
  */
 public final class Cohort {
   private static final int PAGE = 4_096;
-  private static final int CHUNK = 4 << 20;
+  private static final int CHUNK = 1 << 20;
+  private static final int SEARCHERS = 4;
   private static final byte[] HOLE = new byte[PAGE];
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -99,7 +104,13 @@ public final class Cohort {
 
   private void search(List<Path> roots) {
     List<Path> files = roots.stream().flatMap(root -> files(root).stream()).toList();
-    Parallel.each(files.size(), 4, i -> reading(files.get(i), file -> search(files.get(i), file)));
+    // On virtual threads a search would keep the editors from their carriers, and count as latency.
+    try (ExecutorService threads = Executors.newFixedThreadPool(SEARCHERS)) {
+      files.stream()
+          .map(path -> runAsync(() -> reading(path, file -> search(path, file)), threads))
+          .toList()
+          .forEach(Parallel::join);
+    }
   }
 
   private void search(Path path, RandomAccessFile file) throws IOException {

@@ -18,7 +18,9 @@ import winnow.v1.StoredObject;
 public final class OrphanWatch {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final long SPACING = Duration.ofMillis(10).toNanos();
-  private static final int READ_SIZE = 500;
+
+  /** A second's worth. More would burden only the phases in which reclaiming is paused or late. */
+  private static final int READ_SIZE = 100;
 
   /** Polling starts this long before a window's end, to catch a deletion that comes early. */
   private static final long LEAD = Duration.ofMillis(200).toNanos();
