@@ -40,6 +40,7 @@ final class Bursts {
   /** Compares the load during the burst with the same load while reclaiming is paused. */
   static void underLoad(Bench bench, Archive archive, Editors editors, SpaceWatch space) {
     Report report = bench.report();
+    bench.measure(editors).reportBriefly(report, "before");
     Load paused = bench.whilePaused(() -> bench.measure(editors));
     paused.reportBriefly(report, "paused");
     bench.awaitCaughtUp();
