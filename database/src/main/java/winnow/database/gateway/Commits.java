@@ -1,5 +1,7 @@
 package winnow.database.gateway;
 
+import java.util.List;
+import winnow.model.message.StoreCalls;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
@@ -15,6 +17,7 @@ import winnow.runtime.Unavailable;
 /** Takes a commit through validation and the ledger, validating again as often as it must. */
 final class Commits {
   private static final long GIVE_UP_MS = 20_000;
+  private static final int MAX_WRITES_NOTED = 4;
 
   private final Loop loop;
   private final Cluster cluster;
@@ -37,10 +40,7 @@ final class Commits {
       Validation validation =
           fresh == null
               ? firstValidation(transaction)
-              : new Validation(
-                  new Inspector(loop, cluster, sightings, fresh.position(), _ -> null),
-                  transaction,
-                  fresh.nextId());
+              : finalValidation(transaction, fresh);
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
@@ -53,6 +53,7 @@ final class Commits {
       switch (cluster.askLedger(request)) {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
+          noteWritten(transaction.writes(), committed.tid());
           return committed.tid();
         }
         case CommitCalls.NotCommitted answer -> {
@@ -73,30 +74,34 @@ final class Commits {
     throw new Unavailable("the commit could not be validated in time");
   }
 
-  /** It takes whatever answers come soonest, so its refusal is not final. */
+  /**
+   * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
+   * that is behind a version that the client has seen there, which would report a false conflict.
+   */
   private Validation firstValidation(Api.Transaction transaction) {
     Inspector inspector =
         new Inspector(
             loop,
             cluster,
             sightings,
-            firstNeed(transaction),
+            version -> Math.min(version, newestPosition.known()),
             id -> sightings.find(id, newestPosition.known()));
     return new Validation(inspector, transaction, Long.MAX_VALUE);
   }
 
-  /**
-   * A store that is behind a version that the client has seen would only report a false conflict.
-   */
-  private long firstNeed(Api.Transaction transaction) {
-    long newestSeen = 0;
-    for (Api.Put put : transaction.writes()) {
-      newestSeen = Math.max(newestSeen, put.version());
+  private Validation finalValidation(Api.Transaction transaction, Newest fresh) {
+    Inspector inspector = new Inspector(loop, cluster, sightings, _ -> fresh.position(), _ -> null);
+    return new Validation(inspector, transaction, fresh.nextId());
+  }
+
+  /** A client often links or rewrites at once what it has written, before any store has it. */
+  private void noteWritten(List<Api.Put> puts, long tid) {
+    if (puts.size() <= MAX_WRITES_NOTED) {
+      for (Api.Put put : puts) {
+        var head = new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
+        sightings.note(new Sightings.Sighting(put.id(), tid, head, true));
+      }
     }
-    for (Api.Check check : transaction.checks()) {
-      newestSeen = Math.max(newestSeen, check.version());
-    }
-    return Math.min(newestSeen, newestPosition.known());
   }
 
   private static RequestKey keyOf(Api.Transaction transaction) {

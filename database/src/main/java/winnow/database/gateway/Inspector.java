@@ -1,5 +1,7 @@
 package winnow.database.gateway;
 
+import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,16 +19,19 @@ final class Inspector {
   private final Loop loop;
   private final Cluster cluster;
   private final Sightings sightings;
-  private final long need;
+  private final LongUnaryOperator need;
   private final LongFunction<@Nullable Sighting> recent;
   private long position = Long.MAX_VALUE;
 
-  /** Stores are asked at or past {@code need}, for whatever {@code recent} does not supply. */
+  /**
+   * Stores are asked for whatever {@code recent} does not supply. {@code need} gives the position
+   * that one must have reached, from the newest version that is expected of it.
+   */
   Inspector(
       Loop loop,
       Cluster cluster,
       Sightings sightings,
-      long need,
+      LongUnaryOperator need,
       LongFunction<@Nullable Sighting> recent) {
     this.loop = loop;
     this.cluster = cluster;
@@ -61,14 +66,16 @@ final class Inspector {
     }
     long[] unseenIds = new long[unseen.size()];
     Arrays.setAll(unseenIds, i -> ids[unseen.getInt(i)]);
-    List<Head> answers = askStores(unseenIds, unseenWithRefs);
+    IntToLongFunction expected =
+        i -> unseen.getInt(i) < versions.length ? versions[unseen.getInt(i)] : 0;
+    List<Head> answers = askStores(unseenIds, expected, unseenWithRefs);
     for (int i = 0; i < unseenIds.length; i++) {
       heads[unseen.getInt(i)] = answers.get(i);
     }
     return heads;
   }
 
-  private List<Head> askStores(long[] ids, int withRefs) {
+  private List<Head> askStores(long[] ids, IntToLongFunction expected, int withRefs) {
     int partitions = cluster.topology().partitions();
     Allowance refs =
         new Allowance(
@@ -82,12 +89,13 @@ final class Inspector {
           int split = found < 0 ? -found - 1 : found;
           long[] written = Arrays.copyOf(own, split);
           long[] others = Arrays.copyOfRange(own, split, own.length);
+          long from = need.applyAsLong(Arrays.stream(positions).mapToLong(expected).max().orElse(0));
           StoreCalls.Inspected answer =
               refs.fetch(
                   maxRefs ->
                       cluster.askCopy(
                           Role.STORE,
-                          new StoreCalls.Inspect(partition, need, written, others, maxRefs)),
+                          new StoreCalls.Inspect(partition, from, written, others, maxRefs)),
                   Inspector::refsIn);
           position = Math.min(position, answer.position());
           // Those that are about to be written would be out of date at once.
