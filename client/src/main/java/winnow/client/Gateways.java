@@ -49,7 +49,10 @@ final class Gateways {
   private final Duration attemptTimeout;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
-  /** The turn of each id's latest read or first rewrite, or 0. Ids may share a slot: it is only a hint. */
+  /**
+   * The turn of each id's latest read or first rewrite, or 0. Ids may share a slot: it is only a
+   * hint.
+   */
   private final AtomicIntegerArray readAt = new AtomicIntegerArray(READS_REMEMBERED);
 
   private volatile boolean closed;
@@ -73,13 +76,19 @@ final class Gateways {
     return call(Gateway::read, request, first);
   }
 
-  /** Tries first where the objects were read or written: that gateway can validate without asking a store. */
+  /**
+   * Tries first where the objects were read or written: that gateway can validate without asking a
+   * store.
+   */
   CompletableFuture<CommitReply> commit(CommitRequest request) {
     int first =
         request.getWritesList().stream()
             .filter(write -> write.getVersion() != 0)
             .findFirst()
-            .map(write -> readAt.updateAndGet(slot(write.getId()), last -> last != 0 ? last : turn.getAndIncrement()))
+            .map(
+                write ->
+                    readAt.updateAndGet(
+                        slot(write.getId()), last -> last != 0 ? last : turn.getAndIncrement()))
             .orElseGet(turn::getAndIncrement);
     return call(Gateway::commit, request, first);
   }

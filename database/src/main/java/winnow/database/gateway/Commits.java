@@ -1,15 +1,15 @@
 package winnow.database.gateway;
 
-import java.util.List;
-import winnow.model.message.StoreCalls;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Request;
+import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
@@ -38,9 +38,7 @@ final class Commits {
     Newest fresh = null;
     while (loop.millis() < deadline) {
       Validation validation =
-          fresh == null
-              ? firstValidation(transaction)
-              : finalValidation(transaction, fresh);
+          fresh == null ? firstValidation(transaction) : finalValidation(transaction, fresh);
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
@@ -98,7 +96,8 @@ final class Commits {
   private void noteWritten(List<Api.Put> puts, long tid) {
     if (puts.size() <= MAX_WRITES_NOTED) {
       for (Api.Put put : puts) {
-        var head = new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
+        var head =
+            new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
         sightings.note(new Sightings.Sighting(put.id(), tid, head, true));
       }
     }

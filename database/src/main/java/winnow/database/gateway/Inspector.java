@@ -1,11 +1,11 @@
 package winnow.database.gateway;
 
-import java.util.function.IntToLongFunction;
-import java.util.function.LongUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Sightings.Sighting;
 import winnow.model.Role;
@@ -89,7 +89,8 @@ final class Inspector {
           int split = found < 0 ? -found - 1 : found;
           long[] written = Arrays.copyOf(own, split);
           long[] others = Arrays.copyOfRange(own, split, own.length);
-          long from = need.applyAsLong(Arrays.stream(positions).mapToLong(expected).max().orElse(0));
+          long from =
+              need.applyAsLong(Arrays.stream(positions).mapToLong(expected).max().orElse(0));
           StoreCalls.Inspected answer =
               refs.fetch(
                   maxRefs ->

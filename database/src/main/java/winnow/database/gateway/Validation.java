@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import winnow.model.message.StoreCalls.State;
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
+  private static final int MAX_ASKED_AHEAD = 256;
 
   private final Inspector inspector;
   private final Api.Transaction transaction;
@@ -49,7 +51,8 @@ final class Validation {
         versions,
         i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
 
-    Head[] heads = inspector.inspect(expected, versions, puts.size());
+    Head[] heads =
+        inspector.inspect(Longs.concat(expected, certainLinks(expected)), versions, puts.size());
     for (int i = 0; i < expected.length; i++) {
       compare(expected[i], versions[i], heads[i], i < puts.size());
     }
@@ -94,6 +97,25 @@ final class Validation {
     boolean grows = writtenBytes > (drops ? replacedBytes : replacedBytes / 2);
     return new CommitCalls.Propose(
         new Commit(key, writes), inspector.position(), expected, versions, linked, grows);
+  }
+
+  /**
+   * What new objects refer to, which is known before any head is. Asked for with the heads, these
+   * are sighted by the time that the links are checked, which saves a round trip.
+   */
+  private long[] certainLinks(long[] expected) {
+    LongArrayList links = new LongArrayList();
+    for (Api.Put put : transaction.writes()) {
+      if (put.version() == 0) {
+        if (links.size() + put.refs().length > MAX_ASKED_AHEAD) {
+          return new long[0];
+        }
+        links.addElements(links.size(), put.refs());
+      }
+    }
+    return links.isEmpty()
+        ? new long[0]
+        : SortedIds.minus(SortedIds.of(links.toLongArray()), SortedIds.of(expected));
   }
 
   private void compare(long id, long version, Head head, boolean written) {
