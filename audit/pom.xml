@@ -15,11 +15,5 @@
       <artifactId>winnow-replica</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>dev.winnow</groupId>
-      <artifactId>winnow-world</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -25,11 +25,5 @@
       <artifactId>winnow-audit</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>dev.winnow</groupId>
-      <artifactId>winnow-world</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
