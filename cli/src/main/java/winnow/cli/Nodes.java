@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
-import winnow.model.Role;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
 import winnow.server.local.ClusterFile;
@@ -37,13 +36,9 @@ final class Nodes {
   }
 
   List<Address> ledgers() {
-    List<String> addresses =
-        fleet != null
-            ? fleet.ledgers
-            : ClusterFile.read(dir).nodes(Role.LEDGER).stream()
-                .map(ClusterFile.Node::address)
-                .toList();
-    return addresses.stream().map(Address::parse).toList();
+    return fleet != null
+        ? fleet.ledgers.stream().map(Address::parse).toList()
+        : ClusterFile.read(dir).ledgers();
   }
 
   Secret secret() {

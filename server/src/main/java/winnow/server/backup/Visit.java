@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import winnow.database.backup.Calls;
 import winnow.database.backup.TransferFailure;
-import winnow.model.Role;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
@@ -44,11 +43,7 @@ public final class Visit implements AutoCloseable {
 
   /** The cluster that {@code winnow up} started in this folder. */
   public static Visit local(Path dir) {
-    return new Visit(
-        ClusterFile.read(dir).nodes(Role.LEDGER).stream()
-            .map(node -> Address.parse(node.address()))
-            .toList(),
-        Secret.read(dir.resolve(Secret.FILE)));
+    return new Visit(ClusterFile.read(dir).ledgers(), Secret.read(dir.resolve(Secret.FILE)));
   }
 
   @Override

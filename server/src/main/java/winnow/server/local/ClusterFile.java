@@ -48,6 +48,10 @@ public record ClusterFile(
     return nodes.stream().filter(node -> node.role.equals(role.word())).toList();
   }
 
+  public List<Address> ledgers() {
+    return nodes(Role.LEDGER).stream().map(node -> Address.parse(node.address)).toList();
+  }
+
   static SetupFailure noCluster(Path dir) {
     return new SetupFailure(
         "there is no cluster in " + dir + ". Check --dir, or start one with 'winnow up'.");
