@@ -15,7 +15,7 @@ import winnow.replica.stream.Pieces;
 /** Applies the log to one copy: the replica's own bookkeeping first, and then the role's state. */
 final class Applier<S> implements Pieces.Receiver<S> {
   private final Rows rows;
-  private final OpenSweeps sweeps;
+  private final CondemnedSets sweeps;
   private final ReclaimedIds reclaimed;
 
   private final LongConsumer onMarker;
@@ -29,7 +29,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
   Applier(Rows rows, Bookmark bookmark, LongConsumer onMarker, Predicate<Notice> outdates) {
     this.outdates = outdates;
     this.rows = rows;
-    this.sweeps = new OpenSweeps(rows);
+    this.sweeps = new CondemnedSets(rows);
     this.reclaimed = new ReclaimedIds(rows, sweeps);
 
     this.onMarker = onMarker;

@@ -20,10 +20,10 @@ final class ReclaimedIds implements Reclaimed {
   private static final int CACHED_BLOCKS = 2_048;
 
   private final KeyValueReader rows;
-  private final OpenSweeps sweeps;
+  private final CondemnedSets sweeps;
   private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
 
-  ReclaimedIds(KeyValueReader rows, OpenSweeps sweeps) {
+  ReclaimedIds(KeyValueReader rows, CondemnedSets sweeps) {
     this.rows = rows;
     this.sweeps = sweeps;
   }

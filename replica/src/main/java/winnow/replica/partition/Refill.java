@@ -138,7 +138,7 @@ final class Refill {
 
   private Bookmark fill(KeyValues table) {
     Overlay rows = new Overlay(scope, table, () -> 0);
-    ReclaimedIds reclaimed = new ReclaimedIds(rows, new OpenSweeps(rows));
+    ReclaimedIds reclaimed = new ReclaimedIds(rows, new CondemnedSets(rows));
     ReplicaKind.Builder builder = lane.kind().builder(rows, marker);
     Runnable write =
         () -> {

@@ -19,7 +19,7 @@ import winnow.runtime.Keys;
  * <p>On disk a set is the Condemn and Spare records that made it, so a save costs only what is new.
  * A sweep that begins and ends between two saves is never written.
  */
-final class OpenSweeps {
+final class CondemnedSets {
   private static final char KIND = 'S';
   private static final Codec<SweepRecord> CODEC = Codec.of(SweepRecord.class);
 
@@ -31,7 +31,7 @@ final class OpenSweeps {
 
   private final Map<Long, Open> sweeps = new LinkedHashMap<>();
 
-  OpenSweeps(KeyValueReader rows) {
+  CondemnedSets(KeyValueReader rows) {
     try (KeyValueReader.Scan scan = rows.scan(Keys.of(KIND), Keys.after(KIND))) {
       while (scan.next()) {
         change(CODEC.decode(scan.value())).writtenTids.add(Keys.number(scan.key(), 0));
