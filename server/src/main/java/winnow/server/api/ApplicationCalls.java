@@ -52,7 +52,7 @@ final class ApplicationCalls {
     return lanes
         .run(Database::status)
         .thenCompose(
-            status -> bulk.convert(status.nodes().size() * 1024L, () -> StatusReport.of(status)));
+            status -> bulk.convert(status.nodes().size() * 1024L, () -> StatusReplies.of(status)));
   }
 
   /** The wire's numbers are unsigned, and the database's are not. */

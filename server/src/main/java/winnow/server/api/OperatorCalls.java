@@ -81,7 +81,7 @@ final class OperatorCalls {
 
   private static ListHoldsReply holds(Database database) {
     return ListHoldsReply.newBuilder()
-        .addAllHolds(StatusReport.of(database.status()).getHoldsList())
+        .addAllHolds(StatusReplies.of(database.status()).getHoldsList())
         .build();
   }
 

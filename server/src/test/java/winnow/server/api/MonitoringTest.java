@@ -65,7 +65,7 @@ class MonitoringTest {
       List<Status.Hold> holds,
       List<Status.Sweep> sweeps) {
     StatusReply status =
-        StatusReport.of(ScriptedDatabase.status(lagMs, healthy, pause, holds, sweeps));
+        StatusReplies.of(ScriptedDatabase.status(lagMs, healthy, pause, holds, sweeps));
     return status.getPromiseKept() + " " + status.getSummary();
   }
 }

@@ -4,13 +4,13 @@ import winnow.model.message.Status;
 import winnow.v1.StatusReply;
 
 /** The ledger's status as the API gives it, with a verdict on the 10-minute promise. */
-final class StatusReport {
+final class StatusReplies {
   private static final long PROMISE_MS = 600_000;
 
   /** A lag that is worth a warning, long before it breaks the promise. */
   private static final long WORRYING_MS = 60_000;
 
-  private StatusReport() {}
+  private StatusReplies() {}
 
   static StatusReply of(Status status) {
     StatusReply.Builder reply =
