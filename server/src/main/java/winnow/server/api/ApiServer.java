@@ -52,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
     WebPage.serveOn(builder);
     builder.service(Pipes.PATH, new Pipes(application, tokens, budget, metrics));
-    builder.serviceUnder("/", new Calls(calls, tokens, budget, bulk, metrics));
+    builder.serviceUnder("/", new CallService(calls, tokens, budget, bulk, metrics));
     ApiServer api = new ApiServer(builder.build(), bulk);
     try {
       api.server.start().join();

@@ -26,7 +26,7 @@ final class ErrorPages implements ServerErrorHandler {
               Rejection.unavailable("the connection was lost");
           case Throwable other -> Rejection.of(other);
         };
-    return Calls.encodingOf(context.request().headers()).refuse(rejection);
+    return CallService.encodingOf(context.request().headers()).refuse(rejection);
   }
 
   @Override

@@ -40,7 +40,7 @@ record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics
     } catch (Rejection rejection) {
       request.subscribe();
       metrics.refused(rejection.failure().getError());
-      return Calls.encodingOf(request.headers()).refuse(rejection);
+      return CallService.encodingOf(request.headers()).refuse(rejection);
     }
   }
 

@@ -1,6 +1,6 @@
 /**
  * A gateway's public port. {@link ApiServer} assembles it. Every call, in gRPC or JSON, goes
- * through {@link Calls} to {@link ApplicationCalls} or {@link OperatorCalls}, which translate it
- * for the database.
+ * through {@link CallService} to {@link ApplicationCalls} or {@link OperatorCalls}, which translate
+ * it for the database.
  */
 package winnow.server.api;

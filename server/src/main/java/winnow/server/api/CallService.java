@@ -20,7 +20,7 @@ import winnow.v1.Failure;
  * The one way that every call takes, in either encoding: authenticate, admit, receive, decode,
  * answer, encode. It also answers paths that nothing else serves.
  */
-final class Calls implements HttpService {
+final class CallService implements HttpService {
   private static final Encoding JSON = new JsonEncoding();
   private static final Encoding GRPC = new GrpcEncoding();
 
@@ -30,7 +30,7 @@ final class Calls implements HttpService {
   private final Bulk bulk;
   private final Metrics metrics;
 
-  Calls(List<Call> calls, Tokens tokens, Budget budget, Bulk bulk, Metrics metrics) {
+  CallService(List<Call> calls, Tokens tokens, Budget budget, Bulk bulk, Metrics metrics) {
     for (Call call : calls) {
       byPath.put(call.jsonPath(), call);
       byPath.put(call.grpcPath(), call);
