@@ -2,7 +2,7 @@ package winnow.collector;
 
 import winnow.collector.analyser.Share;
 import winnow.collector.explain.ExplainService;
-import winnow.collector.explain.History;
+import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
@@ -29,7 +29,7 @@ final class IndexPartition implements PartitionState<Share> {
   IndexPartition(Replica replica, Limits limits) {
     this.replica = replica;
     witness = new Witness(replica);
-    History history = new History(replica);
+    ReclaimHistory history = new ReclaimHistory(replica);
     index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
     Stamps stamps = new Stamps();

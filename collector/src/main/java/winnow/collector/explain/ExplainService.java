@@ -19,15 +19,15 @@ public final class ExplainService {
 
   private final Replica replica;
   private final Index index;
-  private final History history;
+  private final ReclaimHistory history;
 
-  private ExplainService(Replica replica, Index index, History history) {
+  private ExplainService(Replica replica, Index index, ReclaimHistory history) {
     this.replica = replica;
     this.index = index;
     this.history = history;
   }
 
-  public static void serve(Replica replica, Index index, History history) {
+  public static void serve(Replica replica, Index index, ReclaimHistory history) {
     ExplainService service = new ExplainService(replica, index, history);
     Network network = replica.network();
     int partition = replica.partition();

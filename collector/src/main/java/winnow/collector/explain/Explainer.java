@@ -13,7 +13,8 @@ final class Explainer {
 
   private Explainer() {}
 
-  static Explanation explain(Replica replica, History history, ExplainCalls.Explain question) {
+  static Explanation explain(
+      Replica replica, ReclaimHistory history, ExplainCalls.Explain question) {
     long id = question.id();
     replica.awaitPosition(question.need());
     long deadlineMs = replica.loop().millis() + PATIENCE_MS;

@@ -16,7 +16,7 @@ import winnow.replica.Replica;
  * each run of consecutive ids keeps the referrer that it hung from, and the way up can be walked
  * later. Tops have a ring of their own, so that a huge subtree does not push out its own top.
  */
-public final class History implements Index.Departures {
+public final class ReclaimHistory implements Index.Departures {
   private static final long RING_BYTES = 512 << 10;
 
   private record Reclaim(long tid, IdSet ids) {}
@@ -31,7 +31,7 @@ public final class History implements Index.Departures {
   private final Ring<Runs> branches;
   private final List<Run> noted = new ArrayList<>();
 
-  public History(Replica replica) {
+  public ReclaimHistory(Replica replica) {
     reclaims = new Ring<>(replica, 'h', Reclaim.class, RING_BYTES);
     tops = new Ring<>(replica, 'i', Runs.class, RING_BYTES);
     branches = new Ring<>(replica, 'j', Runs.class, RING_BYTES);
