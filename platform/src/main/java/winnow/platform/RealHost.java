@@ -54,7 +54,9 @@ public final class RealHost implements Host, AutoCloseable {
     this.lanes = lanes;
     this.onFatal = onFatal;
     blocking = Executors.newCachedThreadPool(pool("blocking-"));
-    transport = new Transport(network, lanes, pool("socket-"), blocking, counters);
+    // Few busy threads are woken less often, and pack more into each write, than many idle ones.
+    int socketThreads = Math.ceilDiv(lanes, network.identity().isPresent() ? 2 : 4);
+    transport = new Transport(network, socketThreads, pool("socket-"), blocking, counters);
   }
 
   /** A host for a tool that calls a cluster's nodes. It listens on nothing and has no disk. */
