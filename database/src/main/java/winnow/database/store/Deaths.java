@@ -16,7 +16,7 @@ import winnow.replica.Replica;
  */
 final class Deaths {
   private static final long LEAST_WAIT_MS = 2_000;
-  private static final long LONGEST_WAIT_MS = 20_000;
+  private static final long LONGEST_WAIT_MS = 15_000;
 
   /**
    * These bound the memory. Beyond either all are due at once, and newer deaths stay in the rows.

@@ -39,6 +39,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   final PartitionState<StoreKind.Writes> store;
   boolean pinned;
   boolean stalled;
+  boolean savesHeld;
   long memoryAsked;
 
   private final Host host;
@@ -99,6 +100,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   private void save() {
+    if (savesHeld) {
+      return;
+    }
     Runnable first = store.flush();
     put(POSITION, ByteBuffer.allocate(4).putInt(position).array());
     List<KeyValues.Change> changes = unsaved;

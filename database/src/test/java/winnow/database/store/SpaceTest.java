@@ -138,6 +138,31 @@ class SpaceTest {
   }
 
   @Test
+  void nothingMovesForADeathThatACrashCouldUndo() {
+    stores.fill(100, 1_000);
+    stores.replica().savesHeld = true;
+
+    log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    stores.settle();
+
+    assertThat(stores.counter("store_purged_objects")).isEqualTo(50);
+    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+  }
+
+  @Test
+  void thePageThatIsStillBeingFilledStaysWhereItIs() {
+    stores.fill(100, 1_000);
+    log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    stores.settle();
+
+    log.write(100, stores.body(1_000)).commit();
+    stores.passWindow();
+
+    assertThat(stores.counter("store_rewritten_bytes")).isBetween(40_000L, 50_000L);
+    stores.assertReadsAllBelow(101);
+  }
+
+  @Test
   void aSlowReadFinishesBeforeItsBodyIsPunched() {
     stores.fill(1, 1 << 20);
     stores.world.run(stores.replica().loop(), stores.replica()::awaitSaved);
