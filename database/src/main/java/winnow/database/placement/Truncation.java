@@ -14,7 +14,7 @@ import winnow.model.message.Heartbeat;
 public final class Truncation {
   private static final int SAFE_COPIES = 2;
 
-  /** How long the log waits for a node that is down. */
+  /** How long the log waits for a node that is down, and how much of it is kept for one. */
   private static final long PATIENCE_MS = 60_000;
 
   /** How far a copy that is up, or being made, may hold the log back. */
@@ -52,8 +52,12 @@ public final class Truncation {
       for (Topology.Node copy : copies) {
         Heartbeat.Progress progress = roster.progress(copy.member().name(), partition);
         long needs = progress == null ? last : progress.durable();
+        // When all are down, the cut would gain a second or two by leaving the slowest behind.
+        boolean awaited =
+            roster.silentMs(copy.member().name()) < PATIENCE_MS
+                || (progress != null && safe - needs < PATIENCE_MS * 1_000);
         if (!shortOfSpace
-            && roster.silentMs(copy.member().name()) < PATIENCE_MS
+            && awaited
             && needs >= last
             && (needs == 0 || safe - needs < MAX_PIN_MICROS)) {
           cut = Math.min(cut, needs);

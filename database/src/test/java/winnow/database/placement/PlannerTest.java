@@ -116,6 +116,19 @@ class PlannerTest {
     assertThat(cut()).isEqualTo(200_000_000L);
   }
 
+  @Test
+  void whenEveryCopyIsDownTheLogIsKeptForTheSlowestToo() {
+    start(0, 8);
+    running.keySet().forEach(name -> durable.put(name, 100_000_000L));
+    durable.put("store-0", 99_000_000L);
+    settle();
+
+    running.clear();
+    world.runFor(120_000);
+
+    assertThat(cut()).isEqualTo(99_000_000L);
+  }
+
   private long cut() {
     LedgerRecord.Cut cut = Truncation.next(new LedgerRecord.Cut(0, 0), topology, roster, false);
     assertThat(cut.index()).as("no collector has reported").isZero();
