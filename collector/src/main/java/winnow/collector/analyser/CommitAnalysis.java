@@ -84,8 +84,14 @@ final class CommitAnalysis {
    * those that nothing refers to, and last those in cycles.
    */
   private void findParents(List<Touched> written) {
-    descend(written.stream().filter(object -> object.kind == Use.Kind.WRITTEN).toList());
-    written.stream().filter(object -> object.gained.isEmpty()).forEach(this::makeTopIfUnvisited);
+    ArrayDeque<Touched> older = new ArrayDeque<>(written);
+    older.removeIf(object -> object.unvisited);
+    descend(older);
+    for (Touched object : written) {
+      if (object.gained.isEmpty()) {
+        makeTopIfUnvisited(object);
+      }
+    }
     written.forEach(this::makeTopIfUnvisited);
   }
 
@@ -93,12 +99,11 @@ final class CommitAnalysis {
     if (top.unvisited) {
       top.unvisited = false;
       top.kind = Use.Kind.CREATED_ADRIFT;
-      descend(List.of(top));
+      descend(new ArrayDeque<>(List.of(top)));
     }
   }
 
-  private void descend(List<Touched> from) {
-    ArrayDeque<Touched> front = new ArrayDeque<>(from);
+  private void descend(ArrayDeque<Touched> front) {
     while (!front.isEmpty()) {
       Touched parent = front.remove();
       for (long id : parent.referents.added()) {

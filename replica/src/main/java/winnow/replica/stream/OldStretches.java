@@ -20,6 +20,7 @@ final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final long KEEP_MS = 5_000;
+  private static final int SPLITTING_THREADS = 4;
 
   private final Loop loop;
   private final History history;
@@ -60,7 +61,8 @@ final class OldStretches {
   }
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
-    Promise<Optional<List<SplitBatch>>> stretch = loop.offload(() -> read(position));
+    Promise<Optional<List<SplitBatch>>> stretch =
+        loop.fork(() -> loop.offload(() -> read(position)).await().map(this::splitAll));
     stretches.put(position, stretch);
     loop.after(KEEP_MS, () -> stretches.remove(position));
     if (stretches.size() > STRETCHES_KEPT) {
@@ -69,12 +71,12 @@ final class OldStretches {
     return stretch;
   }
 
-  private Optional<List<SplitBatch>> read(long position) {
+  private Optional<List<Batch>> read(long position) {
     List<Batch> batches = history.after(position, bodies, STRETCH_BYTES);
     if (batches == null) {
       return Optional.empty();
     }
-    List<SplitBatch> stretch = new ArrayList<>();
+    List<Batch> stretch = new ArrayList<>();
     for (Batch batch : batches) {
       long reached = stretch.isEmpty() ? position : stretch.getLast().last();
       if (batch.previous() > reached) {
@@ -82,10 +84,26 @@ final class OldStretches {
             "the log on disk has a gap from " + reached + " to " + batch.previous());
       }
       if (!batch.entries().isEmpty()) {
-        stretch.add(splitter.apply(batch));
-        stretch.getLast().split();
+        stretch.add(batch);
       }
     }
     return Optional.of(stretch);
+  }
+
+  /** In a fiber. Splitting takes three times as long as reading, and every puller waits for it. */
+  private List<SplitBatch> splitAll(List<Batch> batches) {
+    List<Promise<List<SplitBatch>>> parts = new ArrayList<>();
+    int each = Math.ceilDiv(batches.size(), SPLITTING_THREADS);
+    for (int from = 0; from < batches.size(); from += each) {
+      List<Batch> part = batches.subList(from, Math.min(from + each, batches.size()));
+      parts.add(loop.offload(() -> part.stream().map(this::split).toList()));
+    }
+    return Promise.awaitAll(parts).stream().flatMap(List::stream).toList();
+  }
+
+  private SplitBatch split(Batch batch) {
+    SplitBatch split = splitter.apply(batch);
+    split.split();
+    return split;
   }
 }
