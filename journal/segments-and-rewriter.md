@@ -1,5 +1,7 @@
 # Punch first, then move only what holds a page
 
+This was the first design. [Region maps](region-maps.md) replaced its rewriter; its last commit is `04a2c91`.
+
 ## The problem
 
 90% of dead bytes should be back within a minute, though the dead lie among the living. Trials made before the build ruled out
