@@ -103,6 +103,5 @@ A worth of 16 is as good under load and a little cheaper, but gives up sparse ga
 
 With one rule removed at a time, of `RandomHistoryTest`'s 24 seeds: punching before the map is saved fails 24; no fsync of moved
 bytes, 24; moving into pages in use, 24; no search for a cut-short visit's leavings, 23; no fsync after a punch, 2. Punching under a
-read, and moving the page that is still being filled, pass them all and have stories in `SpaceTest`. No test catches moving for a
-death that is not saved. That needs a crash within a save of the move, and would leak some pages until the region's next restart
-with work in it; it could not lose a byte.
+read, moving the page that is still being filled, and moving for a death that is not saved pass them all, so each has a story in
+`SpaceTest`.

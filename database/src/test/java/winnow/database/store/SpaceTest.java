@@ -139,14 +139,21 @@ class SpaceTest {
 
   @Test
   void nothingMovesForADeathThatACrashCouldUndo() {
-    stores.fill(100, 1_000);
-    stores.replica().savesHeld = true;
-
-    log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    stores.fill(200, 1_024);
+    stores.replica().pinned = true;
+    log.reclaim(LongStream.range(0, 100));
     stores.settle();
 
-    assertThat(stores.counter("store_purged_objects")).isEqualTo(50);
+    stores.replica().savesHeld = true;
+    log.reclaim(LongStream.range(100, 200).filter(id -> id % 2 == 0));
+    stores.world.runUntil(() -> stores.counter("store_purged_objects") == 150);
+    stores.replica().pinned = false;
+    stores.settle();
     assertThat(stores.counter("store_rewritten_bytes")).isZero();
+
+    stores.replica().savesHeld = false;
+    stores.settle();
+    assertThat(stores.counter("store_rewritten_bytes")).isEqualTo(50 * 1_024);
   }
 
   @Test
