@@ -111,7 +111,7 @@ public final class NodeProcess {
             new Member(node.name(), node.role(), node.address().toString(), node.rack()),
             node.ledgers().stream().map(Address::toString).toList());
     switch (node.role()) {
-      case LEDGER -> startLedger(host, peers, identity);
+      case LEDGER -> startLedger(host, peers);
       case RELAY -> Roles.startRelay(host, peers);
       case STORE -> Roles.startStore(host, peers);
       case COLLECTOR -> Roles.startCollector(host, peers);
@@ -119,19 +119,17 @@ public final class NodeProcess {
     }
   }
 
-  private void startLedger(Host host, Peers peers, Optional<Identity> identity) {
+  private void startLedger(Host host, Peers peers) {
+    // Raft has no handshake of its own, so it needs TLS even on loopback.
+    Identity identity = secret.identity(List.of(node.address().host()));
     RatisConsensus.Settings raft =
         new RatisConsensus.Settings(
             node.dir().resolve("raft"),
             secret.clusterId(),
             peers.self().address(),
             peers.ledgers(),
-            identity
-                .map(
-                    own ->
-                        new RatisConsensus.Tls(
-                            own.keys().getKeyManagers()[0], own.trust().getTrustManagers()[0]))
-                .orElse(null));
+            new RatisConsensus.Tls(
+                identity.keys().getKeyManagers()[0], identity.trust().getTrustManagers()[0]));
     Roles.startLedger(
         host,
         peers,
