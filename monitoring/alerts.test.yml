@@ -47,6 +47,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowDiskFilling",node="filling"}', value: 1 }
 
+  - name: damaged and lost bodies alert
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x4 }
+      - { series: 'winnow_node_figure{node="s",name="store_damaged_reads"}', values: 0 0 3 3 3 }
+      - { series: 'winnow_node_figure{node="s",name="store_lost_bodies"}', values: 0 0 0 1 1 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="WinnowBodiesDamaged"}', value: 1 }
+          - { labels: '{alertname="WinnowBodiesLost"}', value: 1 }
+
   - name: silence is an alarm
     interval: 1m
     input_series: []

@@ -38,6 +38,18 @@ groups:
         annotations:
           summary: A ledger member, or a copy of a partition, is down or behind.
 
+      - alert: WinnowBodiesDamaged
+        expr: max by (node) (delta(winnow_node_figure{name="store_damaged_reads"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A body on {{ $labels.node }} failed its checksum. Check that disk."
+
+      - alert: WinnowBodiesLost
+        expr: max(winnow_node_figure{name="store_lost_bodies"}) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A body is damaged in every copy. The stores' logs name the object.
+
       - alert: WinnowNodeDown
         expr: min by (node) (winnow_node_up) == 0
         for: 2m
