@@ -20,11 +20,11 @@ final class ImportCommand extends TransferCommand {
     if (checkOnly) {
       say(
           "The file is sound, and holds %,d objects."
-              .formatted(ImportFile.check(file, this).objects()));
+              .formatted(ImportFile.check(file, progress()).objects()));
       return;
     }
     Visit cluster = visit();
-    ImportFile checked = ImportFile.check(file, this);
+    ImportFile checked = ImportFile.check(file, progress());
     checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
     say(

@@ -52,6 +52,7 @@ import winnow.server.node.Durations;
       ForceRecoveryCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      SalvageCommand.class,
       CredentialsCommand.class,
       BenchCommand.class,
       ChaosCommand.class,

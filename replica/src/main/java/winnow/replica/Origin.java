@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.stream.Stream;
 import winnow.model.Topology;
 import winnow.runtime.Disk;
 
@@ -10,15 +11,20 @@ import winnow.runtime.Disk;
  * database. A node that obeyed it would answer from an empty partition, and delete its own as
  * outdated. So it stops instead, with its data as it was.
  */
-final class Origin {
+public final class Origin {
   private static final String FOLDER = "founded";
 
   private Origin() {}
 
   /** Blocks. Marks a new disk as this database's, and throws if the disk is another's. */
   static void claim(Disk disk, Topology topology) {
-    disk.list(FOLDER).forEach(name -> require(Long.parseLong(name), topology));
+    founded(disk).forEach(founded -> require(founded, topology));
     disk.openFile(FOLDER + "/" + topology.founded()).close();
+  }
+
+  /** Blocks. The TID at which the disk's database was founded, unless the disk is new. */
+  public static Stream<Long> founded(Disk disk) {
+    return disk.list(FOLDER).stream().map(Long::valueOf);
   }
 
   static void require(long founded, Topology topology) {
@@ -26,7 +32,7 @@ final class Origin {
       throw new IllegalStateException(
           ("this node belongs to the database founded at TID %d, and the ledger has one founded at"
                   + " %d: its members were all started with empty folders. Stop them and put their"
-                  + " own folders back, or restore a backup into a new cluster")
+                  + " own folders back, or move the stores' data to a new cluster with 'winnow salvage'")
               .formatted(founded, topology.founded()));
     }
   }

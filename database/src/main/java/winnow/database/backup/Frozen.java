@@ -2,6 +2,7 @@ package winnow.database.backup;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -44,9 +45,15 @@ public record Frozen(long tid, long nextId) {
 
   /** Likewise for its reclaimed ids. */
   public void readReclaimed(Calls calls, int partition, Consumer<IdSet> receiver) {
+    inBatches(
+        from -> calls.askAnyCopy(new BulkCalls.GetReclaimed(partition, tid, from)).ids(), receiver);
+  }
+
+  /** Pages through a source that gives whole blocks from an id on, and none at the end. */
+  static void inBatches(LongFunction<IdSet> source, Consumer<IdSet> receiver) {
     long[] from = {0};
     while (true) {
-      IdSet ids = calls.askAnyCopy(new BulkCalls.GetReclaimed(partition, tid, from[0])).ids();
+      IdSet ids = source.apply(from[0]);
       if (ids.isEmpty()) {
         return;
       }

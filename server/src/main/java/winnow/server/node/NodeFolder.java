@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
@@ -25,7 +26,23 @@ public final class NodeFolder implements AutoCloseable {
 
   /** Locks the folder, and labels it if it is new. */
   static NodeFolder claim(NodeSettings node, String clusterId) {
-    Path dir = node.dir();
+    NodeFolder folder = lock(node.dir());
+    if (!check(node, clusterId)) {
+      JsonFiles.write(
+          node.dir().resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
+    }
+    return folder;
+  }
+
+  /** Locks a store's folder for a tool that reads it. */
+  public static NodeFolder claimStoppedStore(Path dir) {
+    if (!Files.exists(dir.resolve(LABEL)) || !label(dir).role.equals(Role.STORE.word())) {
+      throw new SetupFailure(dir + " is not a store's folder: its " + LABEL + " would say so.");
+    }
+    return lock(dir);
+  }
+
+  private static NodeFolder lock(Path dir) {
     try {
       Folders.create(dir);
       FileChannel lock =
@@ -35,10 +52,6 @@ public final class NodeFolder implements AutoCloseable {
         lock.close();
         throw new SetupFailure(
             "the folder " + dir + " is in use by a running node. Stop that first.");
-      }
-      if (!check(node, clusterId)) {
-        JsonFiles.write(
-            dir.resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
       }
       return new NodeFolder(lock);
     } catch (IOException e) {
@@ -55,13 +68,7 @@ public final class NodeFolder implements AutoCloseable {
       }
       return false;
     }
-    Label label = JsonFiles.read(dir.resolve(LABEL), Label.class);
-    if (label.format != FORMAT) {
-      throw refusal(
-          dir,
-          "has format " + label.format + ", and this version reads only format " + FORMAT,
-          "Run the version that wrote it");
-    }
+    Label label = label(dir);
     if (!clusterId.equals(label.clusterId)) {
       throw refusal(
           dir,
@@ -81,6 +88,17 @@ public final class NodeFolder implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private static Label label(Path dir) {
+    Label label = JsonFiles.read(dir.resolve(LABEL), Label.class);
+    if (label.format != FORMAT) {
+      throw refusal(
+          dir,
+          "has format " + label.format + ", and this version reads only format " + FORMAT,
+          "Run the version that wrote it");
+    }
+    return label;
   }
 
   private static SetupFailure refusal(Path dir, String problem, String remedy) {

@@ -1,0 +1,45 @@
+package winnow.cli;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import winnow.server.backup.Salvage;
+
+@Command(
+    name = "salvage",
+    description = "Writes an export from stopped stores' folders, when the ledger is lost.")
+final class SalvageCommand implements Runnable {
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin ExportTarget target = new ExportTarget();
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FOLDER",
+      description = "Each store's own folder.")
+  List<Path> stores = new ArrayList<>();
+
+  @Override
+  public void run() {
+    PrintWriter err = spec.commandLine().getErr();
+    Salvage.Result result =
+        Salvage.write(
+            stores,
+            target.file,
+            target.binary(),
+            new ProgressNotes(err),
+            damage -> err.println("A copy is passed over: " + damage));
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "Salvaged the %,d objects that the root reached at TID %d.%n"
+            + "Later commits are NOT in the file; the furthest store had got %,d ms further.%n",
+        result.objects(), result.tid(), (result.newestTid() - result.tid()) / 1000);
+    out.flush();
+  }
+}

@@ -1,0 +1,50 @@
+package winnow.server.backup;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.database.backup.Remains;
+import winnow.database.backup.TransferFailure;
+import winnow.platform.disk.FolderDisk;
+import winnow.runtime.Disk;
+import winnow.server.node.NodeFolder;
+
+/** Writes an export from the folders of stopped stores, for a database whose ledger is lost. */
+public final class Salvage {
+  private static final long TABLES_BYTES = 64 << 20;
+
+  /** Commits after {@code tid} are left out; some store had reached {@code newestTid}. */
+  public record Result(long tid, long newestTid, long objects) {}
+
+  private Salvage() {}
+
+  public static Result write(
+      List<Path> stores, Path path, boolean binary, Progress progress, Consumer<String> warnings) {
+    try (Closer opened = Closer.create()) {
+      List<Disk> disks = new ArrayList<>();
+      for (Path store : stores) {
+        opened.register(NodeFolder.claimStoppedStore(store)::close);
+        FolderDisk disk =
+            new FolderDisk(store, TABLES_BYTES, Thread.ofPlatform().daemon().factory());
+        opened.register(disk::close);
+        disks.add(disk);
+      }
+      Remains remains =
+          new Remains(disks, damage -> warnings.accept(String.valueOf(damage.getMessage())));
+      return ExportFile.write(path, binary, progress, file -> fill(file, remains));
+    } catch (IOException e) {
+      throw new TransferFailure("cannot close a store's folder: " + e);
+    }
+  }
+
+  private static Result fill(ExportFile file, Remains remains) {
+    // Only the ledger knew the next id. An import goes on above the ids in the file.
+    file.start(remains.tid(), 0);
+    remains.readObjects(file::addObjects);
+    remains.readReclaimed(file::addReclaimed);
+    return new Result(remains.tid(), remains.newestTid(), file.objects());
+  }
+}

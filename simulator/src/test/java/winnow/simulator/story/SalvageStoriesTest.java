@@ -1,0 +1,107 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import winnow.database.backup.Remains;
+import winnow.model.IdSet;
+import winnow.model.message.Order;
+import winnow.simulator.oracle.Life;
+import winnow.world.MemoryDisk;
+
+/** The ledger is gone, and the stores' disks are read as they were left. */
+class SalvageStoriesTest {
+  private static final long UNTIL_SAVED_MS = 15_000;
+
+  private final Story story = new Story();
+  private final long[] folder = story.folder(12, 3_000);
+
+  @Test
+  void partitionsThatStoppedAtDifferentTimesGiveOneSnapshot() {
+    long dead = story.child(Story.ROOT);
+    story.unlink(Story.ROOT, dead);
+    story.settle();
+    story.order(new Order.SetGrace(600_000));
+    Map<Long, String> before = presentOnceSaved();
+    MemoryDisk early = stop("store-1");
+    for (long document : folder) {
+      story.child(document);
+    }
+    assertThat(presentOnceSaved()).isNotEqualTo(before);
+    MemoryDisk late = stop("store-2");
+    late.delete("partitions/2");
+
+    Remains remains = remains(early, late);
+
+    assertThat(objects(remains)).isEqualTo(before);
+    assertThat(remains.newestTid()).isGreaterThan(story.oracle.lastCommit());
+    IdSet reclaimed = new IdSet();
+    remains.readReclaimed(reclaimed::addAll);
+    assertThat(reclaimed).isEqualTo(IdSet.of(dead));
+  }
+
+  @Test
+  void aDamagedBodyIsTakenFromAnotherCopyAndNeverPassedOn() {
+    Map<Long, String> present = presentOnceSaved();
+    MemoryDisk damaged = stop("store-1");
+    damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
+
+    assertThatThrownBy(() -> objects(remains(damaged))).hasMessageContaining("checksum");
+
+    assertThat(objects(remains(damaged, stop("store-2")))).isEqualTo(present);
+  }
+
+  @Test
+  void aPartitionThatIsMissingOrAWindowBehindIsRefused() {
+    presentOnceSaved();
+    MemoryDisk early = stop("store-1");
+    story.runUntilFloorPasses(story.link(folder[1], folder[2]));
+    story.folder(12, 100);
+    presentOnceSaved();
+    MemoryDisk late = stop("store-2");
+    late.delete("partitions/2");
+
+    assertThatThrownBy(() -> remains(late)).hasMessageContaining("copy of partition 2");
+
+    early.delete("partitions/1");
+    assertThatThrownBy(() -> remains(early, late)).hasMessageContaining("no snapshot in common");
+  }
+
+  private Map<Long, String> presentOnceSaved() {
+    story.world.runFor(UNTIL_SAVED_MS);
+    Map<Long, String> present = new TreeMap<>();
+    for (Life life : story.oracle.graph().present()) {
+      present.put(life.id(), life.newest().refs() + Arrays.toString(life.newest().body()));
+    }
+    return present;
+  }
+
+  private MemoryDisk stop(String store) {
+    story.fleet.node(store).retire();
+    return story.fleet.node(store).machine().disk();
+  }
+
+  private static Remains remains(MemoryDisk... stores) {
+    // Closes whatever an earlier attempt left open.
+    Stream.of(stores).forEach(disk -> disk.rollBack(disk.backUp()));
+    return new Remains(List.of(stores), damage -> fail(damage));
+  }
+
+  private static Map<Long, String> objects(Remains remains) {
+    Map<Long, String> found = new TreeMap<>();
+    remains.readObjects(
+        items ->
+            items.forEach(
+                item ->
+                    found.put(
+                        item.id(), Arrays.toString(item.refs()) + Arrays.toString(item.body()))));
+    return found;
+  }
+}
