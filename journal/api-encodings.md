@@ -13,7 +13,7 @@ Armeria's gRPC service buffers and parses a message before our code sees it. Two
 - An empty `Write` is 2 bytes on the wire and about 50 in memory, so 48 MiB of them would take over 1 GB. They must be counted
   before they are built. For the same reason references are `fixed64`: a one-byte varint grows eightfold when parsed.
 
-Every call is unary, so the framing is a prefix and a trailer. Both encodings then share one path, `Calls`. The cost is no
+Every call is unary, so the framing is a prefix and a trailer. Both encodings then share one path, `CallService`. The cost is no
 compression and no streaming. The stock Java and Python libraries are the tests of conformance.
 
 ## JSON: protobuf's `JsonFormat`, or a reader on Jackson's tokens
