@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
@@ -18,9 +17,7 @@ public final class Analyser {
 
   public static void split(LogRecord record, int partitions, ReplicaKind.Shares<Share> shares) {
     switch (record) {
-      case Commit commit ->
-          byPartition(CommitAnalysis.of(commit), Use::id, partitions)
-              .forEach((partition, uses) -> shares.add(partition, new Share.Uses(uses)));
+      case Commit commit -> CommitAnalysis.split(commit, partitions, shares);
       case CollectorRecord.Suspect suspect ->
           suspect
               .ids()
@@ -35,8 +32,11 @@ public final class Analyser {
 
   private static void splitRelease(
       CollectorRecord.Release release, int partitions, ReplicaKind.Shares<Share> shares) {
-    Map<Integer, List<CollectorRecord.Released>> references =
-        byPartition(release.references(), CollectorRecord.Released::survivor, partitions);
+    Map<Integer, List<CollectorRecord.Released>> references = new TreeMap<>();
+    for (CollectorRecord.Released released : release.references()) {
+      int partition = Ids.partition(released.survivor(), partitions);
+      references.computeIfAbsent(partition, _ -> new ArrayList<>()).add(released);
+    }
     Map<Integer, IdSet> purged = IdSet.of(release.purged()).byPartition(partitions);
     purged.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));
     references.forEach(
@@ -44,15 +44,5 @@ public final class Analyser {
           long[] batches = purged.getOrDefault(partition, new IdSet()).toArray();
           shares.add(partition, new Share.Releases(released, batches));
         });
-  }
-
-  private static <T> Map<Integer, List<T>> byPartition(
-      List<T> items, ToLongFunction<T> id, int partitions) {
-    Map<Integer, List<T>> groups = new TreeMap<>();
-    for (T item : items) {
-      int partition = Ids.partition(id.applyAsLong(item), partitions);
-      groups.computeIfAbsent(partition, _ -> new ArrayList<>()).add(item);
-    }
-    return groups;
   }
 }
