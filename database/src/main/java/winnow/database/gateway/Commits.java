@@ -32,7 +32,7 @@ final class Commits {
   }
 
   long commit(Api.Transaction transaction) {
-    Limits.checkCommit(transaction);
+    RequestChecks.checkCommit(transaction);
     RequestKey key = keyOf(transaction);
     long deadline = loop.millis() + GIVE_UP_MS;
     Newest fresh = null;

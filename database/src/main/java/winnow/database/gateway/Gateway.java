@@ -37,7 +37,7 @@ public final class Gateway implements Database {
 
   @Override
   public long allocate(long count) {
-    Limits.checkAllocation(count);
+    RequestChecks.checkAllocation(count);
     return refusing(() -> cluster.askLedger(new CommitCalls.Allocate(count)).first());
   }
 
@@ -53,7 +53,7 @@ public final class Gateway implements Database {
 
   @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
-    Limits.checkReferrers(id, from, limit);
+    RequestChecks.checkReferrers(id, from, limit);
     return refusing(() -> collectors.referrers(id, from, (int) limit));
   }
 

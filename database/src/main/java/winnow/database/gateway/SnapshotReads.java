@@ -29,7 +29,7 @@ final class SnapshotReads {
   }
 
   Api.Snapshot read(long[] ids, long at) {
-    Limits.checkRead(ids, at);
+    RequestChecks.checkRead(ids, at);
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
     if (at > newest.position()) {

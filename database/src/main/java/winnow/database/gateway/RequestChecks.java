@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import winnow.model.log.Write;
 
 /** The checks on a request that need no state. */
-final class Limits {
-  private Limits() {}
+final class RequestChecks {
+  private RequestChecks() {}
 
   static void checkAllocation(long count) {
     if (count < 1) {
