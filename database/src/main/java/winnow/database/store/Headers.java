@@ -20,6 +20,7 @@ final class Headers {
 
   private static final int MISSES_IN_ORDER = 6;
   private static final int MAX_STEP_PAGES = 8;
+  private static final int DENSE_IDS = 128;
 
   private final Rows rows;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
@@ -52,6 +53,19 @@ final class Headers {
     Header previous = get(id) == null ? null : set(id, null);
     dropWideRefs(previous);
     return previous;
+  }
+
+  /**
+   * For a caller that goes through ascending ids: if they are dense from this one on, fetches their
+   * pages by one scan. Its misses would not look in order, with other callers' between them.
+   */
+  void expect(long[] ids, int next) {
+    long number = HeaderPage.numberOf(ids[next]);
+    if (!isCached(number)
+        && next + DENSE_IDS < ids.length
+        && HeaderPage.numberOf(ids[next + DENSE_IDS]) < number + READ_AHEAD_PAGES) {
+      readAhead(number);
+    }
   }
 
   void flush() {
@@ -88,8 +102,12 @@ final class Headers {
     if (missesInOrder < MISSES_IN_ORDER) {
       admit(HeaderPage.read(rows, number));
       lastFetched = number;
-      return;
+    } else {
+      readAhead(number);
     }
+  }
+
+  private void readAhead(long number) {
     // These pages have distinct slots, so none is written back after it was scanned.
     int count = (int) Math.min(READ_AHEAD_PAGES, CACHED_PAGES - number % CACHED_PAGES);
     for (HeaderPage page : HeaderPage.read(rows, number, count)) {

@@ -70,6 +70,7 @@ final class Purge {
     Ranges.Builder bodies = new Ranges.Builder();
     int removed = 0;
     do {
+      contents.headers().expect(ids, next);
       long page = HeaderPage.numberOf(ids[next]);
       for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
         Header header = contents.headers().remove(ids[next]);

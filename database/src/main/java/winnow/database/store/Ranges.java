@@ -15,7 +15,9 @@ record Ranges(long[] bounds) {
     private final LongArrayList ends = new LongArrayList();
 
     Builder add(long start, long end) {
-      if (start < end) {
+      if (!ends.isEmpty() && ends.topLong() == start) {
+        ends.set(ends.size() - 1, end);
+      } else if (start < end) {
         starts.add(start);
         ends.add(end);
       }
