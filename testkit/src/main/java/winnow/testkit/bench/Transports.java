@@ -1,7 +1,9 @@
 package winnow.testkit.bench;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -49,22 +51,25 @@ final class Transports {
             .directCallbacks()
             .connect()) {
       var grpc = new Session(first, session.bodies(), session.window());
-      for (Transport transport :
+      List<Transport> transports =
           List.of(
               new Transport("gRPC", grpc::read, first::commit),
-              new Transport("JSON", json::read, json::commit))) {
-        for (int count : new int[] {1, LARGE}) {
-          IntFunction<List<Known>> own = caller -> albums.get(caller).items().subList(0, count);
-          time(
-              bench,
+              new Transport("JSON", json::read, json::commit));
+      Map<String, IntConsumer> calls = new LinkedHashMap<>();
+      for (int count : new int[] {1, LARGE}) {
+        IntFunction<List<Known>> own = caller -> albums.get(caller).items().subList(0, count);
+        for (Transport transport : transports) {
+          calls.put(
               transport.name() + " read of " + count,
               caller -> read(session, transport, own.apply(caller)));
-          time(
-              bench,
+          calls.put(
               transport.name() + " commit of " + count,
               caller -> commit(session, transport, own.apply(caller)));
         }
       }
+      // Most code serves both, so whichever went first would pay for compiling it.
+      calls.values().forEach(call -> repeat(bench.settings().duration().dividedBy(2), call));
+      calls.forEach((name, call) -> time(bench, name, call));
     }
   }
 
@@ -80,7 +85,6 @@ final class Transports {
 
   private static void time(Bench bench, String name, IntConsumer call) {
     Duration duration = bench.settings().duration();
-    repeat(duration.dividedBy(2), call);
     Histogram times = repeat(duration, call);
     bench
         .report()
