@@ -20,6 +20,7 @@ public enum Promise {
   NEVER_BACK("4  the analysed TID and the counts never go back"),
   AUDITS_CLEAN("4  audits find nothing, and no safety alarm is raised"),
   TIMELY("5  an orphan goes within 10 minutes, or the status says that it lags"),
+  SPACE_RETURNED("5  in the end the stores hold only what is live, and the space is back"),
   CONTROLS_OBEYED("-  a pause, a hold or a longer window keeps what it should"),
   CONTROLS_LAST("-  setting or lifting one of those lasts"),
   CLIENT_CARRIES_ON("-  the Java client fails no call while the cluster commits"),

@@ -3,6 +3,7 @@ package winnow.testkit.chaos.check;
 import java.util.List;
 import winnow.testkit.chaos.record.Digest;
 import winnow.testkit.chaos.record.Entry;
+import winnow.testkit.chaos.record.Space;
 import winnow.v1.AuditReply;
 import winnow.v1.StatusReply;
 
@@ -17,6 +18,7 @@ final class StatusCheck {
   private final HighWater bytes = new HighWater();
   private HighWater analysed = new HighWater();
   private boolean lookedAtLast;
+  private Space space = Space.of(StatusReply.getDefaultInstance());
   private long reachableAtLastAudit;
 
   StatusCheck(History history, Controls controls, Verdict verdict) {
@@ -64,6 +66,7 @@ final class StatusCheck {
     }
     if (lastLook) {
       lookedAtLast = true;
+      space = Space.of(status);
       verdict.test(
           Promise.COUNTED_ONCE,
           status.getObjectsReclaimed() == windowEnds.length
@@ -101,6 +104,20 @@ final class StatusCheck {
             "the last audit reached %d objects, not %d".formatted(reachableAtLastAudit, reachable));
     verdict.figure(
         "objects: %,d reachable in the end, %,d orphaned".formatted(reachable, windowEnds.length));
+    long liveBytes =
+        history.lives().stream()
+            .filter(life -> life.protectedAt == Life.NEVER)
+            .mapToLong(life -> Digest.bodyLength(life.last().digest()))
+            .sum();
+    verdict.test(
+        Promise.SPACE_RETURNED,
+        space.holdsOnly(reachable, liveBytes),
+        () ->
+            "%d objects and %d bytes are live, but the copies add up to %s"
+                .formatted(reachable, liveBytes, space));
+    verdict.figure(
+        "stores, all copies: %,d bytes on disk in the end for %,d of bodies; one copy of the orphans had %,d"
+            .formatted(space.disk(), space.bodies(), orphanBytes));
   }
 
   private void neverBack(Entry.Call call, HighWater mark, long value, String name) {

@@ -31,7 +31,10 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
+import winnow.v1.AuditReply;
+import winnow.v1.AuditRequest;
 import winnow.v1.Failure;
+import winnow.v1.OperatorGrpc;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.WinnowGrpc;
@@ -71,6 +74,15 @@ public final class Wire implements Caller, AutoCloseable {
     Message reply =
         attempt(WinnowGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), FIRST_DEADLINE);
     return reply instanceof StatusReply status ? Optional.of(status) : Optional.empty();
+  }
+
+  Optional<AuditReply> audit() {
+    Message reply =
+        attempt(
+            OperatorGrpc.getAuditMethod(),
+            AuditRequest.getDefaultInstance(),
+            Duration.ofMinutes(1));
+    return reply instanceof AuditReply audit ? Optional.of(audit) : Optional.empty();
   }
 
   /** Repeats the request, through one gateway after another, until it has a reply or a refusal. */

@@ -1,26 +1,18 @@
 package winnow.testkit.chaos.load;
 
-import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
-import winnow.v1.AuditReply;
-import winnow.v1.AuditRequest;
-import winnow.v1.OperatorGrpc;
-import winnow.v1.ReadRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.StoredObject;
@@ -99,7 +91,7 @@ public final class Workload {
       bursts = new Bursts(client("bursts", wire), office.folder(clerks + 2), burstSize);
     }
     launch(() -> every(Duration.ofMillis(250), wire::status));
-    launch(() -> every(BETWEEN_AUDITS, this::audit));
+    launch(() -> every(BETWEEN_AUDITS, wire::audit));
   }
 
   public boolean hasBursts() {
@@ -129,46 +121,8 @@ public final class Workload {
     }
   }
 
-  /** Gives the collector its time, and then reads every id that was handed out. */
   public void lookLast() {
-    Time.sleep(shared.window());
-    long start = System.nanoTime();
-    do {
-      warden.tidyUp();
-      for (int i = 0; i < 6; i++) {
-        wire.status();
-        Time.sleep(Duration.ofMillis(500));
-      }
-    } while (!nothingIsLeft() && Time.since(start).compareTo(Time.PROMISE) < 0);
-    recorder.note(Entry.Kind.LAST_LOOK, "", "");
-    wire.call(WinnowGrpc.getStatusMethod(), StatusRequest.getDefaultInstance());
-    var ids = new LongArrayList(new long[] {0});
-    shared
-        .allocated()
-        .forEach(
-            block ->
-                LongStream.range(0, block.getCount()).forEach(i -> ids.add(block.getFirst() + i)));
-    List<List<Long>> batches = Lists.partition(ids, 2000);
-    Parallel.each(
-        batches.size(),
-        16,
-        i ->
-            wire.call(
-                WinnowGrpc.getReadMethod(),
-                ReadRequest.newBuilder().addAllIds(batches.get(i)).build()));
-  }
-
-  private boolean nothingIsLeft() {
-    return audit().filter(audit -> audit.getObjects() == audit.getReachable()).isPresent();
-  }
-
-  private Optional<AuditReply> audit() {
-    var reply =
-        wire.attempt(
-            OperatorGrpc.getAuditMethod(),
-            AuditRequest.getDefaultInstance(),
-            Duration.ofMinutes(1));
-    return reply instanceof AuditReply audit ? Optional.of(audit) : Optional.empty();
+    new LastLook(shared, recorder, warden).take();
   }
 
   private void launch(Runnable client) {

@@ -5,6 +5,7 @@ import static winnow.testkit.chaos.check.Story.DETACH;
 import static winnow.testkit.chaos.check.Story.NEWEST;
 import static winnow.testkit.chaos.check.Story.body;
 import static winnow.testkit.chaos.check.Story.healthy;
+import static winnow.testkit.chaos.check.Story.last;
 import static winnow.testkit.chaos.check.Story.present;
 import static winnow.testkit.chaos.check.Story.reclaimed;
 import static winnow.testkit.chaos.check.Story.request;
@@ -260,6 +261,14 @@ class CheckerTest {
   }
 
   @Test
+  void aStoreKeepsADeadObjectAnOldVersionOrTheirSpace() {
+    for (var status : List.of(last(7, 6, 6), last(6, 7, 7), last(6, 6, 1 << 30))) {
+      assertThat(new Story().end(2, reclaimed(3)).status(status).check().broken())
+          .containsExactly(Promise.SPACE_RETURNED);
+    }
+  }
+
+  @Test
   void theAnalysedTidGoesBackWithNoRebuild() {
     var back = healthy(20).setAnalysedTid(10);
     catches(
@@ -417,11 +426,16 @@ class CheckerTest {
   }
 
   /**
-   * These stories stop short of a last look, so the sound one is judged without its three promises.
+   * These stories stop short of a last look, so the sound one is judged without the promises of
+   * one.
    */
   private static void catches(Promise promise, Function<Boolean, Story> story) {
     List<Promise> needAnEnd =
-        List.of(Promise.NOTHING_SKIPPED, Promise.COUNTED_ONCE, Promise.AUDITS_CLEAN);
+        List.of(
+            Promise.NOTHING_SKIPPED,
+            Promise.COUNTED_ONCE,
+            Promise.AUDITS_CLEAN,
+            Promise.SPACE_RETURNED);
     assertThat(story.apply(false).check().broken()).isSubsetOf(needAnEnd).doesNotContain(promise);
     assertThat(story.apply(true).check().broken()).contains(promise);
   }

@@ -110,7 +110,7 @@ final class Story {
     return after(6)
         .audit(AuditReply.newBuilder().setReachable(2))
         .note(Entry.Kind.LAST_LOOK)
-        .status(healthy(20).setObjectsReclaimed(objectsReclaimed).setBytesReclaimed(2))
+        .status(last(6, 6, 6).setObjectsReclaimed(objectsReclaimed))
         .read(NEWEST, 20, present(0, 10, 1), present(1, 20), reclaimed(2), third);
   }
 
@@ -125,6 +125,19 @@ final class Story {
         .setGraceMs(5000)
         .setHealthy(true)
         .setPromiseKept(true);
+  }
+
+  /** A status after both orphans have gone, with the figures of all the stores together. */
+  static StatusReply.Builder last(long objects, long bodyBytes, long diskBytes) {
+    return healthy(20)
+        .setObjectsReclaimed(2)
+        .setBytesReclaimed(2)
+        .addNodes(
+            StatusReply.Node.newBuilder()
+                .setRole("store")
+                .putCounters("store_objects", objects)
+                .putCounters("store_live_bytes", bodyBytes)
+                .putCounters("disk_used_bytes", diskBytes));
   }
 
   static CommitRequest request(String id, Write... writes) {
