@@ -13,8 +13,8 @@ Armeria's gRPC service buffers and parses a message before our code sees it. Two
 - An empty `Write` is 2 bytes on the wire and about 50 in memory, so 48 MiB of them would take over 1 GB. They must be counted
   before they are built. For the same reason references are `fixed64`: a one-byte varint grows eightfold when parsed.
 
-Every call is unary, so the framing is a prefix and a trailer. Both encodings then share one path, `CallService`. The cost is no
-compression and no streaming. The stock Java and Python libraries are the tests of conformance.
+Every call was unary, so the framing is a prefix and a trailer. Both encodings then share one path, `CallService`. The cost is no
+compression, and framing by hand for the one stream that came later ([pipes.md](pipes.md)). The stock Java and Python libraries are the tests of conformance.
 
 ## JSON: protobuf's `JsonFormat`, or a reader on Jackson's tokens
 
@@ -47,6 +47,14 @@ replies whole took a call from 3.1 write system calls to 1.0. The gain in CPU wa
 
 A commit of 100,000 writes, of 16 MiB, or of 1,000,000 references passes this layer in 70 to 200 ms as JSON, and, once warm, in 25 to
 115 ms as gRPC. Anything over 64 KiB is converted on threads of its own.
+
+## The gap that was not there
+
+`bench transports` showed small gRPC calls 40 to 90% slower than JSON on an idle cluster, on a quiet machine and on a busy one. But
+it timed gRPC first, and most of the path is shared, so gRPC paid for compiling it. The scenario now warms every call before it
+times any (`8fcbccc`); [docs/performance.md](../docs/performance.md) has the figures. In a profile of the large calls, writing and reading JSON
+took a sixth as much CPU as the stores' loops did, so neither encoding is worth more tuning. What was slow in both was a commit that
+rewrites what it has just written: see [read-path.md](read-path.md).
 
 ## Refusals that arrive
 

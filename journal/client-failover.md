@@ -17,6 +17,8 @@ all 12 nodes in turn under racing transactions, and finds each counted once.
 ## Traps
 
 - gRPC's reconnect backoff grows to 2 minutes. The probe resets it, so a gateway that returns is used within a moment.
+- At first each probe reset the backoff of every connection. The load generator has 450 to each gateway, so a dead one was dialled
+  1,800 times a second. A probe now dials one, and the rest follow once it is answered.
 - Each attempt that times out is an HTTP/2 reset, and Armeria closes a connection after 400 in a minute. Under `chaos`, any stall therefore
   failed the connection's other calls too. Gateways now allow 100,000 in 10 s.
 - "Nothing was stored" speaks of one attempt. If an attempt goes unanswered and its repeat gets `UNAUTHENTICATED`, the first

@@ -54,8 +54,19 @@ from followers. They pull from the leader, and a follower hears of a commit with
 
 The profile is flat: no method has 3%. An append costs about 4 ms of CPU over the three members on that
 machine, compiler included, much of it in wake-ups and system calls. That is a cost for each batch, not
-each commit. The next step would be to carry Raft on the nodes' own transport, which means writing the
-sender ourselves.
+each commit. 
+
+**Raft stays on its own gRPC stack.** Moving it to the nodes' transport looked like one of the three largest gains left. Times for each
+thread on a quiet machine said otherwise. At 22,000 commits/s gRPC's threads took 0.65 of the 22 busy cores, over all three members, and
+that includes the followers' own handling of appends. An append would cross about as many threads either way, because the hand-offs are
+Ratis's: appender, log writer, commit updater, state machine. The gain would be 1 or 2%, for writing a pipelined sender ourselves. Not built.
+
+**Old files are freed off the writer's thread** (`5144198`). Ratis deletes cut segments on the thread that writes the log, and all members
+cut at the same record, so no quorum is free of the wait. On a file system that discards, an unlink waits for the disk: once for each
+4 MB, or 14 times a second with the real mix of bodies, and for many files at once when a node returns and the cut catches up. `Pruner`
+holds the files open while Ratis unlinks them, and closes them itself, eight at a time. This came from reading Ratis's source, and its
+effect was not timed alone. With it and paced punches, p99 with the real mix was 37 ms in a run of 12 s, where it had been 904 ms.
+What remains there is the disk: 466 MB/s and 85% busy, with a batch's p99 at 13 to 28 ms against 5.
 
 ## A change of leader
 

@@ -43,6 +43,21 @@ A remembered read is such an answer, so `Sightings` needs no invalidation, and a
 also spares a hub's partition a call for each commit that links it. The Java client sends a commit to the gateway that served
 its read; other clients get the saving only if they do likewise.
 
+## Shorter validations
+
+Three more waits went later, found by reading the path. They were not timed apart.
+
+- Every partition that a validation asked had to reach the newest version that the commit named. So a check that an old asset exists
+  waited for the stream whenever the folder had just changed. Each partition now waits only for the versions expected of it (`fa228ee`).
+- A commit that creates objects asked first whether their ids were free, and then whether their links exist. A new object's links are
+  known from the start, so both go in one round (`3e83366`).
+- A gateway notes what a small commit wrote, as it does what was read. A rewrite or link that follows at once then asks no store, which
+  would have had to wait for that very commit.
+
+**Not built: reading while the leader proves itself.** The gateway could take the positions unproven, read the stores, and await the proof
+in a second call. That saves one of a read's four round trips, 2 ms between machines, and adds a call to every round. On one machine
+the tail is already inside its target and messages are the cost.
+
 ## Figures
 
 | at 4,000 commits/s, with the read; quiet machine | p50 | p99 |

@@ -25,3 +25,7 @@ took 11,819 re-links in time and reclaimed the rest in 13 s, on an overloaded ma
 work at the ledger, but each store turning its millions of ids into runs, one id at a time, on the loop that serves reads.
 `IdSet` now reads runs straight from its containers. That this was the main cause is an inference; the current figure is in
 `docs/performance.md`.
+
+The leader had the same kind of stall. It merged each sweep's members into one set of held ids, one of sealed ids and one of reclaimed ids,
+on the loop that admits commits: several passes over 1.6M runs for a 50M burst. It now tests the few sealed sweeps' own sets, and keeps a large
+executed set as it is (`25593d0`). This was found by reading, and not timed alone.
