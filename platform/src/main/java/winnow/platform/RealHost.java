@@ -73,6 +73,11 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
+  public long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public Loop newLoop(String name) {
     ThreadLoop loop = new ThreadLoop(threads().name(name), blocking);
     networks.put(loop, transport.network(loop));

@@ -16,6 +16,7 @@ public final class Machine {
   private long clockErrorMicros;
   private long slowestOffloadMicros = 2_000;
   private int lanes = 2;
+  private long heapBytes = Long.MAX_VALUE;
   private boolean preempts;
 
   Machine(String address, Scheduler scheduler, Wires wires, SplittableRandom random) {
@@ -90,6 +91,11 @@ public final class Machine {
     this.lanes = lanes;
   }
 
+  /** What programs are told, and size their buffers by. Nothing enforces it. */
+  public void setHeapBytes(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
   Program boot() {
     if (program == null) {
       program = new Program(this, scheduler, wires, random.split());
@@ -103,6 +109,10 @@ public final class Machine {
 
   boolean preempts() {
     return preempts;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   int lanes() {

@@ -48,6 +48,11 @@ final class Program implements Host {
   }
 
   @Override
+  public long heapBytes() {
+    return machine.heapBytes();
+  }
+
+  @Override
   public Loop newLoop(String name) {
     SeededLoop loop = new SeededLoop(this, scheduler, random.split());
     loops.add(loop);

@@ -27,6 +27,7 @@ import winnow.runtime.Unavailable;
 public final class GraphSender {
   static final long ADD_TIMEOUT_MS = 20_000;
   private static final int ATTEMPTS = 3;
+  private static final long RETRY_MS = 500;
 
   /** An index copy that is being built. */
   record Receiver(int partition, String address, long session) {}
@@ -131,7 +132,8 @@ public final class GraphSender {
             .await();
         return true;
       } catch (Unavailable e) {
-        // Sending it again is harmless.
+        // Sending it again is harmless, and a receiver that is short of memory needs a moment.
+        replica.loop().sleep(RETRY_MS * attempt);
       }
     }
     return false;

@@ -2,6 +2,7 @@ package winnow.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What waits to go out on one connection. Any thread adds; the connection's thread packs all that
- * has gathered into one write. Small messages go first, and large ones take turns piece by piece.
+ * has gathered into one write. Small messages go first, and the oldest large ones take turns piece
+ * by piece.
  */
 final class Outbox {
   /** A message is taken while less than this waits, so even the largest gets its turn. */
@@ -19,8 +21,12 @@ final class Outbox {
   private static final long LARGE_BACKLOG_BYTES = 192 << 20;
   private static final int WRITE_BYTES = 128 << 10;
 
+  /** The receiver sets memory aside for the whole of each large message that has begun. */
+  private static final int MOST_BEGUN = 4;
+
   private final Queue<Message> small = new ConcurrentLinkedQueue<>();
   private final Queue<Rest> large = new ConcurrentLinkedQueue<>();
+  private final Queue<Rest> begun = new ArrayDeque<>();
   private final AtomicLong smallBytes = new AtomicLong();
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
@@ -65,12 +71,12 @@ final class Outbox {
     if (!open.isWritable() || isEmpty()) {
       return;
     }
-    ByteBuf out = open.alloc().ioBuffer(large.isEmpty() ? 4096 : 2 * WRITE_BYTES);
+    ByteBuf out = open.alloc().ioBuffer(hasLarge() ? 2 * WRITE_BYTES : 4096);
     packSmall(out);
     // At least one piece in each write, so that small messages cannot starve the large.
     do {
       packPiece(out);
-    } while (out.readableBytes() < WRITE_BYTES && !large.isEmpty());
+    } while (out.readableBytes() < WRITE_BYTES && hasLarge());
     var _ = open.writeAndFlush(out, open.voidPromise());
     if (!isEmpty()) {
       wake();
@@ -88,19 +94,23 @@ final class Outbox {
   }
 
   private void packPiece(ByteBuf out) {
-    Rest rest = large.poll();
+    Rest rest = begun.size() < MOST_BEGUN && !large.isEmpty() ? large.poll() : begun.poll();
     if (rest == null) {
       return;
     }
     int next = Frames.write(out, rest.message, rest.from);
     if (next < rest.message.body().length) {
-      large.add(new Rest(rest.message, next));
+      begun.add(new Rest(rest.message, next));
     } else {
       largeBytes.addAndGet(-rest.message.weight());
     }
   }
 
   private boolean isEmpty() {
-    return small.isEmpty() && large.isEmpty();
+    return small.isEmpty() && !hasLarge();
+  }
+
+  private boolean hasLarge() {
+    return !large.isEmpty() || !begun.isEmpty();
   }
 }

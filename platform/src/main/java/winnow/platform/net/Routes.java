@@ -2,19 +2,26 @@ package winnow.platform.net;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import winnow.model.message.Request;
 import winnow.runtime.Network;
 
 /** This node's handlers. They are also its link to itself, which needs no socket. */
 final class Routes implements Link {
+  private static final int LARGE_BYTES = 256 << 10;
+
   private record Route(long type, int partition) {}
 
   private final Map<Route, Link> handlers = new ConcurrentHashMap<>();
   private final String self;
+  private final long mostLargeBytes;
+  private final AtomicLong largeBytes = new AtomicLong();
 
-  Routes(String self) {
+  /** Large requests are refused while those not yet answered hold {@code mostLargeBytes}. */
+  Routes(String self, long mostLargeBytes) {
     this.self = self;
+    this.mostLargeBytes = mostLargeBytes;
   }
 
   Network.Binding add(RequestType type, int partition, Link handler) {
@@ -33,8 +40,20 @@ final class Routes implements Link {
       String scope =
           request.partition() == Request.NODE ? "" : " for partition " + request.partition();
       onAnswer.accept(Message.refusal(request.call(), self + " does not serve that now" + scope));
-    } else {
+    } else if (request.weight() < LARGE_BYTES) {
       handler.send(request, onAnswer);
+    } else if (largeBytes.get() >= mostLargeBytes) {
+      onAnswer.accept(
+          Message.refusal(request.call(), self + " has no memory for more large requests"));
+    } else {
+      long weight = request.weight();
+      largeBytes.addAndGet(weight);
+      handler.send(
+          request,
+          answer -> {
+            largeBytes.addAndGet(-weight);
+            onAnswer.accept(answer);
+          });
     }
   }
 }

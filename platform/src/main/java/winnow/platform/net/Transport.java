@@ -80,7 +80,8 @@ public final class Transport implements AutoCloseable {
     this.counters = counters;
     Address address = settings.address;
     self = Objects.toString(address, "a visitor");
-    routes = new Routes(self);
+    // A request takes several times its size once it is decoded and applied.
+    routes = new Routes(self, Runtime.getRuntime().maxMemory() / 16);
     encryption = settings.identity.map(Encryption::new);
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);

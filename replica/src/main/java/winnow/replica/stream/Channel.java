@@ -50,6 +50,7 @@ final class Channel {
     }
   }
 
+  private final Host host;
   private final Loop loop;
   private final Function<Batch, List<Piece>> splitter;
   private final OldStretches oldStretches;
@@ -61,6 +62,7 @@ final class Channel {
   private boolean leading;
 
   Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
+    this.host = host;
     this.loop = host.newLoop("feed-" + audience.word());
     this.splitter = splitter;
     this.oldStretches =
@@ -84,7 +86,7 @@ final class Channel {
   void restart(long position) {
     post(
         () -> {
-          tail = new Tail(position);
+          tail = new Tail(host, position);
           held.forEach(each -> each.woken.complete(true));
         });
   }

@@ -3,18 +3,21 @@ package winnow.replica.stream;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import winnow.runtime.Host;
 
 /** The newest batches, without a gap, within a bound on bytes and on age. */
 final class Tail {
-  private static final long MAX_BYTES = 128 << 20;
+  private static final long USUAL_BYTES = 128 << 20;
   private static final long MAX_AGE_MICROS = 10_000_000;
 
   private final NavigableMap<Long, SplitBatch> byLast = new TreeMap<>();
+  private final long maxBytes;
   private long start;
   private long head;
   private long bytes;
 
-  Tail(long position) {
+  Tail(Host host, long position) {
+    maxBytes = host.bufferBytes(USUAL_BYTES);
     start = position;
     head = position;
   }
@@ -36,7 +39,7 @@ final class Tail {
     head = batch.last();
     byLast.put(head, batch);
     bytes += batch.bytes();
-    while (byLast.size() > 1 && (bytes > MAX_BYTES || head - byLast.firstKey() > MAX_AGE_MICROS)) {
+    while (byLast.size() > 1 && (bytes > maxBytes || head - byLast.firstKey() > MAX_AGE_MICROS)) {
       SplitBatch oldest = byLast.pollFirstEntry().getValue();
       bytes -= oldest.bytes();
       start = oldest.last();
