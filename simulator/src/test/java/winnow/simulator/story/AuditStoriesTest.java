@@ -52,6 +52,16 @@ class AuditStoriesTest {
   }
 
   @Test
+  void theScheduleCountsFromTheLastAudit() {
+    story.world.runFor(10_000);
+    assertThat(forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isGreaterThan(9_000);
+
+    audit();
+
+    assertThat(forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isLessThan(2_000);
+  }
+
+  @Test
   void anAuditReleasesItsCheckpointsAsItEnds() {
     long marker = audit().tid();
     story.world.runFor(1_000);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.SweepRecord;
@@ -92,6 +93,20 @@ class CrashStoriesTest {
     collectors.forEach(Node::start);
     story.settle();
 
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"collector-1", "collector-2", "collector-3"})
+  void anotherCopyFinishesTheSweepOfACollectorThatDiesForGood(String victim) {
+    Story story = new Story();
+    long[] folder = story.folder(8, 16);
+    story.unlink(ROOT, folder[0]);
+    story.runUntil(record -> record instanceof SweepRecord.Condemn);
+
+    story.fleet.node(victim).retire();
+
+    assertThat(story.world.runUntil(story.oracle::isSettled, 60_000)).isTrue();
     assertThat(story.present(folder)).isEmpty();
   }
 
