@@ -59,7 +59,9 @@ final class SimulateCommand implements Callable<Integer> {
         .forEach(logger -> logger.setLevel(Level.OFF));
     Survey survey = new Survey(failures, System.out::println);
     boolean clean = survey.run(first, seeds, threads);
-    System.out.printf("Records committed: %s%n%s%n", survey.records(), survey);
+    System.out.printf(
+        "Records committed: %s%nSeeds in which each counter moved under faults: %s%n%s%n",
+        survey.records(), survey.reached(), survey);
     return clean;
   }
 }

@@ -8,10 +8,17 @@ import winnow.simulator.workload.Habits;
 /**
  * All that a seed decides before its run begins.
  *
+ * @param heapBytes what nodes size their buffers by. A tiny heap keeps them full
  * @param busyMs how long clients and faults go on
  * @param thorough whether the run ends by detaching everything, and waits for the space
  */
-record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, boolean thorough) {
+record Recipe(
+    Layout layout,
+    long heapBytes,
+    Habits habits,
+    Mischief mischief,
+    long busyMs,
+    boolean thorough) {
   static Recipe draw(Dice dice) {
     Layout layout =
         new Layout(
@@ -23,13 +30,30 @@ record Recipe(Layout layout, Habits habits, Mischief mischief, long busyMs, bool
             dice.oneOf(1, 2, 2, 3, 3, 4),
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
             dice.chance(0.3) ? Limits.STANDARD : tinyLimits(dice));
+    long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.
       return new Recipe(
-          layout, Habits.draw(dice).slower(10), Mischief.draw(dice).slower(10), 120_000, true);
+          layout,
+          heapBytes,
+          Habits.draw(dice).slower(10),
+          Mischief.draw(dice).slower(10),
+          120_000,
+          true);
+    }
+    if (dice.chance(0.06)) {
+      // Stores let deaths gather for up to 20 s, so only these seeds move many bodies under faults.
+      return new Recipe(
+          layout,
+          heapBytes,
+          Habits.draw(dice).slower(3).bulky(),
+          Mischief.draw(dice).slower(2),
+          40_000,
+          true);
     }
     return new Recipe(
         layout,
+        heapBytes,
         Habits.draw(dice),
         Mischief.draw(dice),
         dice.oneOf(3_000L, 6_000L, 6_000L, 15_000L),

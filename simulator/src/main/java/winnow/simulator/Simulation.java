@@ -1,7 +1,9 @@
 package winnow.simulator;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.simulator.cluster.Client;
@@ -14,8 +16,17 @@ import winnow.world.World;
 
 /** One seed's run: a cluster is founded, worked and tormented, and must then come to rest. */
 public final class Simulation {
-  /** What a clean run did. Runs of one seed give equal results. */
-  public record Result(long fingerprint, long steps, long virtualMs, Map<String, Long> records) {}
+  /**
+   * What a clean run did. Runs of one seed give equal results.
+   *
+   * @param reached the nodes' counters that moved while the faults went on
+   */
+  public record Result(
+      long fingerprint,
+      long steps,
+      long virtualMs,
+      Map<String, Long> records,
+      Set<String> reached) {}
 
   /** A run that broke a promise or threw. */
   public static final class Failure extends AssertionError {
@@ -46,12 +57,12 @@ public final class Simulation {
   private static Result run(World world, Trace trace) {
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
-    Fleet fleet = new Fleet(world, recipe.layout(), trace);
+    Fleet fleet = new Fleet(world, recipe.layout(), recipe.heapBytes(), trace);
     Map<String, Long> records = new TreeMap<>();
     fleet
         .oracle()
         .watch(entry -> records.merge(entry.record().getClass().getSimpleName(), 1L, Long::sum));
-    Alarms.forbid(fleet);
+    Alarms.forbid(fleet, recipe.mischief());
     Client client = new Client(fleet);
     Rest rest = new Rest(fleet, client);
 
@@ -61,7 +72,11 @@ public final class Simulation {
     Nemesis nemesis = new Nemesis(fleet, client, recipe.mischief());
     workload.start();
     nemesis.start();
-    world.runFor(recipe.busyMs());
+    Set<String> reached = new TreeSet<>();
+    for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
+      world.runFor(1_000);
+      fleet.nodes().forEach(node -> reached.addAll(node.countersAboveZero()));
+    }
     workload.stop();
     nemesis.stop();
 
@@ -80,6 +95,6 @@ public final class Simulation {
       rest.check();
       rest.checkSpace();
     }
-    return new Result(world.fingerprint(), world.steps(), world.millis(), records);
+    return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
   }
 }

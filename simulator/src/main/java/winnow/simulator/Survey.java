@@ -18,6 +18,7 @@ public final class Survey {
   private final int enoughFailures;
   private final AtomicInteger failures = new AtomicInteger();
   private final Map<String, Long> records = new TreeMap<>();
+  private final Map<String, Long> reached = new TreeMap<>();
   private long clean;
   private long steps;
   private long virtualMs;
@@ -53,6 +54,11 @@ public final class Survey {
     return new TreeMap<>(records);
   }
 
+  /** In how many of the clean runs each counter moved while the faults went on. */
+  public synchronized Map<String, Long> reached() {
+    return new TreeMap<>(reached);
+  }
+
   @Override
   public synchronized String toString() {
     return "%,d seeds clean, %,d failed; %,d virtual seconds, %,d tasks"
@@ -73,6 +79,7 @@ public final class Survey {
     steps += result.steps();
     virtualMs += result.virtualMs();
     result.records().forEach((kind, count) -> records.merge(kind, count, Long::sum));
+    result.reached().forEach(counter -> reached.merge(counter, 1L, Long::sum));
     if (clean % REPORT_EVERY == 0) {
       report.accept(toString());
     }

@@ -17,6 +17,8 @@ class SimulationTest {
 
     assertThat(failures).isEmpty();
     assertThat(survey.records()).containsKeys("Commit", "Execute", "Spare", "Suspect", "Release");
+    assertThat(survey.reached())
+        .containsKeys("store_punches", "store_rewritten_bytes", "replicas_copied");
   }
 
   @Test

@@ -17,6 +17,7 @@ import winnow.world.World;
 public final class Fleet {
   private final World world;
   private final Layout layout;
+  private final long heapBytes;
   private final Dice dice;
   private final Trace trace;
   private final Oracle oracle;
@@ -25,6 +26,11 @@ public final class Fleet {
   private boolean judged = true;
 
   public Fleet(World world, Layout layout, Trace trace) {
+    this(world, layout, Long.MAX_VALUE, trace);
+  }
+
+  public Fleet(World world, Layout layout, long heapBytes, Trace trace) {
+    this.heapBytes = heapBytes;
     this.world = world;
     this.layout = layout;
     this.trace = trace;
@@ -55,6 +61,7 @@ public final class Fleet {
     Machine machine = world.machine(name);
     machine.setLanes(1 + dice.below(2));
     machine.preemptOffloadedWork();
+    machine.setHeapBytes(heapBytes);
     Node node =
         new Node(
             world,

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Database;
 import winnow.database.ledger.Founding;
 import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.replica.Peers;
 import winnow.runtime.Host;
@@ -98,6 +99,15 @@ public final class Node {
   /** A counter of the node's present life; 0 while it is down. */
   public long counter(String name) {
     return machine.isUp() ? world.host(machine.address()).counters().get(name).sum() : 0;
+  }
+
+  public List<String> countersAboveZero() {
+    return machine.isUp()
+        ? world.host(machine.address()).counters().read().stream()
+            .filter(counter -> counter.value() > 0)
+            .map(Heartbeat.Counter::name)
+            .toList()
+        : List.of();
   }
 
   List<Database> lanes() {

@@ -1,6 +1,7 @@
 package winnow.simulator.fault;
 
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -13,14 +14,23 @@ import winnow.simulator.oracle.Violation;
 public final class Alarms {
   static final String OPERATOR = "the operator's own pause";
 
-  private static final List<String> COUNTERS = List.of("safety_alarms", "index_rows_missing");
+  private static final List<String> COUNTERS =
+      List.of("safety_alarms", "index_rows_missing", "store_lost_bodies");
+
+  /** Repair from a peer would hide damage that a node has done to itself. */
+  private static final List<String> DAMAGE_COUNTERS =
+      List.of("store_damaged_reads", "replicas_damaged");
 
   /** Far more than a run's objects call for: only a collector that goes in circles gets here. */
   private static final int MOST_RECORDS = 20_000;
 
   private Alarms() {}
 
-  public static void forbid(Fleet fleet) {
+  public static void forbid(Fleet fleet, Mischief mischief) {
+    List<String> counters =
+        mischief.faults().contains(Fault.DAMAGE)
+            ? COUNTERS
+            : Stream.concat(COUNTERS.stream(), DAMAGE_COUNTERS.stream()).toList();
     int[] records = {0};
     fleet
         .oracle()
@@ -38,13 +48,14 @@ public final class Alarms {
                     Violation.Kind.STUCK, "the collector has written " + MOST_RECORDS + " records");
               }
               if (entry.record() instanceof Notice.Tick) {
-                fleet.nodes(Role.COLLECTOR).forEach(Alarms::checkCounters);
+                Stream.of(Role.STORE, Role.COLLECTOR)
+                    .forEach(role -> fleet.nodes(role).forEach(node -> check(node, counters)));
               }
             });
   }
 
-  private static void checkCounters(Node node) {
-    for (String counter : COUNTERS) {
+  private static void check(Node node, List<String> counters) {
+    for (String counter : counters) {
       if (node.counter(counter) > 0) {
         throw new Violation(Violation.Kind.ALARM, node + " counts " + counter);
       }

@@ -42,4 +42,9 @@ public record Habits(
     return new Habits(
         editors, objects, thinkMs * times, aim, pounce, backLinks, retries, reads, bodyBytes);
   }
+
+  /** Enough bodies of about a page that the living and the dead share many. */
+  public Habits bulky() {
+    return new Habits(editors, 30, thinkMs, aim, pounce, backLinks, retries, reads, 12_000);
+  }
 }

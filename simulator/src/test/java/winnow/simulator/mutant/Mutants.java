@@ -178,7 +178,8 @@ final class Mutants {
           new Mutant(
               "request_ids_saved",
               drop("database/ledger/state/LedgerTable", "requests.restore(row.entries());")),
-          new Mutant("confirmed_leader", drop(LEADER, "mandate.confirm();")),
+          new Mutant(
+              "confirmed_leader", drop("database/ledger/leader/ReadAnswers", "mandate.confirm();")),
           new Mutant(
               "successor_term",
               swap(
