@@ -81,8 +81,9 @@ been tried only in the simulator; `kill -9` keeps the page cache, and does not t
    It now dials again after 3 s of silence (`SilentLinkTest`).
 4. **In any stall a gateway closed healthy connections.** Each expired call is an HTTP/2 reset, and the server's guard
    against floods of those allowed 400 a minute. Fixed in ed0db1a.
-5. **A false alarm.** A store with a damaged body logged "restore from an export" while both peers were sound. Probably
-   they had pruned that version; this was not confirmed. Only the wording has changed (3a920d6).
+5. **A false alarm.** A store with a damaged body logged "restore from an export" while both peers were sound. It took any
+   answer without a body for a loss: from peers that had freed the version, had not reached it, or were down. Each now has its own
+   outcome and a story in `RepairTest` (05fc3b2). Which of the three this run met is not known.
 
 The check had faults of its own:
 
