@@ -7,6 +7,7 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
+import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -27,6 +28,20 @@ class HoldStoriesTest {
     story.settle();
     assertThat(story.present(x)).isEmpty();
     assertThat(story.status().holds()).isEmpty();
+  }
+
+  @Test
+  void aHoldThatIsTakenJustBeforeATickLastsItsWholeLifetime() {
+    story.runUntil(record -> record instanceof Notice.Tick);
+    story.world.runFor(90);
+    long asked = story.world.millis();
+    story.order(new Order.Hold("brief", 1_000));
+
+    while (!story.status().holds().isEmpty()) {
+      story.world.runFor(1);
+    }
+
+    assertThat(story.world.millis() - asked).isGreaterThanOrEqualTo(1_000);
   }
 
   @Test

@@ -81,7 +81,7 @@ final class Orders {
     timekeeper.inTurn(
         () ->
             new LedgerRecord.Hold(
-                hold.name(), state.clock().time().floor(), state.clockMs() + hold.lifetimeMs()));
+                hold.name(), state.clock().time().floor(), timekeeper.nowMs() + hold.lifetimeMs()));
     return DONE;
   }
 

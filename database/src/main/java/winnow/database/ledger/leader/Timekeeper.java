@@ -26,6 +26,11 @@ final class Timekeeper {
     lastTickMs = loop.millis();
   }
 
+  /** The log's clock with the time that the next tick will add for what has already passed. */
+  long nowMs() {
+    return state.clockMs() + Math.min(loop.millis() + 1 - lastTickMs, MAX_STEP_MS);
+  }
+
   /** In a fiber. */
   void tick() {
     inTurn(
