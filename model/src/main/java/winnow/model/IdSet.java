@@ -175,7 +175,7 @@ public final class IdSet {
   public void forEachBlock(LongConsumer action) {
     for (long id = next(0); id >= 0; ) {
       action.accept(id);
-      long nextBlock = (Ids.block(id) + 1) << Ids.BLOCK_BITS;
+      long nextBlock = Ids.nextBlock(id);
       id = nextBlock < 0 ? -1 : next(nextBlock);
     }
   }

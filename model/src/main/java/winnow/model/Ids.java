@@ -16,6 +16,11 @@ public final class Ids {
     return id >>> BLOCK_BITS;
   }
 
+  /** The first id of the following block. It is negative after the last. */
+  public static long nextBlock(long id) {
+    return (block(id) + 1) << BLOCK_BITS;
+  }
+
   /** Fibonacci hashing: consecutive blocks spread almost perfectly evenly. */
   public static int partition(long id, int partitions) {
     return (int) Math.unsignedMultiplyHigh(block(id) * 0x9E3779B97F4A7C15L, partitions);

@@ -57,7 +57,7 @@ public record Frozen(long tid, long nextId) {
       if (ids.isEmpty()) {
         return;
       }
-      ids.forEachBlock(id -> from[0] = (Ids.block(id) + 1) << Ids.BLOCK_BITS);
+      ids.forEachBlock(id -> from[0] = Ids.nextBlock(id));
       receiver.accept(ids);
     }
   }

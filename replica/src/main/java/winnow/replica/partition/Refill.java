@@ -159,7 +159,7 @@ final class Refill {
       write.run();
       long[] last = {0};
       start.reclaimed().forEachBlock(id -> last[0] = id);
-      long next = (Ids.block(last[0]) + 1) << Ids.BLOCK_BITS;
+      long next = Ids.nextBlock(last[0]);
       start = next < 0 ? new Start(start.bookmark(), new IdSet()) : askStore(next);
     }
 

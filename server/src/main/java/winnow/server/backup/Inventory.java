@@ -105,7 +105,7 @@ final class Inventory {
       throw repeated(taken);
     }
     for (long from = first, to; from <= last; from = to) {
-      to = Math.min(last + 1, (Ids.block(from) + 1) << Ids.BLOCK_BITS);
+      to = Math.min(last + 1, Ids.nextBlock(from));
       reclaimed.addRun(from, (int) (to - from));
     }
     nextId = Math.max(nextId, last + 1);
