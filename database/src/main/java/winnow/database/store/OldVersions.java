@@ -97,7 +97,7 @@ final class OldVersions {
     }
     long[] refs = whole ? new long[0] : newest.refs(rows);
     for (Row row : chain.reversed()) {
-      refs = new Write(id, false, refs, row.refs(), 0, new byte[0]).previousRefs();
+      refs = row.refs().applyTo(refs);
     }
     return new Header(id, chain.getFirst().version(), chain.getFirst().body(), refs);
   }

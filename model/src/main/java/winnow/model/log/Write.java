@@ -22,6 +22,13 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
       int tail = ReferenceDiff.commonTail(before, after, head);
       return new Splice(head, Arrays.copyOfRange(before, head, before.length - tail), tail);
     }
+
+    public long[] applyTo(long[] after) {
+      long[] before = Arrays.copyOf(after, head + middle.length + tail);
+      System.arraycopy(middle, 0, before, head, middle.length);
+      System.arraycopy(after, after.length - tail, before, before.length - tail, tail);
+      return before;
+    }
   }
 
   public static Write creating(long id, long[] refs, byte[] body) {
@@ -33,11 +40,7 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
   }
 
   public long[] previousRefs() {
-    long[] before = Arrays.copyOf(refs, undo.head() + undo.middle().length + undo.tail());
-    System.arraycopy(undo.middle(), 0, before, undo.head(), undo.middle().length);
-    System.arraycopy(
-        refs, refs.length - undo.tail(), before, before.length - undo.tail(), undo.tail());
-    return before;
+    return undo.applyTo(refs);
   }
 
   public ReferenceDiff diff() {
