@@ -4,11 +4,11 @@ import io.netty.channel.ChannelHandlerContext;
 
 /** The end of a connection that answers requests. */
 final class Callee extends Connection {
-  private final Routes routes;
+  private final Handlers handlers;
 
-  Callee(Routes routes, long tickMillis) {
+  Callee(Handlers handlers, long tickMillis) {
     super(tickMillis);
-    this.routes = routes;
+    this.handlers = handlers;
   }
 
   @Override
@@ -16,7 +16,7 @@ final class Callee extends Connection {
     if (message.kind() == Message.Kind.PING) {
       outbox.offer(Message.signal(Message.Kind.PONG));
     } else {
-      routes.send(message, this::answer);
+      handlers.send(message, this::answer);
     }
   }
 

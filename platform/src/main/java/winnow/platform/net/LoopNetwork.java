@@ -23,7 +23,7 @@ final class LoopNetwork implements Network {
   private static final long BACKLOG_BYTES = 128 << 20;
 
   private final Loop loop;
-  private final Routes routes;
+  private final Handlers handlers;
   private final Function<String, Link> links;
   private final LongSupplier callNumbers;
   private final LongAdder calls;
@@ -32,12 +32,12 @@ final class LoopNetwork implements Network {
 
   LoopNetwork(
       Loop loop,
-      Routes routes,
+      Handlers handlers,
       Function<String, Link> links,
       LongSupplier callNumbers,
       Counters counters) {
     this.loop = loop;
-    this.routes = routes;
+    this.handlers = handlers;
     this.links = links;
     this.callNumbers = callNumbers;
     calls = counters.get("network_calls");
@@ -105,7 +105,7 @@ final class LoopNetwork implements Network {
       Class<Q> type, int partition, Function<Q, R> handler) {
     Service service =
         new Service(RequestType.of(type), request -> handler.apply(type.cast(request)));
-    Binding route = routes.add(service.type, partition, service);
+    Binding route = handlers.add(service.type, partition, service);
     return () -> {
       service.closed = true;
       route.close();

@@ -61,7 +61,7 @@ public final class Transport implements AutoCloseable {
   private final String self;
   private final Executor blocking;
   private final Counters counters;
-  private final Routes routes;
+  private final Handlers handlers;
   private final Optional<Encryption> encryption;
   private final SocketThreads threads;
   private final @Nullable InetSocketAddress source;
@@ -81,7 +81,7 @@ public final class Transport implements AutoCloseable {
     Address address = settings.address;
     self = Objects.toString(address, "a visitor");
     // A request takes several times its size once it is decoded and applied.
-    routes = new Routes(self, Runtime.getRuntime().maxMemory() / 16);
+    handlers = new Handlers(self, Runtime.getRuntime().maxMemory() / 16);
     encryption = settings.identity.map(Encryption::new);
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);
@@ -92,7 +92,7 @@ public final class Transport implements AutoCloseable {
 
   /** The network as that loop sees it. */
   public Network network(Loop loop) {
-    return new LoopNetwork(loop, routes, this::link, callNumbers::incrementAndGet, counters);
+    return new LoopNetwork(loop, handlers, this::link, callNumbers::incrementAndGet, counters);
   }
 
   @Override
@@ -110,7 +110,7 @@ public final class Transport implements AutoCloseable {
                 onNewChannel(
                     channel -> {
                       encryption.ifPresent(tls -> tls.accept(channel));
-                      assemble(channel, new Callee(routes, settings.tickMillis));
+                      assemble(channel, new Callee(handlers, settings.tickMillis));
                     }))
             .bind(listening)
             .awaitUninterruptibly();
@@ -124,7 +124,7 @@ public final class Transport implements AutoCloseable {
 
   private Link link(String address) {
     if (address.equals(self)) {
-      return routes;
+      return handlers;
     }
     Caller known = callers.get(address);
     return known != null ? known : callers.computeIfAbsent(address, this::dial);

@@ -8,7 +8,7 @@ import winnow.model.message.Request;
 import winnow.runtime.Network;
 
 /** This node's handlers. They are also its link to itself, which needs no socket. */
-final class Routes implements Link {
+final class Handlers implements Link {
   private static final int LARGE_BYTES = 256 << 10;
 
   private record Route(long type, int partition) {}
@@ -19,7 +19,7 @@ final class Routes implements Link {
   private final AtomicLong largeBytes = new AtomicLong();
 
   /** Large requests are refused while those not yet answered hold {@code mostLargeBytes}. */
-  Routes(String self, long mostLargeBytes) {
+  Handlers(String self, long mostLargeBytes) {
     this.self = self;
     this.mostLargeBytes = mostLargeBytes;
   }
