@@ -21,32 +21,33 @@ public record Frozen(long tid, long nextId) {
   /** How often to call {@link #keep}. */
   public static final long KEEP_EVERY_MS = BulkCalls.PIN_MS / 5;
 
-  public static Frozen take(Calls calls) {
-    pin(calls, 0);
-    Outcome marked = calls.askLedger(new LedgerCalls.Submit(new Notice.Marker()));
+  public static Frozen take(Courier courier) {
+    pin(courier, 0);
+    Outcome marked = courier.askLedger(new LedgerCalls.Submit(new Notice.Marker()));
     if (!(marked instanceof Outcome.Accepted(long tid))) {
       throw new TransferFailure("the ledger refused to mark a snapshot: " + marked);
     }
-    return new Frozen(tid, calls.askLedger(new LedgerCalls.GetNewest()).nextId());
+    return new Frozen(tid, courier.askLedger(new LedgerCalls.GetNewest()).nextId());
   }
 
-  public void keep(Calls calls) {
-    pin(calls, tid);
+  public void keep(Courier courier) {
+    pin(courier, tid);
   }
 
   /** Hands over a partition's objects in ascending batches. The receiver may wait. */
-  public void readObjects(Calls calls, int partition, Consumer<List<BulkCalls.Item>> receiver) {
+  public void readObjects(Courier courier, int partition, Consumer<List<BulkCalls.Item>> receiver) {
     for (long from = 0; from >= 0; ) {
-      BulkCalls.Items page = calls.askAnyCopy(new BulkCalls.GetItems(partition, tid, from));
+      BulkCalls.Items page = courier.askAnyCopy(new BulkCalls.GetItems(partition, tid, from));
       receiver.accept(page.items());
       from = page.next();
     }
   }
 
   /** Likewise for its reclaimed ids. */
-  public void readReclaimed(Calls calls, int partition, Consumer<IdSet> receiver) {
+  public void readReclaimed(Courier courier, int partition, Consumer<IdSet> receiver) {
     inBatches(
-        from -> calls.askAnyCopy(new BulkCalls.GetReclaimed(partition, tid, from)).ids(), receiver);
+        from -> courier.askAnyCopy(new BulkCalls.GetReclaimed(partition, tid, from)).ids(),
+        receiver);
   }
 
   /** Pages through a source that gives whole blocks from an id on, and none at the end. */
@@ -63,7 +64,8 @@ public record Frozen(long tid, long nextId) {
   }
 
   /** A copy that misses its pin says so when it is read, and another is asked. */
-  private static void pin(Calls calls, long marker) {
-    calls.forEachPartition(p -> calls.askEveryCopy(new BulkCalls.Pin(p, marker), KEEP_EVERY_MS));
+  private static void pin(Courier courier, long marker) {
+    courier.forEachPartition(
+        p -> courier.askEveryCopy(new BulkCalls.Pin(p, marker), KEEP_EVERY_MS));
   }
 }

@@ -25,14 +25,14 @@ public record Loading(long tid) {
    * @param load names the objects: an import is taken up only with the same
    * @param aboveTid all later TIDs are higher
    */
-  public static Loading begin(Calls calls, long load, long aboveTid) {
-    calls.partitions();
-    return new Loading(order(calls, new ImportCalls.Begin(load, aboveTid)));
+  public static Loading begin(Courier courier, long load, long aboveTid) {
+    courier.partitions();
+    return new Loading(order(courier, new ImportCalls.Begin(load, aboveTid)));
   }
 
   /** Makes objects of one partition durable on its copies. */
-  public void send(Calls calls, int partition, List<BulkCalls.Item> items) {
-    if (load(calls, partition, items).size() < enough(calls, partition)) {
+  public void send(Courier courier, int partition, List<BulkCalls.Item> items) {
+    if (load(courier, partition, items).size() < enough(courier, partition)) {
       throw new Unavailable("too few stores of partition " + partition + " answer");
     }
   }
@@ -43,10 +43,10 @@ public record Loading(long tid) {
    * @param objects how many were sent, the root included
    * @param reclaimed ids that must stay dead; the set is used up
    */
-  public void finish(Calls calls, long objects, long nextId, IdSet reclaimed, boolean paused) {
-    List<List<BulkCalls.Loaded>> held = calls.forEachPartition(p -> load(calls, p, List.of()));
+  public void finish(Courier courier, long objects, long nextId, IdSet reclaimed, boolean paused) {
+    List<List<BulkCalls.Loaded>> held = courier.forEachPartition(p -> load(courier, p, List.of()));
     long[] counts = new long[held.size()];
-    Arrays.setAll(counts, partition -> agreedCount(calls, partition, held.get(partition)));
+    Arrays.setAll(counts, partition -> agreedCount(courier, partition, held.get(partition)));
     long total = LongStream.of(counts).sum();
     if (total != objects) {
       throw new TransferFailure(
@@ -54,32 +54,33 @@ public record Loading(long tid) {
               .formatted(objects, total));
     }
     for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
-      order(calls, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
+      order(courier, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
     }
-    order(calls, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), paused));
+    order(courier, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), paused));
   }
 
   /**
    * A copy with fewer objects than this finds out at the Base, and is copied from one that has all.
    */
-  private static long agreedCount(Calls calls, int partition, List<BulkCalls.Loaded> copies) {
+  private static long agreedCount(Courier courier, int partition, List<BulkCalls.Loaded> copies) {
     long most = copies.stream().mapToLong(BulkCalls.Loaded::objects).max().orElse(0);
-    if (copies.stream().filter(copy -> copy.objects() == most).count() < enough(calls, partition)) {
+    if (copies.stream().filter(copy -> copy.objects() == most).count()
+        < enough(courier, partition)) {
       throw new TransferFailure("too few stores hold all of partition " + partition);
     }
     return most;
   }
 
-  private List<BulkCalls.Loaded> load(Calls calls, int partition, List<BulkCalls.Item> items) {
-    return calls.askEveryCopy(new BulkCalls.Load(partition, tid, items), Calls.PATIENCE_MS);
+  private List<BulkCalls.Loaded> load(Courier courier, int partition, List<BulkCalls.Item> items) {
+    return courier.askEveryCopy(new BulkCalls.Load(partition, tid, items), Courier.PATIENCE_MS);
   }
 
-  private static int enough(Calls calls, int partition) {
-    return Math.min(2, calls.copies(partition).size());
+  private static int enough(Courier courier, int partition) {
+    return Math.min(2, courier.copies(partition).size());
   }
 
-  private static long order(Calls calls, Request<ImportCalls.Answer> request) {
-    ImportCalls.Answer answer = calls.askLedger(request);
+  private static long order(Courier courier, Request<ImportCalls.Answer> request) {
+    ImportCalls.Answer answer = courier.askLedger(request);
     if (!answer.refusal().isEmpty()) {
       throw new TransferFailure(answer.refusal());
     }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import winnow.database.backup.Calls;
+import winnow.database.backup.Courier;
 import winnow.database.backup.Frozen;
 import winnow.runtime.Loop;
 
@@ -27,7 +27,8 @@ public final class Export {
     file.start(snapshot.tid(), snapshot.nextId());
     AtomicInteger nextPartition = new AtomicInteger();
     List<CompletableFuture<Boolean>> readers =
-        Stream.generate(() -> cluster.start(calls -> read(calls, snapshot, nextPartition, file)))
+        Stream.generate(
+                () -> cluster.start(courier -> read(courier, snapshot, nextPartition, file)))
             .limit(READERS)
             .toList();
     CompletableFuture<Void> all =
@@ -38,10 +39,10 @@ public final class Export {
         });
     var _ =
         cluster.start(
-            calls -> {
+            courier -> {
               while (!all.isDone()) {
-                snapshot.keep(calls);
-                calls.loop().sleep(Frozen.KEEP_EVERY_MS);
+                snapshot.keep(courier);
+                courier.loop().sleep(Frozen.KEEP_EVERY_MS);
               }
               return true;
             });
@@ -50,13 +51,13 @@ public final class Export {
   }
 
   private static boolean read(
-      Calls calls, Frozen snapshot, AtomicInteger nextPartition, ExportFile file) {
-    Loop loop = calls.loop();
+      Courier courier, Frozen snapshot, AtomicInteger nextPartition, ExportFile file) {
+    Loop loop = courier.loop();
     for (int p = nextPartition.getAndIncrement();
-        p < calls.partitions();
+        p < courier.partitions();
         p = nextPartition.getAndIncrement()) {
-      snapshot.readObjects(calls, p, items -> loop.awaitOffloaded(() -> file.addObjects(items)));
-      snapshot.readReclaimed(calls, p, ids -> loop.awaitOffloaded(() -> file.addReclaimed(ids)));
+      snapshot.readObjects(courier, p, items -> loop.awaitOffloaded(() -> file.addObjects(items)));
+      snapshot.readReclaimed(courier, p, ids -> loop.awaitOffloaded(() -> file.addReclaimed(ids)));
     }
     return true;
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import winnow.database.backup.Calls;
+import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -36,7 +36,7 @@ public final class Import {
   private Import(Visit cluster, Loading loading) {
     this.cluster = cluster;
     this.loading = loading;
-    this.partitions = cluster.call(Calls::partitions);
+    this.partitions = cluster.call(Courier::partitions);
   }
 
   /**
@@ -46,7 +46,7 @@ public final class Import {
    * @param aboveTid the database's TIDs will be higher
    */
   public static Import begin(Visit cluster, long load, long aboveTid) {
-    return new Import(cluster, cluster.call(calls -> Loading.begin(calls, load, aboveTid)));
+    return new Import(cluster, cluster.call(courier -> Loading.begin(courier, load, aboveTid)));
   }
 
   public static Import join(Visit cluster, long tid) {
@@ -72,8 +72,8 @@ public final class Import {
    */
   public void finish(long objects, long nextId, IdSet reclaimed, boolean paused) {
     cluster.call(
-        calls -> {
-          loading.finish(calls, objects, nextId, reclaimed, paused);
+        courier -> {
+          loading.finish(courier, objects, nextId, reclaimed, paused);
           return true;
         });
   }
@@ -124,8 +124,8 @@ public final class Import {
       sent.add(
           cluster
               .start(
-                  calls -> {
-                    loading.send(calls, partition, items);
+                  courier -> {
+                    loading.send(courier, partition, items);
                     return true;
                   })
               .whenComplete((_, _) -> room.release(permits)));

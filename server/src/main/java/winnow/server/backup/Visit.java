@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import winnow.database.backup.Calls;
+import winnow.database.backup.Courier;
 import winnow.database.backup.TransferFailure;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
@@ -24,7 +24,7 @@ public final class Visit implements AutoCloseable {
   private static final int LANES = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private final RealHost host;
-  private final List<Calls> lanes = new ArrayList<>();
+  private final List<Courier> lanes = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
 
   /** Fails if a loop dies, so that nothing is left waiting for it. */
@@ -37,7 +37,7 @@ public final class Visit implements AutoCloseable {
         Membership.visitor(host, ledgers.stream().map(Address::toString).toList());
     for (int i = 0; i < LANES; i++) {
       Loop loop = host.newLoop("visit-" + i);
-      lanes.add(new Calls(loop, host.network(loop), membership.cluster(loop)));
+      lanes.add(new Courier(loop, host.network(loop), membership.cluster(loop)));
     }
   }
 
@@ -52,16 +52,16 @@ public final class Visit implements AutoCloseable {
   }
 
   /** Runs the work in a fiber, on each loop in turn. */
-  <T> CompletableFuture<T> start(Function<Calls, T> work) {
-    Calls calls = lanes.get(Math.floorMod(turn.getAndIncrement(), LANES));
+  <T> CompletableFuture<T> start(Function<Courier, T> work) {
+    Courier courier = lanes.get(Math.floorMod(turn.getAndIncrement(), LANES));
     CompletableFuture<T> result = new CompletableFuture<>();
 
-    calls
+    courier
         .loop()
         .spawn(
             () -> {
               try {
-                result.complete(work.apply(calls));
+                result.complete(work.apply(courier));
               } catch (Unavailable | TransferFailure e) {
                 result.completeExceptionally(e);
               }
@@ -69,7 +69,7 @@ public final class Visit implements AutoCloseable {
     return CompletableFuture.anyOf(result, alive).thenApply(_ -> result.join());
   }
 
-  <T> T call(Function<Calls, T> work) {
+  <T> T call(Function<Courier, T> work) {
     return await(start(work));
   }
 

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.Calls;
+import winnow.database.backup.Courier;
 import winnow.database.backup.Frozen;
 import winnow.database.backup.Loading;
 import winnow.database.ledger.CommitCalls;
@@ -36,7 +36,7 @@ class TransferStoriesTest {
   private static final long NEXT_ID = 1_000_000;
 
   private final Story story = new Story();
-  private final Calls calls = visitor();
+  private final Courier courier = visitor();
   private final List<Item> items = new ArrayList<>(chain(40));
 
   @Test
@@ -46,17 +46,17 @@ class TransferStoriesTest {
     story.restart(story.fleet.nodes(Role.STORE));
     story.restart(story.fleet.nodes(Role.LEDGER));
     send(loading, items.subList(10, 40));
-    run(() -> loading.finish(calls, 40, NEXT_ID, IdSet.of(5, 6, 70_000), true));
+    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(5, 6, 70_000), true));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThat(story.ask(() -> story.client.allocate(1))).isEqualTo(NEXT_ID);
     assertThat(story.child(items.getLast().id())).isPositive();
     assertThat(story.oracle.lastCommit()).isGreaterThan(FAR_TID);
     IdSet reclaimed = new IdSet();
-    Frozen snapshot = call(() -> Frozen.take(calls));
-    forEachPartition(partition -> snapshot.readReclaimed(calls, partition, reclaimed::addAll));
+    Frozen snapshot = call(() -> Frozen.take(courier));
+    forEachPartition(partition -> snapshot.readReclaimed(courier, partition, reclaimed::addAll));
     assertThat(reclaimed).isEqualTo(IdSet.of(5, 6, 70_000));
-    assertThat(call(() -> calls.cluster().askLedger(new Status.Get())).pauseReason())
+    assertThat(call(() -> courier.cluster().askLedger(new Status.Get())).pauseReason())
         .contains("restored");
   }
 
@@ -67,7 +67,7 @@ class TransferStoriesTest {
     send(loading, items.subList(0, 20));
     absent.wipe();
     send(loading, items.subList(20, 40));
-    run(() -> loading.finish(calls, 40, NEXT_ID, new IdSet(), true));
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), true));
 
     absent.start();
     for (Item item : items) {
@@ -87,9 +87,9 @@ class TransferStoriesTest {
     Loading loading = begin();
     send(loading, items.subList(0, 39));
 
-    assertThatThrownBy(() -> run(() -> loading.finish(calls, 40, NEXT_ID, new IdSet(), false)))
+    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), false)))
         .hasMessageContaining("the stores hold 39");
-    assertThatThrownBy(() -> call(() -> calls.cluster().askLedger(new CommitCalls.Allocate(1))))
+    assertThatThrownBy(() -> call(() -> courier.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
     assertThatThrownBy(() -> begin(2)).hasMessageContaining("another import has begun");
   }
@@ -102,7 +102,7 @@ class TransferStoriesTest {
 
     Loading again = begin();
     send(again, items);
-    run(() -> again.finish(calls, 40, NEXT_ID, IdSet.of(5), false));
+    run(() -> again.finish(courier, 40, NEXT_ID, IdSet.of(5), false));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThatThrownBy(this::begin).hasMessageContaining("imported already");
@@ -116,7 +116,7 @@ class TransferStoriesTest {
     items.add(new Item(other, new long[] {one, items.get(5).id()}, new byte[10]));
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(calls, 42, NEXT_ID, new IdSet(), false));
+    run(() -> loading.finish(courier, 42, NEXT_ID, new IdSet(), false));
 
     story.settle();
 
@@ -138,15 +138,15 @@ class TransferStoriesTest {
     for (Life life : story.oracle.graph().present()) {
       expected.put(life.id(), life.newest().refs() + Arrays.toString(life.newest().body()));
     }
-    Frozen snapshot = call(() -> Frozen.take(calls));
+    Frozen snapshot = call(() -> Frozen.take(courier));
     long[] keepUntil = {Long.MAX_VALUE};
-    calls
+    courier
         .loop()
         .repeat(
             Frozen.KEEP_EVERY_MS,
             () -> {
               if (story.world.millis() < keepUntil[0]) {
-                snapshot.keep(calls);
+                snapshot.keep(courier);
               }
             });
     story.unlink(Story.ROOT, folder[0]);
@@ -158,7 +158,7 @@ class TransferStoriesTest {
     forEachPartition(
         partition ->
             snapshot.readObjects(
-                calls,
+                courier,
                 partition,
                 page ->
                     page.forEach(
@@ -173,11 +173,11 @@ class TransferStoriesTest {
     story.rest.checkSpace();
   }
 
-  private Calls visitor() {
+  private Courier visitor() {
     Host host = story.world.host("visitor");
     Loop loop = host.newLoop("visitor");
     List<String> ledgers = story.fleet.nodes(Role.LEDGER).stream().map(Node::name).toList();
-    return new Calls(loop, host.network(loop), Membership.visitor(host, ledgers).cluster(loop));
+    return new Courier(loop, host.network(loop), Membership.visitor(host, ledgers).cluster(loop));
   }
 
   /** From the root through one object in each block. */
@@ -205,14 +205,14 @@ class TransferStoriesTest {
                         ? Write.replacing(item.id(), new long[0], item.refs(), item.body())
                         : Write.creating(item.id(), item.refs(), item.body()))
             .toList());
-    return call(() -> Loading.begin(calls, load, FAR_TID));
+    return call(() -> Loading.begin(courier, load, FAR_TID));
   }
 
   private void send(Loading loading, List<Item> some) {
     forEachPartition(
         partition ->
             loading.send(
-                calls,
+                courier,
                 partition,
                 some.stream().filter(item -> partitionOf(item) == partition).toList()));
   }
@@ -230,10 +230,10 @@ class TransferStoriesTest {
   }
 
   private <T> T call(Supplier<T> work) {
-    return story.world.call(calls.loop(), work);
+    return story.world.call(courier.loop(), work);
   }
 
   private void run(Runnable work) {
-    story.world.run(calls.loop(), work);
+    story.world.run(courier.loop(), work);
   }
 }

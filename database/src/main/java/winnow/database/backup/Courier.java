@@ -14,7 +14,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** One loop's patient way to the ledger and the stores. Only its fibers may call. */
-public record Calls(Loop loop, Network network, Cluster cluster) {
+public record Courier(Loop loop, Network network, Cluster cluster) {
   static final long PATIENCE_MS = 60_000;
   private static final long RETRY_MS = 200;
 
