@@ -2,6 +2,7 @@ package winnow.testkit.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import winnow.client.WinnowClient;
@@ -33,7 +34,7 @@ public final class Edit {
 
   /** Appends a reference to those that the object has. */
   public Edit link(Known object, long ref) {
-    long[] refs = java.util.Arrays.copyOf(object.refs(), object.refs().length + 1);
+    long[] refs = Arrays.copyOf(object.refs(), object.refs().length + 1);
     refs[refs.length - 1] = ref;
     return write(object, refs);
   }

@@ -56,11 +56,11 @@ public final class Known {
   }
 
   void expect(StoredObject read) {
-    if (read.hasVersion() && read.getVersion() != version) {
+    new Draft(id, refs, Objects.requireNonNull(bodies).of(id, revision, mark)).expect(read);
+    if (read.getVersion() != version) {
       throw new Violation(
           "object %d has version %d, but its last acknowledged write is %d"
               .formatted(id, read.getVersion(), version));
     }
-    new Draft(id, refs, Objects.requireNonNull(bodies).of(id, revision, mark)).expect(read);
   }
 }

@@ -3,6 +3,7 @@ package winnow.testkit.measure;
 import static java.util.concurrent.CompletableFuture.runAsync;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -162,7 +163,7 @@ public final class Cohort {
   /** Files come and go meanwhile, which {@link Files#walk} does not survive. */
   private static List<Path> files(Path folder) {
     var files = new ArrayList<Path>();
-    for (var child : Objects.requireNonNullElse(folder.toFile().listFiles(), new java.io.File[0])) {
+    for (var child : Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0])) {
       files.addAll(child.isFile() ? List.of(child.toPath()) : files(child.toPath()));
     }
     return files;
