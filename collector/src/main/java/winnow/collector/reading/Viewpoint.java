@@ -4,7 +4,7 @@ package winnow.collector.reading;
  * How a sweep reads the index.
  *
  * @param position only a replica that has applied the log this far may answer
- * @param horizon H: the floor at the sweep's start
+ * @param horizon the floor at the sweep's start. What was used after it is kept
  * @param background whether the reading is long, and so must share the background budget
  * @param dueMs the log's clock when the work fell due
  */

@@ -109,7 +109,7 @@ public final class Sweeper {
     }
   }
 
-  /** A sweep starts at the replica's position P, and its horizon is the floor there. */
+  /** A sweep starts at the replica's position, and its horizon is the floor there. */
   private Scout scout(Backlog.Task task) {
     Job job = task.job();
     Viewpoint view =
