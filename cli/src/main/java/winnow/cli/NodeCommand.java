@@ -1,11 +1,8 @@
 package winnow.cli;
 
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +13,9 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import winnow.platform.Libc;
-import winnow.platform.SetupFailure;
 import winnow.server.node.NodeJvm;
 import winnow.server.node.NodeSettings;
+import winnow.server.node.SettingsFile;
 
 /** Becomes a node: this JVM is replaced by one with the heap and collector that the role needs. */
 @Command(
@@ -37,7 +34,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, String> text = config == null ? new TreeMap<>() : read(config);
+    Map<String, String> text = config == null ? new TreeMap<>() : SettingsFile.read(config);
     for (String key : NodeSettings.help().keySet()) {
       String value = spec.findOption("--" + key).getValue();
       if (value != null) {
@@ -46,19 +43,6 @@ final class NodeCommand implements Callable<Integer> {
     }
     Libc.exec(NodeJvm.command(text, 1));
     return 1;
-  }
-
-  private static Map<String, String> read(Path file) {
-    Properties lines = new Properties();
-    try {
-      // Editors on Windows start a file with a byte order mark.
-      lines.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
-    } catch (IOException e) {
-      throw new SetupFailure("cannot read the settings in " + file + ": " + e, e);
-    }
-    Map<String, String> text = new TreeMap<>();
-    lines.stringPropertyNames().forEach(key -> text.put(key, lines.getProperty(key)));
-    return text;
   }
 
   static final class SettingsAsOptions implements IModelTransformer {

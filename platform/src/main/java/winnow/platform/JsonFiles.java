@@ -23,13 +23,21 @@ public final class JsonFiles {
 
   public static <T> T read(Path file, Class<T> type) {
     try {
-      return JSON.readValue(Files.readAllBytes(file), type);
+      T value = JSON.readValue(Files.readAllBytes(file), type);
+      if (value == null) {
+        throw damaged(file);
+      }
+      return value;
     } catch (JacksonException e) {
       // Jackson's own message quotes the content, which may be secret.
-      throw new SetupFailure(file + " is damaged, or Winnow did not write it.");
+      throw damaged(file);
     } catch (IOException e) {
       throw new SetupFailure("cannot read " + file + ": " + e, e);
     }
+  }
+
+  private static SetupFailure damaged(Path file) {
+    return new SetupFailure(file + " is damaged, or Winnow did not write it.");
   }
 
   /** Replaces the file durably. A reader, or a restart, sees the old content or the new. */

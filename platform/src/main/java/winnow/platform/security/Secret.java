@@ -1,5 +1,6 @@
 package winnow.platform.security;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -83,6 +84,17 @@ public record Secret(
       throw new SetupFailure(
           "%s is not a secret of format %d, the one that this version reads."
               .formatted(file, FORMAT));
+    }
+    if (Stream.of(
+            secret.clusterId,
+            secret.nodeKey,
+            secret.token,
+            secret.applicationToken,
+            secret.authority,
+            secret.authorityKey)
+        .anyMatch(Strings::isNullOrEmpty)) {
+      throw new SetupFailure(
+          file + " has a field that is missing or empty. Copy it from another node.");
     }
     return secret;
   }
