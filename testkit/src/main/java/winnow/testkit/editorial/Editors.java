@@ -32,6 +32,9 @@ public final class Editors implements AutoCloseable {
   private volatile Schedule schedule;
   private volatile boolean stopped;
 
+  /** A failure that is thrown again by {@link #close} would hide itself. */
+  private volatile boolean thrown;
+
   public Editors(Session session, Library library, int count, Pace pace, RandomGenerator seeds) {
     office =
         new Editor.Office(
@@ -75,11 +78,16 @@ public final class Editors implements AutoCloseable {
 
   /** Lets the editors work, but throws as soon as one of them fails. */
   public void runFor(Duration duration) {
-    Parallel.join(failure.copy().completeOnTimeout(null, duration.toNanos(), TimeUnit.NANOSECONDS));
+    failure
+        .handle((_, _) -> true)
+        .completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+    throwIfFailed();
   }
 
   public void throwIfFailed() {
     if (failure.isDone()) {
+      thrown = true;
       Parallel.join(failure);
     }
   }
@@ -91,7 +99,9 @@ public final class Editors implements AutoCloseable {
     Parallel.join(working);
     office.orphans().forEach(orphan -> office.library().bury(orphan.document()));
     office.orphans().clear();
-    throwIfFailed();
+    if (!thrown) {
+      throwIfFailed();
+    }
   }
 
   private void repeat(Runnable step) {
