@@ -49,7 +49,8 @@ function show({ nodes, ...status }) {
   samples.splice(0, samples.length - MOST_SAMPLES);
   byId("charts").replaceChildren(...charts(samples));
 
-  fill("nodes", ["node", "address", "state", "copies", "used", "free"], nodes, (node) => [
+  const troubledFirst = [...nodes].sort((a, b) => Number(isWell(a)) - Number(isWell(b)));
+  fill("nodes", ["node", "address", "state", "copies", "used", "free"], troubledFirst, (node) => [
     node.name,
     node.address,
     nodeState(node, status.leader),
@@ -79,6 +80,9 @@ function showVerdict(mood, summary, details) {
 
 /** @param {api.ClusterNode} node */
 const usedBytes = (node) => Number(node.counters.disk_used_bytes ?? 0);
+
+/** @param {api.ClusterNode} node */
+const isWell = (node) => node.up && !node.draining && node.serving === node.copies;
 
 /** @param {api.ClusterNode} node @param {string} leader */
 function nodeState(node, leader) {

@@ -43,6 +43,7 @@ final class CollectorQuestions {
   ExplainCalls.Explanation explain(long id) {
     int partition = cluster.topology().partitionOf(id);
     long need = newestPosition.ask().position();
+    copiesUp(partition);
     return cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
   }
 
@@ -50,10 +51,7 @@ final class CollectorQuestions {
   ExplainCalls.Pending preview(long since, int candidates) {
     long need = newestPosition.ask().position();
     int partition = loop.random().nextInt(cluster.topology().partitions());
-    List<String> copies = addressesUp(cluster.topology().copies(Role.COLLECTOR, partition));
-    if (copies.isEmpty()) {
-      throw new Unavailable("index partition " + partition + " is down");
-    }
+    List<String> copies = copiesUp(partition);
     var preview = new ExplainCalls.Preview(partition, need, since, candidates);
     // The first copy is busy with the partition's sweeps.
     return network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
@@ -89,6 +87,16 @@ final class CollectorQuestions {
       }
       loop.sleep(AUDIT_POLL_MS);
     }
+  }
+
+  /** Refuses at once if there is none, so that the caller learns why before it gives up. */
+  private List<String> copiesUp(int partition) {
+    List<String> copies = addressesUp(cluster.topology().copies(Role.COLLECTOR, partition));
+    if (copies.isEmpty()) {
+      throw new Unavailable(
+          "this needs the index, and every collector with partition " + partition + " is down");
+    }
+    return copies;
   }
 
   private static List<String> addressesUp(List<Topology.Node> nodes) {

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import java.util.Comparator;
 import winnow.model.message.Status;
 import winnow.v1.StatusReply;
 
@@ -31,7 +32,10 @@ final class StatusReplies {
             .setSweepLimit(status.sweepLimit())
             .setAuditFindings(status.auditFindings())
             .setLeader(status.leader());
-    status.nodes().forEach(node -> reply.addNodes(node(node)));
+    status.nodes().stream()
+        .map(StatusReplies::node)
+        .sorted(Comparator.comparing(StatusReply.Node::getName))
+        .forEach(reply::addNodes);
     for (Status.Hold hold : status.holds()) {
       reply
           .addHoldsBuilder()
@@ -67,13 +71,18 @@ final class StatusReplies {
       verdict = "is suspended for a sweep that awaits approval";
     } else {
       reply.setPromiseKept(true);
-      String risk = "is being kept so far, but is at risk: ";
-      verdict =
-          lagMs >= WORRYING_MS
-              ? risk + waited
-              : status.healthy() ? "is being kept" : risk + "the cluster is not healthy";
+      String risk = risk(status, lagMs >= WORRYING_MS ? waited : "");
+      verdict = risk.isEmpty() ? "is being kept" : "is being kept so far, but is at risk: " + risk;
     }
     reply.setSummary("The 10-minute promise " + verdict + ".");
+  }
+
+  /** The gravest, or none. */
+  private static String risk(Status status, String lag) {
+    if (!status.auditFindings().isEmpty()) {
+      return "the last audit found a fault";
+    }
+    return lag.isEmpty() && !status.healthy() ? "the cluster is not healthy" : lag;
   }
 
   private static StatusReply.Node node(Status.Node node) {

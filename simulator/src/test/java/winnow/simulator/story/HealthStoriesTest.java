@@ -1,6 +1,7 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
@@ -9,6 +10,16 @@ import winnow.simulator.cluster.Node;
 
 class HealthStoriesTest {
   private final Story story = new Story();
+
+  @Test
+  void explainSaysThatItNeedsACollector() {
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::retire);
+    story.world.runFor(5_000);
+
+    assertThatThrownBy(
+            () -> story.world.run(story.client.loop(), () -> story.client.explain(Story.ROOT)))
+        .hasMessageContaining("every collector with partition 0 is down");
+  }
 
   @Test
   void aLedgerMemberThatIsUpButBehindIsNotHealthy() {

@@ -91,6 +91,7 @@ class TransferStoriesTest {
         .hasMessageContaining("the stores hold 39");
     assertThatThrownBy(() -> call(() -> courier.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("an import"));
     assertThatThrownBy(() -> begin(2)).hasMessageContaining("another import has begun");
   }
 

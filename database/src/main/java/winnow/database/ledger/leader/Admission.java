@@ -62,8 +62,7 @@ final class Admission {
   /** Until an import is whole, nothing may build on the stores' state or look at it. */
   void refuseWhileImporting() {
     if (importing) {
-      throw new Unavailable(
-          "an import is under way; if it has failed, delete this cluster and start a new one");
+      throw new Unavailable("an import is under way; if it has failed, run it again");
     }
   }
 

@@ -87,6 +87,10 @@ final class StatusReport {
   }
 
   private void findUnhealthy() {
+    if (state.lastImport().open()) {
+      blockers.add(
+          "an import is under way, and no commit is taken; if it has failed, run it again");
+    }
     if (state.rebuild().wanted()) {
       blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
     }
@@ -179,7 +183,9 @@ final class StatusReport {
   }
 
   private Stream<String> partitions(IntPredicate test) {
-    return IntStream.range(0, topology.partitions()).filter(test).mapToObj(Integer::toString);
+    return IntStream.range(0, topology.partitions())
+        .filter(test)
+        .mapToObj(partition -> "#" + partition);
   }
 
   private void note(String what, Stream<String> which) {
