@@ -76,6 +76,14 @@ final class UpCommand implements Runnable {
     options.partitions(count);
   }
 
+  @Option(
+      names = "--memory-mib",
+      paramLabel = "N",
+      description = "Memory that each node plans for (its part of the machine's, up to 8192).")
+  void memoryMib(int each) {
+    options.memoryMib(each);
+  }
+
   @Override
   public void run() {
     ClusterFile cluster = LocalCluster.up(dir, options).file();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
@@ -23,6 +24,7 @@ import winnow.server.node.Share;
  * whose folder was emptied returns as itself.
  *
  * @param stores how many the database was founded with; likewise {@code collectors}
+ * @param memoryMib what each node plans for; if null, its part of the machine's
  */
 record Layout(
     int format,
@@ -31,6 +33,7 @@ record Layout(
     long graceMs,
     int stores,
     int collectors,
+    @Nullable Integer memoryMib,
     List<Slot> slots) {
 
   static final String FILE = "layout.json";
@@ -86,6 +89,7 @@ record Layout(
             options.grace.orElse(NodeSettings.DEFAULT_GRACE).toMillis(),
             stores,
             collectors,
+            null,
             List.of())
         .with(counts, options);
   }
@@ -127,7 +131,7 @@ record Layout(
             .map(each -> each.address().toString())
             .collect(Collectors.joining(",")));
     text.put("cores", String.valueOf(share.cores()));
-    text.put("memory-mib", String.valueOf(share.memoryMib()));
+    text.put("memory-mib", String.valueOf(memoryMib == null ? share.memoryMib() : memoryMib));
     if (slot.role == Role.GATEWAY) {
       text.put("http", slot.http().toString());
     }
@@ -166,7 +170,14 @@ record Layout(
           "--port %d leaves no room: the cluster needs %d ports between 1 and 65535."
               .formatted(port, next - port));
     }
-    return new Layout(format, port, partitions, graceMs, stores, collectors, all);
+    Integer memory = options.memoryMib.orElse(memoryMib);
+    if (memory != null
+        && (memory < Share.LEAST_MEMORY_MIB || memory > Share.machine().memoryMib())) {
+      throw new SetupFailure(
+          "--memory-mib must be from %d to this machine's %d, not %d."
+              .formatted(Share.LEAST_MEMORY_MIB, Share.machine().memoryMib(), memory));
+    }
+    return new Layout(format, port, partitions, graceMs, stores, collectors, memory, all);
   }
 
   private void checkCount(Role role, int count) {

@@ -40,6 +40,7 @@ public final class LocalCluster {
     Optional<Integer> port = Optional.empty();
     Optional<Integer> partitions = Optional.empty();
     Optional<Duration> grace = Optional.empty();
+    Optional<Integer> memoryMib = Optional.empty();
     UnaryOperator<String> hosts = _ -> "127.0.0.1";
     Function<String, List<String>> wrappers = _ -> List.of();
 
@@ -76,6 +77,12 @@ public final class LocalCluster {
 
     public Options grace(Duration window) {
       grace = Optional.of(window);
+      return this;
+    }
+
+    /** The memory that each node plans for, from its next start. */
+    public Options memoryMib(int each) {
+      memoryMib = Optional.of(each);
       return this;
     }
 

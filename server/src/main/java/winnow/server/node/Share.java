@@ -6,7 +6,7 @@ import winnow.model.Role;
 
 /** The part of a machine that one node plans for. */
 public record Share(int cores, int memoryMib) {
-  static final int LEAST_MEMORY_MIB = 256;
+  public static final int LEAST_MEMORY_MIB = 256;
 
   /** The whole machine, or what its container allows. */
   public static Share machine() {
