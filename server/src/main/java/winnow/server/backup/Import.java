@@ -17,11 +17,11 @@ import winnow.model.Ids;
  * Loads objects straight into the stores of a new database, from any number of threads and
  * machines.
  *
- * <p>One process calls {@link #begin}, and others {@link #join} with its {@link #tid}. Each thread
- * takes a {@link #writer}, adds its share and flushes. Then one process calls {@link #finish}. The
- * caller vouches that the root is among the objects, and that every reference names one of them.
- * Failures are {@link TransferFailure}s. After one, begin again with the same {@code load}, and add
- * all the objects again.
+ * <p>Each process calls {@link #begin} with the same {@code load}. Each thread takes a {@link
+ * #writer}, adds its share and flushes. Then one process calls {@link #finish}. The caller vouches
+ * that the root is among the objects, and that every reference names one of them. Failures are
+ * {@link TransferFailure}s. After one, begin again with the same {@code load}, and add all the
+ * objects again.
  */
 public final class Import {
   private static final long BATCH_BYTES = 2 << 20;
@@ -47,10 +47,6 @@ public final class Import {
    */
   public static Import begin(Visit cluster, long load, long aboveTid) {
     return new Import(cluster, cluster.call(courier -> Loading.begin(courier, load, aboveTid)));
-  }
-
-  public static Import join(Visit cluster, long tid) {
-    return new Import(cluster, new Loading(tid));
   }
 
   /** The version of every imported object. */

@@ -21,14 +21,7 @@ public final class Violation extends AssertionError {
     STUCK
   }
 
-  private final Kind kind;
-
   public Violation(Kind kind, String detail) {
     super(kind + ": " + detail);
-    this.kind = kind;
-  }
-
-  public Kind kind() {
-    return kind;
   }
 }

@@ -39,10 +39,6 @@ public final class Window {
     return time;
   }
 
-  public long graceMs() {
-    return graceMs;
-  }
-
   /** The commits that can still be read as snapshots, after a few that cannot. */
   public List<Long> recentCommits() {
     List<Long> recent = new ArrayList<>();
