@@ -18,11 +18,13 @@ final class Compaction {
 
   private final Replica replica;
   private final Contents contents;
+  private final Purge purge;
   private long churnBefore;
 
-  Compaction(Replica replica, Contents contents) {
+  Compaction(Replica replica, Contents contents, Purge purge) {
     this.replica = replica;
     this.contents = contents;
+    this.purge = purge;
   }
 
   void start() {
@@ -33,7 +35,9 @@ final class Compaction {
     Totals totals = contents.totals();
     long churn = totals.churn;
     boolean quiet = churn == churnBefore;
-    if (churn > (quiet ? totals.objects / QUIET_SHARE : Math.max(totals.objects, BUSY_CHURN))) {
+    long enough = quiet ? totals.objects / QUIET_SHARE : Math.max(totals.objects, BUSY_CHURN);
+    // In the middle of a burst it would rewrite the rows that are about to go.
+    if (churn > enough && !purge.isInBurst()) {
       replica.awaitSaved();
       replica.pace(0);
       replica.rows().compact(Keys.of('a'), Keys.after('z'));

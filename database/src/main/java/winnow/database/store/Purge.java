@@ -44,6 +44,10 @@ final class Purge {
     }
   }
 
+  boolean isInBurst() {
+    return bulk.size() > 0;
+  }
+
   long settledMs(long nowMs) {
     return Math.min(everyday.settledMs(nowMs), bulk.settledMs(nowMs));
   }

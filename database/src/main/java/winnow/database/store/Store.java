@@ -45,7 +45,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     purge.start();
     contents.oldVersions().start();
     new Cleaner(replica, contents, pinned).start();
-    new Compaction(replica, contents).start();
+    new Compaction(replica, contents, purge).start();
     new Scrub(replica, contents, bodies).start();
   }
 
