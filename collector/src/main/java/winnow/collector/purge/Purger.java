@@ -35,7 +35,10 @@ public final class Purger {
   private static final int REFERENCES_A_ROW = 4;
 
   private static final int SURVIVORS_A_RECORD = 4_096;
-  private static final int REMOVALS_A_SLICE = 8_192;
+
+  /** Far fewer than fit in one. Each is also saved and compacted, and nothing waits for it. */
+  private static final int REMOVALS_A_SLICE = 512;
+
   private static final int COPIES = 3;
 
   private final Replica replica;

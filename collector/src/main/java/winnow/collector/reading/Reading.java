@@ -23,6 +23,9 @@ public final class Reading {
 
   private static final int LINKS_AS_A_ROW = 8;
 
+  /** Until it is this late, long work leaves every other turn unused, which commits gain from. */
+  private static final long UNHURRIED_MS = 30_000;
+
   private final Replica replica;
   private final Index index;
   private final Viewpoint view;
@@ -125,7 +128,11 @@ public final class Reading {
       return;
     }
     if (view.background()) {
-      replica.pace(replica.time().clockMs() - view.dueMs());
+      long overdueMs = replica.time().clockMs() - view.dueMs();
+      replica.pace(overdueMs);
+      if (overdueMs < UNHURRIED_MS) {
+        replica.pace(overdueMs);
+      }
     } else {
       replica.loop().giveWay();
     }
