@@ -37,7 +37,7 @@ class SmallHeapTest {
                 _ ->
                     List.of(
                         "env",
-                        "_JAVA_OPTIONS=-Xms%dm -Xmx%dm -XX:-UseZGC -XX:+UseSerialGC"
+                        "_JAVA_OPTIONS=-Xms%dm -Xmx%dm -XX:-UseZGC -XX:-UseG1GC -XX:+UseSerialGC"
                             .formatted(HEAP_MIB, HEAP_MIB)));
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
         Visit nodes = cluster.visit()) {
