@@ -36,13 +36,17 @@ final class Audit {
     this.cluster = cluster;
   }
 
-  /**
-   * In a fiber. Throws Unavailable if a copy that it relies on goes away.
-   *
-   * @param newIndex whether the index has just been built, and so is expected to miss old orphans
-   */
-  AuditCalls.Findings run(boolean newIndex) {
-    long marker = submit(new Notice.Marker());
+  /** In a fiber. Throws Unavailable if a copy that it relies on goes away. */
+  AuditCalls.Findings check(long marker) {
+    return run(marker, false);
+  }
+
+  /** Like {@link #check}, for an index that has just been built, and so misses the old orphans. */
+  AuditCalls.Findings seed() {
+    return run(submit(new Notice.Marker()), true);
+  }
+
+  private AuditCalls.Findings run(long marker, boolean newIndex) {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Panel panel = new Panel(loop, network, topology, marker);

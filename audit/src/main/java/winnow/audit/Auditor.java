@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import winnow.model.Member;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -47,7 +48,7 @@ public final class Auditor {
 
   /** In a fiber: checks an index that has just been built, and queues the garbage that it holds. */
   public void seed() {
-    LOG.info("audit of the new index: {}", audit.run(true));
+    LOG.info("audit of the new index: {}", audit.seed());
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {
@@ -88,8 +89,7 @@ public final class Auditor {
 
   private AuditCalls.Progress run() {
     try {
-      awaitIndex();
-      AuditCalls.Findings findings = audit.run(false);
+      AuditCalls.Findings findings = audit.check(markOnceBuilt());
       LOG.info("audit: {}", findings);
       return findings;
     } catch (Unavailable e) {
@@ -98,9 +98,12 @@ public final class Auditor {
     }
   }
 
-  private void awaitIndex() {
+  private long markOnceBuilt() {
     long deadline = loop.millis() + REBUILD_PATIENCE_MS;
-    while (cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()) {
+    while (true) {
+      if (cluster.askLedger(new LedgerCalls.MarkWholeIndex()) instanceof Outcome.Accepted marker) {
+        return marker.tid();
+      }
       if (loop.millis() > deadline) {
         throw new Unavailable("the index is still being built; status says when it is done");
       }

@@ -13,6 +13,9 @@ public final class LedgerCalls {
    */
   public record Submit(LogRecord record) implements Request<Outcome> {}
 
+  /** Appends a Marker, and refuses if the index was not whole there. */
+  public record MarkWholeIndex() implements Request<Outcome> {}
+
   /** Asks where the log ends. The answer covers all that was acknowledged before the question. */
   public record GetNewest() implements Request<Newest> {}
 

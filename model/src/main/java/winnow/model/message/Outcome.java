@@ -27,6 +27,8 @@ public sealed interface Outcome {
     /** The set is past the sweep limit: renew, and send the Seal again later. */
     AWAITS_APPROVAL,
     /** A Rebuild was submitted, and none is wanted. */
-    NOT_WANTED
+    NOT_WANTED,
+    /** The index is being built, and does not know of the old orphans yet. */
+    REBUILDING
   }
 }

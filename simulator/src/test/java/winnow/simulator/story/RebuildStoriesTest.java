@@ -11,9 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.bootstrap.GraphSender;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 
 /** The index is built again from the stores, and finds the garbage that the old one knew of. */
@@ -105,5 +109,33 @@ class RebuildStoriesTest {
 
     assertThat(story.world.millis()).isGreaterThan(40_000);
     assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void anAuditWhoseMarkerIsOvertakenByARebuildRaisesNoFalseAlarm() {
+    story.order(new Order.Pause("to keep the garbage"));
+    story.unlink(ROOT, dropped[0]);
+    int[] markers = {0};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              if (message.reply() != null || !message.from().startsWith("collector")) {
+                return 0;
+              }
+              if (message.request() instanceof LedgerCalls.Submit(CollectorRecord.Suspect _)) {
+                return 4_000;
+              }
+              boolean marker = message.request() instanceof LedgerCalls.MarkWholeIndex;
+              return marker && markers[0]++ == 0 ? 3_000 : 0;
+            });
+    Promise<AuditCalls.Findings> audit = story.client.loop().fork(story.client::unjudgedAudit);
+    story.world.runUntil(() -> markers[0] > 0);
+
+    story.order(new Order.Rebuild());
+    story.world.runUntil(audit::isDone);
+
+    assertThat(audit.await().missedOrphans()).isZero();
   }
 }

@@ -56,6 +56,7 @@ public final class Leader {
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.Submit.class, Leader::submit);
+    router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(SweepStep.class, (it, step) -> it.sweeps.step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
@@ -179,6 +180,17 @@ public final class Leader {
                   "only the ledger writes a " + request.record().getClass().getSimpleName());
         };
     return new Outcome.Accepted(appended.await());
+  }
+
+  /** A rebuild may end just after the marker, or begin just before it, in the same batch. */
+  private Outcome markWholeIndex() {
+    if (!state.rebuild().wanted()) {
+      Outcome marked = submit(new LedgerCalls.Submit(new Notice.Marker()));
+      if (!state.rebuild().wanted()) {
+        return marked;
+      }
+    }
+    return new Outcome.Refused(Outcome.Reason.REBUILDING);
   }
 
   private Request.Done hear(LedgerCalls.Heartbeats request) {
