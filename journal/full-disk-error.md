@@ -17,3 +17,6 @@ not.
 | Answer `UNAVAILABLE`, with a message that names the node | Chosen. It is always true |
 
 **The price.** The Java client now retries until its timeout before it reports the full disk.
+
+Two rules of the first choice outlived it: a new validation when space returns, and a wait for other copies of the request
+before the refusal. Both only served to make the refusal final, which `UNAVAILABLE` never is, so they are gone.

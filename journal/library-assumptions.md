@@ -16,6 +16,7 @@ Armeria and `fallocate` were checked by reading our use of them and by trial, no
 | Ids stay below 2^48 | A forced recovery moves them to about 2^51, so no later backup could be restored | The limit is on their spread | `ImportFileTest` |
 | An `IdSet` takes any ids | It is quadratic in distinct high words. One commit with 1M random references held a gateway's lane until it was stopped, over a minute later | Sorted arrays: refused in 3 s | `BadInputStoriesTest` |
 | 80 MiB bounds an import frame | 20M records of 4 bytes exhausted a 1 GiB heap | 100,000 records a frame | `ImportFileTest` |
+| Netty's threads close their sockets as they end | Not a thread that is told to stop in the middle of a task, when there is no quiet period. A node restarted in one process found its port taken | The sockets are closed first | `SocketThreadsTest` |
 
 The fifth was in no library. Each feature had its tests, and it showed only when the runbook's two procedures were set side by side.
 

@@ -44,10 +44,15 @@ Caught within 200 seeds: `recall_before_refusal`, `request_ids_saved`, `confirme
 `two_copies_before_cut` and `silent_lag`. `body_checksum` needs 688. `reclaimed_stays_reclaimed` has not been hunted; the fault that it restores was found by one seed in
 about 3,000.
 
-**Survivors**, which are no longer in the list:
+## The three that survived
 
-| edit | seeds | why, as far as we can tell |
-| --- | --- | --- |
-| punch without waiting for the save | 1,500 | punches gather for 2 s, by when nearly all is saved; and a restart replays the deletion before it serves |
-| no fsync after a punch | 1,500 | it leaves a few stray pages after a power cut in a narrow window, and only a tenth of the seeds look at space |
-| a recall does not wait for a copy admitted meanwhile | 366 | nearly every ground for refusal lasts, so that copy could not commit either |
+| edit | clean seeds | why | what became of it |
+| --- | --- | --- | --- |
+| punch without waiting for the save | 1,500 | the save nearly always wins the race, and a restart replays a deletion before it serves | The rule is needed for bodies that were *moved*, which no replay restores. A story with one store, a very slow disk and a kill at the first punch loses them |
+| no fsync after a punch | 1,500 | it only leaves stray pages, and the next append syncs the file anyway | A story that stops writing and cuts the power a minute later finds 397 KB where 16 KB were |
+| a recall does not wait for a copy admitted meanwhile | 366 | the rule did nothing | Deleted |
+
+The argument for the last: a refusal rests on something that was in the log before the recall. If that ground lasts, as a stale
+version or a reclaimed id does, no copy of the request can be admitted after it, and those admitted before it are covered by
+the recall's one round. If it does not last (a reference to an id that is created later), a copy can be admitted just after
+the answer as well as just before, so waiting longer promises nothing. The API's page states that exception.

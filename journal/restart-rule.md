@@ -74,6 +74,9 @@ machine at its address is enough, so forced recovery is needed only when two dis
 ## A proven majority that cannot elect
 
 A shut member used to wait for a leader whenever a majority was proven. Then the TLS test, in which one member's Raft port
-is unreachable, once found no leader in 90 s. Our reading of the code, not confirmed by a log: that member and one other
+is unreachable, once found no leader in 90 s. We had no log of it. Our reading of the code was that this member and one other
 were proven first, could not elect, and the third waited for them for ever. A shut member now compares logs after 5 s
 without a leader, whoever is proven. Comparing was always safe; waiting only spared a running election from the fence.
+
+`RestartRuleTest` now stages just that, and stays stuck without the 5 s rule. The random histories had missed it because
+they heal every link before they demand recovery.

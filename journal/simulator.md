@@ -37,7 +37,8 @@ in a fiber that may be held up before any disk access.
 | seed 366, and one other of 5,000 | `referrers` labelled a page with an older commit than it showed. The gateway assumed that the leader's state is at least as new as any replica, but a replica that a follower feeds can be ahead of it |
 | seed 2,018, once clients read around each Execute | an object read as reclaimed, and then as present. The same cause: the second read went to a copy at the leader's position, which was before the Execute |
 | 3 of 115,000 seeds | `NO_SPACE` was not final for a request that was sent twice. A full disk now answers `UNAVAILABLE`; see [full-disk-error.md](full-disk-error.md) |
-| 1 of 115,000 seeds; **open** | if the only rebuilt copy of an index partition is lost before the seeding audit, the coordinator retries that audit for ten minutes before it builds again. The status says so, and nothing is deleted |
+| 1 of 115,000 seeds | if the only rebuilt copy of an index partition was lost before the seeding audit, the coordinator retried that audit for ten minutes. The leader took "analysis has passed the marker" for "the build is over", and until then ignored a lost partition. Now only a copy that is being built counts as alive without serving |
+| 2 of 45,000 later seeds | an audit asked whether the index was being built, and then placed its marker. A rebuild that began in between made it report the old garbage as missed orphans. The ledger now does both in one step |
 | message counts, below | every relay pulled every batch from the leader, and sweeps a second grew with the partitions |
 
 That is less than we expected. The first 200 seeds, which were the first time that all the parts ran together, were
@@ -52,8 +53,7 @@ could also mean a blind judge, which is what [the mutants](mutants.md) are for.
 | `9a414a8` | 100,000 to 144,999 | 117005 (`NO_SPACE`) |
 | `e721fb9`, later | 200,000 to 204,999 | none |
 
-The first two rows are 115,000 seeds, 18 virtual days and 4.8 billion tasks, with no wrongful deletion and no lost or repeated commit. The
-oracle still fails on the two open faults, so about one seed in 30,000 will. A seed took about 0.2 s of CPU on a busy
+The first two rows are 115,000 seeds, 18 virtual days and 4.8 billion tasks, with no wrongful deletion and no lost or repeated commit. A seed took about 0.2 s of CPU on a busy
 machine. An earlier attempt was stopped after 10,000 seeds, because two failed through a mistake in the oracle: it took a
 client that had seen an Execute to know of the unacknowledged commits before it.
 
@@ -61,7 +61,7 @@ client that had seen an Execute to know of the unacknowledged commits before it.
 
 Runs on real processes found two wrong answers that the oracle did not
 look for: one reply that showed part of an Execute's set reclaimed and part present, and `healthy` while a ledger member was
-far behind. The oracle now checks the first, but did not in those 115,000 seeds. It does not check the second.
+far behind. The oracle now checks both, but did not in those 115,000 seeds.
 
 
 Line coverage (JaCoCo, one batch of under 2,000 seeds) was 93% of the collector, 97% of `replica`, 97% of the audit and
@@ -69,6 +69,11 @@ Line coverage (JaCoCo, one batch of under 2,000 seeds) was 93% of the collector,
 that notice a lost index had never run, though some seeds wiped every collector. Feeds keep the log's tail in memory, and
 a simulated log is all tail, so a wiped copy just replayed it from the start. Half of the disk losses now come with a
 restart of every feed.
+
+The stores' cleaner waits up to 20 s for deaths to gather, and most seeds' faults last 15 s or less, so it ran almost only in
+the calm afterwards. And had it destroyed a body, a peer would have repaired that unseen. So 6% of the seeds now last 40 s with
+bodies of about a page, damage that no fault did is a failure, and a batch counts the seeds that reach each counter. Of 600
+seeds, 39 now move bodies under faults.
 
 The first check of space allowed two pages for each living object, which on these graphs is about all that was ever
 written. Those seeds now end by detaching everything.
