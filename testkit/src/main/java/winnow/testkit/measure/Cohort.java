@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +29,9 @@ import winnow.testkit.graph.Bodies;
 
 /**
  * Follows marked bodies on the nodes' disks, knowing nothing of their file formats. It finds each
- * copy by its mark, and counts the bytes in a page as returned once the file is gone or the whole
- * page reads as a hole does. Unlike {@code du}, this is not drowned by the writes that go on.
+ * copy by its mark, and counts the bytes in a page as returned once the file is gone, or the whole
+ * page reads as a hole does, or it has been filled with something else. Unlike {@code du}, this is
+ * not drowned by the writes that go on.
  */
 public final class Cohort {
   private static final int PAGE = 4_096;
@@ -38,9 +40,23 @@ public final class Cohort {
   private static final byte[] HOLE = new byte[PAGE];
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** The cohort's bytes in a page, and how the page began and ended when they were found. */
+  private record Held(int bytes, long first, long last) {
+    static Held in(byte[] page, int bytes) {
+      ByteBuffer view = ByteBuffer.wrap(page);
+      return new Held(bytes, view.getLong(0), view.getLong(PAGE - Long.BYTES));
+    }
+
+    /** A store may punch a page and fill it again between two looks. */
+    boolean isGoneFrom(byte[] page) {
+      Held now = in(page, bytes);
+      return Arrays.equals(page, HOLE) || (now.first != first && now.last != last);
+    }
+  }
+
   private final List<Path> folders;
   private final String mark;
-  private final Map<Path, Long2IntOpenHashMap> bytesByPage = new ConcurrentHashMap<>();
+  private final Map<Path, Map<Long, Held>> bytesByPage = new ConcurrentHashMap<>();
   private final long total;
 
   /** The whole is what is found in {@code stores}; a copy anywhere in {@code folders} is kept. */
@@ -82,25 +98,28 @@ public final class Cohort {
   }
 
   private long held() {
-    bytesByPage.entrySet().removeIf(file -> !dropHoles(file.getKey(), file.getValue()));
+    bytesByPage.entrySet().removeIf(file -> !dropGone(file.getKey(), file.getValue()));
     return bytesByPage.values().stream()
-        .mapToLong(pages -> pages.values().intStream().asLongStream().sum())
+        .mapToLong(pages -> pages.values().stream().mapToLong(Held::bytes).sum())
         .sum();
   }
 
-  private static boolean dropHoles(Path path, Long2IntOpenHashMap pages) {
-    var page = new byte[PAGE];
+  private static boolean dropGone(Path path, Map<Long, Held> pages) {
     return reading(
         path,
         file -> {
-          for (long number : pages.keySet().toLongArray()) {
-            file.seek(number * PAGE);
-            int length = Math.max(0, file.read(page));
-            if (Arrays.equals(page, 0, length, HOLE, 0, length)) {
-              pages.remove(number);
-            }
+          for (long number : List.copyOf(pages.keySet())) {
+            byte[] page = page(file, number);
+            pages.computeIfPresent(number, (_, held) -> held.isGoneFrom(page) ? null : held);
           }
         });
+  }
+
+  private static byte[] page(RandomAccessFile file, long number) throws IOException {
+    var page = new byte[PAGE];
+    file.seek(number * PAGE);
+    var _ = file.read(page);
+    return page;
   }
 
   private void search(List<Path> roots) {
@@ -131,11 +150,12 @@ public final class Cohort {
       }
     }
     // The tail of a body whose first page is punched has no mark, so earlier finds are kept.
-    if (!found.isEmpty()) {
-      var known = bytesByPage.computeIfAbsent(path, _ -> new Long2IntOpenHashMap());
-      found
-          .long2IntEntrySet()
-          .forEach(page -> known.mergeInt(page.getLongKey(), page.getIntValue(), Math::max));
+    for (long number : found.keySet()) {
+      byte[] page = page(file, number);
+      Map<Long, Held> known = bytesByPage.computeIfAbsent(path, _ -> new HashMap<>());
+      Held before = known.get(number);
+      int kept = before == null || before.isGoneFrom(page) ? 0 : before.bytes();
+      known.put(number, Held.in(page, Math.max(kept, found.get(number))));
     }
   }
 

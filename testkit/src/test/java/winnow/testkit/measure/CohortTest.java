@@ -2,12 +2,14 @@ package winnow.testkit.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.testkit.graph.Bodies;
@@ -40,6 +42,21 @@ class CohortTest {
 
     Files.move(folder.resolve("old"), folder.resolve("new"));
     assertThat(cohort.awaitReturn(System.nanoTime() + Duration.ofMillis(100).toNanos())).isEmpty();
+  }
+
+  @Test
+  void pagesThatWereFilledAgainAreBackUnlessItWasWithTheCohort() throws IOException {
+    byte[] body = BODIES.of(1, 0, MARK);
+    Files.write(folder.resolve("segment"), body);
+    Cohort cohort = cohort();
+
+    Files.write(folder.resolve("segment"), Bytes.concat(new byte[] {1, 2, 3}, body));
+    assertThat(cohort.searchAndCount()).isLessThanOrEqualTo(0);
+
+    var other = new byte[2 * body.length];
+    new Random(1).nextBytes(other);
+    Files.write(folder.resolve("segment"), other);
+    assertThat(cohort.searchAndCount()).isOne();
   }
 
   @Test
