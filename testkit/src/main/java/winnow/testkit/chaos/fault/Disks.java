@@ -51,6 +51,8 @@ public final class Disks {
   static void rollBack(Path folder) {
     wipe(folder);
     Command.run("mv", "-T", folder + ".old", folder.toString());
+    // Or a later power loss would empty the copy's files.
+    Command.run("sync", "--file-system", folder.toString());
   }
 
   /** Inverts a few bytes of a few files whose names match, and says how many it found to invert. */

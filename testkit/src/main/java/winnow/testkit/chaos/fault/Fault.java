@@ -39,6 +39,7 @@ public enum Fault {
   REPLACE_COLLECTOR,
   REBUILD_INDEX,
   POWER_LOSS,
+  KILL_ALL_THEN_POWER_LOSS,
   FILL_DISK,
   EXHAUST_DISK,
   JUMP_CLOCKS,
@@ -95,6 +96,7 @@ public enum Fault {
       case REPLACE_COLLECTOR -> harm.replace(Role.COLLECTOR);
       case REBUILD_INDEX -> stage.rebuildIndex();
       case POWER_LOSS -> harm.losePower();
+      case KILL_ALL_THEN_POWER_LOSS -> harm.killThenLosePower();
       case FILL_DISK -> harm.fillDisk(Volume::fill);
       case EXHAUST_DISK -> harm.fillDisk(Volume::exhaust);
       case JUMP_CLOCKS -> harm.jumpClocks();

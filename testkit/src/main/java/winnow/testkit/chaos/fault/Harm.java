@@ -102,6 +102,13 @@ record Harm(Stage stage) {
     whileDead(stage.all(), stage.volume()::losePower);
   }
 
+  /** The first restart finds writes that were never fsynced, and must not take them for durable. */
+  void killThenLosePower() {
+    whileDead(stage.all(), () -> {});
+    stage.awaitCommits();
+    losePower();
+  }
+
   /** Every clock jumps by itself. Then some nodes restart, which may also change the leader. */
   void jumpClocks() {
     Map<String, Duration> jumps = new LinkedHashMap<>();

@@ -14,7 +14,7 @@ public record Rig(@Nullable Namespaces network, @Nullable Volume volume, @Nullab
     return switch (fault) {
       case ISOLATE_LEADER, ISOLATE_ONE_OF_EACH, SPLIT, MUTE_LEADER, DEAFEN_LEADER, ONE_WAY_CUTS ->
           network != null;
-      case POWER_LOSS, FILL_DISK, EXHAUST_DISK -> volume != null;
+      case POWER_LOSS, KILL_ALL_THEN_POWER_LOSS, FILL_DISK, EXHAUST_DISK -> volume != null;
       case JUMP_CLOCKS -> clocks != null;
       default -> true;
     };

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.model.Role;
+import winnow.platform.SetupFailure;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
@@ -69,7 +70,7 @@ final class Stage {
       leaving.forEach(this::retireWhenEmpty);
       recorder.note(Entry.Kind.RECOVERED, fault, "");
       return true;
-    } catch (Violation e) {
+    } catch (Violation | SetupFailure e) {
       recorder.note(Entry.Kind.NOT_RECOVERED, fault, String.valueOf(e.getMessage()));
       return false;
     }
@@ -192,6 +193,11 @@ final class Stage {
     retired.add(node);
     kill(List.of(node));
     Disks.wipe(folder(node));
+  }
+
+  void awaitCommits() {
+    long before = awaitStatus(_ -> true).getCommits();
+    awaitStatus(status -> status.getCommits() > before);
   }
 
   void awaitHealth() {
