@@ -39,6 +39,7 @@ in a fiber that may be held up before any disk access.
 | 3 of 115,000 seeds | `NO_SPACE` was not final for a request that was sent twice. A full disk now answers `UNAVAILABLE`; see [full-disk-error.md](full-disk-error.md) |
 | 1 of 115,000 seeds | if the only rebuilt copy of an index partition was lost before the seeding audit, the coordinator retried that audit for ten minutes. The leader took "analysis has passed the marker" for "the build is over", and until then ignored a lost partition. Now only a copy that is being built counts as alive without serving |
 | 2 of 45,000 later seeds | an audit asked whether the index was being built, and then placed its marker. A rebuild that began in between made it report the old garbage as missed orphans. The ledger now does both in one step |
+| 1 of 10,000 later seeds | a sweep read a wide row's references from a copy that was ahead, and looked for a brand-new object on one that was behind. It rightly skipped it, but counted a missing row, which tells an operator to run an audit |
 | message counts, below | every relay pulled every batch from the leader, and sweeps a second grew with the partitions |
 
 That is less than we expected. The first 200 seeds, which were the first time that all the parts ran together, were

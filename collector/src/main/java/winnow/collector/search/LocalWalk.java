@@ -103,7 +103,7 @@ final class LocalWalk {
       halt = Halt.STAMPED;
       return;
     }
-    Row row = reading.find(id);
+    Row row = reading.findIfAnalysed(id);
     if (row == null && !reading.isReclaimed(id)) {
       halt = Halt.ROW_MISSING;
       return;
@@ -157,7 +157,7 @@ final class LocalWalk {
   private void descendIfOrphaned(long id) {
     Row row = shared.get(id);
     if (row == null && id != Ids.ROOT) {
-      row = reading.find(id);
+      row = reading.findIfAnalysed(id);
     }
     if (row == null || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
       return;
