@@ -23,9 +23,6 @@ public final class Reading {
 
   private static final int LINKS_AS_A_ROW = 8;
 
-  /** Until it is this late, long work leaves every other turn unused, which commits gain from. */
-  private static final long UNHURRIED_MS = 30_000;
-
   private final Replica replica;
   private final Index index;
   private final Viewpoint view;
@@ -53,20 +50,15 @@ public final class Reading {
    * reading and returning.
    */
   public @Nullable Row find(long id) {
-    Row row = findIfAnalysed(id);
-    if (row == null && !isReclaimed(id)) {
+    spend(1);
+    if (isReclaimed(id)) {
+      return null;
+    }
+    Row row = read(id);
+    if (row == null) {
       replica.counters().get("index_rows_missing").increment();
     }
     return row;
-  }
-
-  /**
-   * Like {@link #find}, where a missing row is no alarm. A wide row's references are read later
-   * than the row, so they may name an object that this copy has yet to hear of.
-   */
-  public @Nullable Row findIfAnalysed(long id) {
-    spend(1);
-    return isReclaimed(id) ? null : read(id);
   }
 
   /** Like {@link #find}, but throws {@link Unavailable} if the row is missing. */
@@ -133,11 +125,7 @@ public final class Reading {
       return;
     }
     if (view.background()) {
-      long overdueMs = replica.time().clockMs() - view.dueMs();
-      replica.pace(overdueMs);
-      if (overdueMs < UNHURRIED_MS) {
-        replica.pace(overdueMs);
-      }
+      replica.pace(replica.time().clockMs() - view.dueMs());
     } else {
       replica.loop().giveWay();
     }
