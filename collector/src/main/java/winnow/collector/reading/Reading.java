@@ -50,15 +50,20 @@ public final class Reading {
    * reading and returning.
    */
   public @Nullable Row find(long id) {
-    spend(1);
-    if (isReclaimed(id)) {
-      return null;
-    }
-    Row row = read(id);
-    if (row == null) {
+    Row row = findIfAnalysed(id);
+    if (row == null && !isReclaimed(id)) {
       replica.counters().get("index_rows_missing").increment();
     }
     return row;
+  }
+
+  /**
+   * Like {@link #find}, where a missing row is no alarm. A wide row's references are read later
+   * than the row, so they may name an object that this copy has yet to hear of.
+   */
+  public @Nullable Row findIfAnalysed(long id) {
+    spend(1);
+    return isReclaimed(id) ? null : read(id);
   }
 
   /** Like {@link #find}, but throws {@link Unavailable} if the row is missing. */
