@@ -103,6 +103,11 @@ final class Mutants {
               "used_on_drop",
               "use.kind() != Use.Kind.REFERRED || use.referrers().added().length > 0"),
           new Mutant("queue_created", never(INDEX, "use.kind() == Use.Kind.CREATED_ADRIFT")),
+          new Mutant(
+              "tops_of_cycles",
+              drop(
+                  "collector/analyser/CommitAnalysis",
+                  "writes.forEach(this::makeTopIfUnvisited);")),
           new Mutant("queue_on_release", drop(INDEX, "queue.add(tid, 0, queued);")),
           new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
           new Mutant(
@@ -210,6 +215,15 @@ final class Mutants {
           new Mutant(
               "reclaimed_stays_reclaimed",
               swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
+          new Mutant(
+              "pin_while_copied", swap("database/store/Store", "replica.filesPinned() ||", "")),
+          new Mutant("resumed_visit", never("database/store/Deaths", "sorted < inherited")),
+          new Mutant(
+              "move_to_free_pages",
+              swap(
+                  "database/store/Repack",
+                  "if (!usedBefore.get(page)) { pages[found++] = page; }",
+                  "pages[found++] = (page + PAGES / 2) % PAGES;")),
           new Mutant(
               "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
