@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.net.Address;
@@ -63,8 +64,8 @@ public record Secret(
             base64.encodeToString(authority),
             base64.encodeToString(keys.getPrivate().getEncoded()));
     try {
-      Files.createDirectories(folder);
-      Files.writeString(folder.resolve(AUTHORITY_FILE), Certificates.pem(authority));
+      Folders.create(folder);
+      Folders.sync(Files.writeString(folder.resolve(AUTHORITY_FILE), Certificates.pem(authority)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
     }
