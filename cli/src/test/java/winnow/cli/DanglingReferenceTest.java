@@ -1,0 +1,59 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cli.SharedCluster.await;
+import static winnow.cli.SharedCluster.command;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.client.WinnowClient;
+import winnow.model.IdSet;
+import winnow.server.backup.Import;
+import winnow.server.backup.Visit;
+import winnow.server.local.LocalCluster;
+import winnow.testkit.TestCluster;
+import winnow.v1.ReferrersRequest;
+
+/** The runbook's repair, for a reference that a program's own import has left dangling. */
+class DanglingReferenceTest {
+  private static final long MISSING = 8;
+
+  @Test
+  void droppingItAndRebuildingLeavesACleanAudit(@TempDir Path folder) {
+    var options =
+        new LocalCluster.Options()
+            .port(0)
+            .partitions(2)
+            .ledgers(1)
+            .stores(1)
+            .collectors(1)
+            .gateways(1);
+    try (TestCluster cluster = TestCluster.throwaway(folder, options);
+        Visit visit = cluster.visit()) {
+      WinnowClient client = cluster.client();
+      Path dir = cluster.local().dir();
+      Import load = Import.begin(visit, 1, 0);
+      Import.Writer writer = load.writer();
+      writer.add(0, new long[] {7}, new byte[0]);
+      writer.add(7, new long[] {MISSING}, new byte[0]);
+      writer.flush();
+      load.finish(2, 9, new IdSet(), false);
+
+      await("the first audit pauses reclaiming", () -> !client.status().getPauseReason().isEmpty());
+      cluster.awaitHealthy();
+      assertThat(command("audit", "--dir", dir).out()).contains("do not exist: [8]");
+      assertThat(command("resume", "--dir", dir).exitCode()).isZero();
+      assertThat(client.status().getSummary()).contains("at risk: the last audit found a fault");
+
+      long referrer =
+          client.referrers(ReferrersRequest.newBuilder().setId(MISSING).build()).getReferrers(0);
+      client.update(edit -> edit.unlink(referrer, MISSING));
+      command("rebuild", "--dir", dir);
+      cluster.awaitHealthy();
+
+      assertThat(command("audit", "--dir", dir).out()).contains("is clean");
+      assertThat(client.status().getSummary()).endsWith("is being kept.");
+    }
+  }
+}
