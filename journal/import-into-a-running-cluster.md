@@ -13,7 +13,7 @@ Only the last was built; the others were ruled out by reasoning.
 | --- | --- | --- |
 | Ordinary commits | No new code | Cycles and preserved ids need special cases, and every byte passes the ledger's leader |
 | Write the stores' folders offline | A failure leaves nothing behind | Placement must be known before any node runs, and on a fleet the folders must then be shipped |
-| **Send to the running stores** | The same on one machine and on many; any number of senders; reuses the store's own write path and fsync | A failed load leaves a cluster that must be deleted |
+| **Send to the running stores** | The same on one machine and on many; any number of senders; reuses the store's own write path and fsync | A failed load leaves a closed database |
 
 Two log records bracket the load. `Loading` closes a new database to commits. `Base` opens it, and says how many objects each
 partition got. That count is the whole defence against a copy that was down, wiped, or replaying the log from its start: it
@@ -23,7 +23,11 @@ replica, "never replay past a base"; the count made it unnecessary.
 Reclaimed ids are restored as ordinary `Condemn` and `Execute` records, so stores and index learn them by the code that they
 already have.
 
-Since a half-loaded cluster is useless, a file is checked whole first, and so read twice. The check needs two bitmaps, of ids
+An interrupted import at first meant deleting the cluster. Yet every step could already be repeated, since a lost answer must be:
+only the import's name, a random number, kept a second run out. It is now the file's hash, taken during the check. A second run
+sends everything again; asking the stores what they lack would save bytes, and need a protocol of its own.
+
+A file with a flaw can never be finished, so it is checked whole first, and so read twice. The check needs two bitmaps, of ids
 defined and ids referred to; only if they differ is the file read once more, to name the line.
 
 Versions are not preserved. With old versions, imported objects would show in the empty database's first snapshot, and a

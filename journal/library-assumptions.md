@@ -2,8 +2,9 @@
 
 The simulator runs on models of Raft, RocksDB, the network and the file system, so it cannot find a place where a model is
 kinder than the real thing. The finished code was read against Ratis 3.3.0's source (the log worker, the gRPC appender and
-its channels) and RocksDB's description of its recovery modes, and then tried on real processes and loop-mounted ext4. Netty,
-Armeria and `fallocate` were checked by reading our use of them and by trial, not against their source.
+its channels) and RocksDB's description of its recovery modes, and then tried on real processes and loop-mounted ext4. A second pass
+read RocksDB's options, log reader and crash-test settings (11.9, one minor version after ours), Armeria's defaults and connection limit (also
+newer than ours), the manual of `fallocate`, and PostgreSQL's accounts of failed fsyncs. Netty and the gRPC client were checked only by reading our use of them and by trial.
 
 ## Faults found
 
@@ -13,12 +14,15 @@ Armeria and `fallocate` were checked by reading our use of them and by trial, no
 | Empty ledger folders mean a new cluster | Or volumes that were not mounted. Stores then deleted their data | `Origin` | `OriginTest` |
 | Ratis replaces a dead connection | It sets no keepalive, and only logs a request that times out | `Redial` | `SilentLinkTest` |
 | A commit that does not grow takes no space | The old version stays for a window. 16 rewrites of 2 MB stopped a full store | Only detaching and emptying are taken | `SpaceStoriesTest` |
-| Ids stay below 2^48 | A forced recovery moves them to about 2^51, so no later backup could be restored | The limit is on their spread | `ImportFileTest` |
-| An `IdSet` takes any ids | It is quadratic in distinct high words. One commit with 1M random references held a gateway's lane until it was stopped, over a minute later | Sorted arrays: refused in 3 s | `BadInputStoriesTest` |
+| Ids stay below 2^48 | A forced recovery moves them to about 2^51, so no later backup could be restored | Any id below 2^62 | `ImportFileTest` |
+| An `IdSet` takes any ids | It is quadratic in distinct high words. One commit with 1M random references held a gateway's lane until it was stopped, over a minute later | Sorted arrays there: refused in 3 s. Later the set became a sorted map, which also lifted the import's limit on spread | `BadInputStoriesTest`, `IdSetTest` |
+| A table that reaches its high-water mark holds all below it | A manifest that has lost its end opens without the files that it no longer names, and with the newest log: rows 1 and 2 were gone, and 3 was there | `track_and_verify_wals` | `TableFuzzTest` |
+| A request's bytes bound its memory | Armeria hands over an object for each chunk, however small. Found by reading | One array for the body | `LimitsTest` |
+| `ca.pem` is as durable as the secret beside it | It was never fsynced, and a real power loss left it empty | Fsynced | none |
 | 80 MiB bounds an import frame | 20M records of 4 bytes exhausted a 1 GiB heap | 100,000 records a frame | `ImportFileTest` |
 | Netty's threads close their sockets as they end | Not a thread that is told to stop in the middle of a task, when there is no quiet period. A node restarted in one process found its port taken | The sockets are closed first | `SocketThreadsTest` |
 
-The fifth was in no library. Each feature had its tests, and it showed only when the runbook's two procedures were set side by side.
+The limit on ids was in no library. Each feature had its tests, and it showed only when the runbook's two procedures were set side by side.
 
 ### A table that goes back
 
@@ -35,6 +39,21 @@ log begins already counted as damage.
 
 With four bytes overwritten in each of a store's write-ahead logs, it reported four damaged partitions and had copied them
 1.4 s later.
+
+### A gap in the middle
+
+RocksDB takes a manifest that ends early for a torn write. The log that its lost edit had retired is deleted by then, and the next log is
+replayed regardless, so the sequence number is as high as ever. A test that cuts, garbles and deletes each of a table's files found it at once.
+
+| option | why not, or why |
+| --- | --- |
+| `track_and_verify_wals_in_manifest` | It keeps its evidence in the file that is damaged |
+| A counter in the table, raised by a merge in every write and compared with the sequence number | It depends on nothing new, but adds a row that every scan and copy must hide |
+| **`track_and_verify_wals`** | Each log names the one before it. Recovery stops at a missing one, and the high-water mark then sees it |
+
+RocksDB calls the option experimental, and its own crash test leaves it off. A false alarm would have a sound copy fetched again, and
+on all three copies at once it would stop the partition. Every write here is fsynced, so a log is whole before the next begins,
+which should rule that out. The counter is the fallback.
 
 ### A ledger that starts again
 
@@ -67,20 +86,24 @@ was; that has not been timed on a real cut. Without it, neither test recovers in
 | A failed fsync | On a loop device whose backing store ran out, a store and a ledger member both stopped at their next fsync. Commits went on, and the audit was clean after both were replaced |
 | A full disk | A store and a ledger member each refused growth by name, took detaches and resumed; the store 4 s after them, with a window of 5 s |
 | Requests at and past the limits on ids, reads, commits and pages, with 2 GiB heaps | Each worked or was refused by name, and no node stopped. The slowest refusal, of 3M dangling references, took 11 s on a crowded machine |
-| Import files at and past each limit, with a 1 GiB heap | The same |
+| Import files at and past each limit, with a 1 GiB heap | The same. 3M random ids were checked in 29 s on a crowded machine; with 256 MiB the command said to give it more |
+| Packed ids in a gRPC request could take eight times their bytes | A wrong guess, found only after the guard was written: they are `fixed64` |
+| A write that a killed process had not fsynced | RocksDB replays it and, by default, flushes it to a table file before it opens |
+| A failed fsync is reported once, and a retry succeeds | None is retried, and a file is fsynced through the descriptor that wrote it |
+| A punch zeroes the partial blocks at its ends | Only dead bytes are punched. Blocks larger than 4 KiB would give back less space, and lose nothing |
+| Past `maxNumConnections`, Armeria resets the connection | The client takes that for `UNAVAILABLE`, and tries another gateway |
 
 Seeded fuzz tests cover the log's records (`BatchTest`), JSON and gRPC requests (`DecoderFuzzTest`), both import forms
-(`ImportFileTest`), the frames between nodes (`FramesFuzzTest`) and the ledger's files.
+(`ImportFileTest`), the frames between nodes (`FramesFuzzTest`), pipes (`PipeFuzzTest`), settings (`SettingsFileTest`), and the files of
+the ledger and of a table. The rows inside a table are not fuzzed: RocksDB's checksums stand before them.
 
 ## Left as it is
 
 - After a failed fsync, Linux may keep the lost pages in its cache, so a ledger member that restarts without a reboot can take
   unwritten entries for durable. That is the one bad disk that the restart rule allows; the runbook says to replace it.
 - Ratis waits only 3 s for its log writer when it closes. An fsync that hangs longer, just as a member reopens its log, was not tried.
-- Nothing checks at the start that a file system can punch holes. One that cannot stops the store at its first punch.
-- Stores do not bound the memory of concurrent reads. Of twelve reads of 96 MiB at once, eleven were `UNAVAILABLE` after 5 s, and no node stopped.
-- With every ledger disk lost, the stores' data is kept but no tool exports it.
+- A gateway sends no pings, so a client that loses power holds one of its 20,000 connections for up to an hour.
 
-Each procedure in the runbook was followed on a local cluster, except two: dropping a dangling reference, which only the
-simulator can plant, and the replacement of a dead node's copies after 5 minutes. An index mismatch and a replica mismatch
+Each procedure in the runbook was followed on a local cluster ([operator-trials.md](operator-trials.md)), except the repair of a body that
+is lost in every copy. An index mismatch and a replica mismatch
 were planted by swapping two partitions' folders.
