@@ -70,7 +70,6 @@ public final class Purger {
     for (boolean more = true; more && !index.dead().batches().isEmpty() && replica.leads(); ) {
       List<DeadRows.Batch> batches = nextBatches();
       more = batches.size() < index.dead().batches().size();
-      if (batches.getFirst().size() > 2000) winnow.runtime.Trial.gate(replica.loop(), 3);
       new Round(batches).run();
     }
   }

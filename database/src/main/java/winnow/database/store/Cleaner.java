@@ -133,7 +133,6 @@ final class Cleaner {
   }
 
   private void inTurn(long dueMs, Runnable work) {
-    winnow.runtime.Trial.gate(replica.loop(), 2);
     while (!replica.paceDisk(overdueMs(dueMs), () -> runUnlessPinned(work))) {
       replica.loop().sleep(250);
     }

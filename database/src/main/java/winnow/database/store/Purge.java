@@ -63,7 +63,6 @@ final class Purge {
     }
     long[] ids = gathered.toArray();
     for (int next = 0; next < ids.length; ) {
-      if (backlog == bulk) winnow.runtime.Trial.gate(replica.loop(), 1);
       next = purgeSome(ids, next, dueMs);
     }
     backlog.removeOldest(items);

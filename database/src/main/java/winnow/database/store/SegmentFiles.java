@@ -84,11 +84,9 @@ final class SegmentFiles implements AutoCloseable {
       int length = (int) (spans.get(next - 1).end() - span.position());
       long number = span.position() / SEGMENT_BYTES;
       DataFile file = file(number);
-      int step = spans.size() > 1 && winnow.runtime.Trial.in(6) ? 128 << 10 : length;
-      for (int at = 0; at < length; at += step) {
-        if (at > 0) { file.sync(); java.util.concurrent.locks.LockSupport.parkNanos(500_000); }
-        file.write(span.position() % SEGMENT_BYTES + at, ByteBuffer.wrap(span.bytes(), span.offset() + at, Math.min(step, length - at)).slice());
-      }
+      file.write(
+          span.position() % SEGMENT_BYTES,
+          ByteBuffer.wrap(span.bytes(), span.offset(), length).slice());
       if (next == spans.size() || spans.get(next).position() / SEGMENT_BYTES != number) {
         file.sync();
       }

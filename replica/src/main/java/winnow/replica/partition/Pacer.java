@@ -130,7 +130,7 @@ final class Pacer {
         loop.giveWay();
         turn.ended().doneWithin(LONGEST_DISK_SLICE_MS);
         long took = Math.max(turn.leastNanos(), loop.nanos() - start);
-        double part = turn.share().getAsDouble() / (winnow.runtime.Trial.in(5) ? 4 : 1);
+        double part = turn.share().getAsDouble();
         long rest =
             part == 1
                 ? 0

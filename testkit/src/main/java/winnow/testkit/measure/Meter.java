@@ -27,8 +27,6 @@ public final class Meter {
       long detaches,
       Duration longestGap) {}
 
-  static final java.io.PrintWriter LOG;
-  static { try { LOG = new java.io.PrintWriter(System.getenv("LAT")); } catch (Exception e) { throw new Error(e); } }
   private final Recorder latency = new Recorder(3);
   private final Recorder call = new Recorder(3);
   private final Recorder races = new Recorder(3);
@@ -42,7 +40,6 @@ public final class Meter {
   public void committed(long due, Edit.Receipt receipt) {
     long now = receipt.acknowledged();
     latency.recordValue((now - due) / 1_000);
-    LOG.println(System.currentTimeMillis() + " " + (now - due) / 1_000 + " " + (now - receipt.sent()) / 1_000);
     call.recordValue((now - receipt.sent()) / 1_000);
     writes.add(receipt.writes());
     bytes.add(receipt.bytes());
