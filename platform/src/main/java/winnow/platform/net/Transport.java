@@ -8,16 +8,20 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +61,9 @@ public final class Transport implements AutoCloseable {
   private static final RecvByteBufAllocator READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(512, 4096, 256 << 10);
 
+  /** From some of this node's threads to one of a peer's loops, or to any. */
+  private record Path(EventLoopGroup from, String address, int loop) {}
+
   private final Settings settings;
   private final String self;
   private final Executor blocking;
@@ -65,7 +72,8 @@ public final class Transport implements AutoCloseable {
   private final Optional<Encryption> encryption;
   private final SocketThreads threads;
   private final @Nullable InetSocketAddress source;
-  private final Map<String, Caller> callers = new ConcurrentHashMap<>();
+  private final Map<Path, Caller> callers = new ConcurrentHashMap<>();
+  private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
   private final AtomicLong callNumbers = new AtomicLong();
 
   /** Starts to listen, or throws {@link SetupFailure}. */
@@ -91,8 +99,15 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The network as that loop sees it. */
-  public Network network(Loop loop) {
-    return new LoopNetwork(loop, handlers, this::link, callNumbers::incrementAndGet, counters);
+  public Network network(Loop loop, EventLoop sockets) {
+    loops.add(sockets);
+    return new LoopNetwork(
+        loop,
+        loops.indexOf(sockets),
+        handlers,
+        (address, peersLoop) -> link(new Path(sockets, address, peersLoop)),
+        callNumbers::incrementAndGet,
+        counters);
   }
 
   @Override
@@ -110,7 +125,7 @@ public final class Transport implements AutoCloseable {
                 onNewChannel(
                     channel -> {
                       encryption.ifPresent(tls -> tls.accept(channel));
-                      assemble(channel, new Callee(handlers, settings.tickMillis));
+                      assemble(channel, new Callee(handlers, loops, settings.tickMillis));
                     }))
             .bind(listening)
             .awaitUninterruptibly();
@@ -122,21 +137,32 @@ public final class Transport implements AutoCloseable {
     threads.own(bound.channel());
   }
 
-  private Link link(String address) {
-    if (address.equals(self)) {
+  /** The socket threads' connection serves until the one between the two loops is open. */
+  private Link link(Path direct) {
+    if (direct.address.equals(self)) {
       return handlers;
     }
-    Caller known = callers.get(address);
-    return known != null ? known : callers.computeIfAbsent(address, this::dial);
+    Caller own = direct.loop == Shortcuts.NONE ? null : caller(direct);
+    return own != null && own.isOpen()
+        ? own
+        : caller(new Path(threads.group(), direct.address, Shortcuts.NONE));
   }
 
-  private Caller dial(String address) {
-    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(address, ended));
+  private Caller caller(Path path) {
+    Caller known = callers.get(path);
+    return known != null ? known : callers.computeIfAbsent(path, this::dial);
+  }
+
+  private Caller dial(Path path) {
+    Caller caller = new Caller(path.address, settings.tickMillis, ended -> forgetSoon(path, ended));
+    if (path.loop != Shortcuts.NONE) {
+      caller.outbox.offer(new Message(Message.Kind.MOVE, 0, 0, path.loop, new byte[0]));
+    }
     // Looking up a host name may block.
     blocking.execute(
         () -> {
           try {
-            connect(Address.parse(address), caller);
+            connect(path.from, Address.parse(path.address), caller);
           } catch (IllegalArgumentException | SetupFailure e) {
             caller.ended(String.valueOf(e.getMessage()));
           }
@@ -144,9 +170,9 @@ public final class Transport implements AutoCloseable {
     return caller;
   }
 
-  private void connect(Address peer, Caller caller) {
+  private void connect(EventLoopGroup from, Address peer, Caller caller) {
     new Bootstrap()
-        .group(threads.group())
+        .group(from)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(
@@ -180,9 +206,9 @@ public final class Transport implements AutoCloseable {
         .addLast(Frames.splitter(), new Handshake(settings.secret, end instanceof Caller), end);
   }
 
-  private void forgetSoon(String address, Caller ended) {
+  private void forgetSoon(Path path, Caller ended) {
     CompletableFuture.delayedExecutor(RECONNECT_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(() -> callers.remove(address, ended));
+        .execute(() -> callers.remove(path, ended));
   }
 
   private static ChannelHandler onNewChannel(Consumer<Channel> setUp) {
