@@ -80,7 +80,7 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Loop newLoop(String name) {
     ThreadLoop loop = new ThreadLoop(threads().name(name), blocking);
-    networks.put(loop, transport.network(loop, loop.sockets()));
+    networks.put(loop, transport.network(loop));
     loop.start();
     return loop;
   }

@@ -1,9 +1,6 @@
 package winnow.platform;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -37,7 +34,6 @@ final class ThreadLoop implements Loop {
 
   private final Thread thread;
   private final Executor blocking;
-  private final ManualIoEventLoop sockets;
   // Seeded from the system: nodes that start in the same instant must not draw the same numbers.
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -49,19 +45,12 @@ final class ThreadLoop implements Loop {
   private long alarmsSet;
   private int offloaded;
   private int arrivals;
-  private boolean receiving;
   private long lastIdleAt;
   private long usualGapNanos;
 
   ThreadLoop(Thread.Builder threads, Executor blocking) {
     this.blocking = blocking;
     thread = threads.unstarted(this::run);
-    sockets = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
-  }
-
-  /** Connections that this thread reads and writes itself, between its turns. */
-  EventLoop sockets() {
-    return sockets;
   }
 
   void start() {
@@ -71,7 +60,7 @@ final class ThreadLoop implements Loop {
   /** Returns once the task at hand has ended. No other will run. */
   void stop() {
     stopped = true;
-    sockets.execute(() -> {});
+    LockSupport.unpark(thread);
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
@@ -95,13 +84,12 @@ final class ThreadLoop implements Loop {
     if (isCurrent()) {
       emptyInbox();
       ready.add(task);
-      arrivals += receiving ? 1 : 0;
       return;
     }
     inbox.add(task);
     if (asleep) {
       asleep = false;
-      sockets.execute(() -> {});
+      LockSupport.unpark(thread);
     }
   }
 
@@ -155,15 +143,10 @@ final class ThreadLoop implements Loop {
         ready.remove().run();
       }
       ringAlarms();
-      sockets.runNonBlockingTasks(0);
       if (ready.isEmpty()) {
         napIfBusy();
+        waitForWork();
       }
-      waitForWork();
-    }
-    var _ = sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-    while (!sockets.isTerminated()) {
-      sockets.runNow();
     }
   }
 
@@ -196,10 +179,9 @@ final class ThreadLoop implements Loop {
   /** A producer adds and then reads the flag; this sets the flag and then looks. One sees both. */
   private void waitForWork() {
     asleep = true;
-    long wait = alarms.isEmpty() ? TimeUnit.DAYS.toNanos(1) : alarms.first().due - nanos();
-    receiving = true;
-    sockets.run(ready.isEmpty() && inbox.isEmpty() && !stopped && wait > 0 ? wait : -1);
-    receiving = false;
+    if (inbox.isEmpty() && !stopped) {
+      LockSupport.parkNanos(this, alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().due - nanos());
+    }
     asleep = false;
   }
 

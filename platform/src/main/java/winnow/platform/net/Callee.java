@@ -1,34 +1,20 @@
 package winnow.platform.net;
 
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import java.util.List;
 
 /** The end of a connection that answers requests. */
 final class Callee extends Connection {
   private final Handlers handlers;
-  private final List<EventLoop> loops;
 
-  Callee(Handlers handlers, List<EventLoop> loops, long tickMillis) {
+  Callee(Handlers handlers, long tickMillis) {
     super(tickMillis);
     this.handlers = handlers;
-    this.loops = loops;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Message message) {
     if (message.kind() == Message.Kind.PING) {
       outbox.offer(Message.signal(Message.Kind.PONG));
-    } else if (message.kind() == Message.Kind.MOVE) {
-      Channel channel = context.channel();
-      EventLoop owner = loops.get(Math.floorMod(message.partition(), loops.size()));
-      channel
-          .deregister()
-          .addListener(
-              _ -> {
-                var _ = owner.register(channel);
-              });
     } else {
       handlers.send(message, this::answer);
     }

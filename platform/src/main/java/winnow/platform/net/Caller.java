@@ -41,10 +41,6 @@ final class Caller extends Connection implements Link {
     }
   }
 
-  boolean isOpen() {
-    return isTrusted() && endReason.get() == null;
-  }
-
   @Override
   public void abandon(long call) {
     waiting.remove(call);

@@ -46,30 +46,6 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<Message>
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    startTicking(context);
-  }
-
-  /** A connection that has been handed to another thread goes on there. */
-  @Override
-  public final void channelRegistered(ChannelHandlerContext context) {
-    if (trusted) {
-      startTicking(context);
-      outbox.wake();
-    }
-  }
-
-  @Override
-  public final void channelUnregistered(ChannelHandlerContext context) {
-    if (ticker != null) {
-      ticker.cancel(false);
-    }
-  }
-
-  final boolean isTrusted() {
-    return trusted;
-  }
-
-  private void startTicking(ChannelHandlerContext context) {
     Runnable onTick =
         () -> {
           if (trusted) {
@@ -109,6 +85,9 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<Message>
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
     ended("the connection was closed");
   }
 

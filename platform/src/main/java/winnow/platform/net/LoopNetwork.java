@@ -2,7 +2,6 @@ package winnow.platform.net;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -23,11 +22,9 @@ final class LoopNetwork implements Network {
   /** Requests are refused while the loop has yet to start on this much. */
   private static final long BACKLOG_BYTES = 128 << 20;
 
-  private final Shortcuts shortcuts = new Shortcuts();
   private final Loop loop;
-  private final int number;
   private final Handlers handlers;
-  private final BiFunction<String, Integer, Link> links;
+  private final Function<String, Link> links;
   private final LongSupplier callNumbers;
   private final LongAdder calls;
   private final LongAdder bytesSent;
@@ -35,13 +32,11 @@ final class LoopNetwork implements Network {
 
   LoopNetwork(
       Loop loop,
-      int number,
       Handlers handlers,
-      BiFunction<String, Integer, Link> links,
+      Function<String, Link> links,
       LongSupplier callNumbers,
       Counters counters) {
     this.loop = loop;
-    this.number = number;
     this.handlers = handlers;
     this.links = links;
     this.callNumbers = callNumbers;
@@ -53,10 +48,7 @@ final class LoopNetwork implements Network {
   public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
     RequestType type = RequestType.of(request.getClass());
     long call = callNumbers.getAsLong();
-    byte[] body = encode(type.request(), request);
-    Message message = new Message(Message.Kind.REQUEST, call, type.id(), request.partition(), body);
-    var target = new Shortcuts.Target(address, type.id(), request.partition());
-    Link link = links.apply(address, shortcuts.loopFor(target, message));
+    Link link = links.apply(address);
     Promise<R> result = new Promise<>();
     Loop.Timer timeout =
         loop.after(
@@ -69,12 +61,16 @@ final class LoopNetwork implements Network {
             });
     calls.increment();
     link.send(
-        message,
+        new Message(
+            Message.Kind.REQUEST,
+            call,
+            type.id(),
+            request.partition(),
+            encode(type.request(), request)),
         answer ->
             loop.execute(
                 () -> {
                   timeout.cancel();
-                  shortcuts.answered(target, answer);
                   settle(result, type, answer);
                 }));
     return result;
@@ -171,7 +167,7 @@ final class LoopNetwork implements Network {
         Object decoded = decode(type.request(), request);
         return closed
             ? Message.refusal(request.call(), "the node no longer serves " + type.name())
-            : request.reply(number, encode(type.reply(), handler.apply(decoded)));
+            : request.reply(encode(type.reply(), handler.apply(decoded)));
       } catch (Unavailable e) {
         return Message.refusal(request.call(), e.getMessage());
       }

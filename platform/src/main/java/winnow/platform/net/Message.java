@@ -18,17 +18,15 @@ record Message(Kind kind, long call, long type, int partition, byte[] body) {
     REPLY,
     REFUSAL,
     PING,
-    PONG,
-    /** Asks the callee to hand this connection to the loop that {@code partition} numbers. */
-    MOVE
+    PONG
   }
 
   static Message signal(Kind kind) {
     return new Message(kind, 0, 0, 0, new byte[0]);
   }
 
-  Message reply(int loop, byte[] result) {
-    return new Message(Kind.REPLY, call, 0, loop, result);
+  Message reply(byte[] result) {
+    return new Message(Kind.REPLY, call, 0, 0, result);
   }
 
   static Message refusal(long call, String reason) {

@@ -68,11 +68,7 @@ final class Outbox {
 
   private void drain(Channel open) {
     drainDue.set(false);
-    if (!open.eventLoop().inEventLoop()) {
-      wake();
-      return;
-    }
-    if (!open.isRegistered() || !open.isWritable() || isEmpty()) {
+    if (!open.isWritable() || isEmpty()) {
       return;
     }
     ByteBuf out = open.alloc().ioBuffer(hasLarge() ? 2 * WRITE_BYTES : 4096);

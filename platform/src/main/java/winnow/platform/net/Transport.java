@@ -8,20 +8,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -61,9 +57,6 @@ public final class Transport implements AutoCloseable {
   private static final RecvByteBufAllocator READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(512, 4096, 256 << 10);
 
-  /** From some of this node's threads to one of a peer's loops, or to any. */
-  private record Path(EventLoopGroup from, String address, int loop) {}
-
   private final Settings settings;
   private final String self;
   private final Executor blocking;
@@ -72,8 +65,7 @@ public final class Transport implements AutoCloseable {
   private final Optional<Encryption> encryption;
   private final SocketThreads threads;
   private final @Nullable InetSocketAddress source;
-  private final Map<Path, Caller> callers = new ConcurrentHashMap<>();
-  private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
+  private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final AtomicLong callNumbers = new AtomicLong();
 
   /** Starts to listen, or throws {@link SetupFailure}. */
@@ -99,15 +91,8 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The network as that loop sees it. */
-  public Network network(Loop loop, EventLoop sockets) {
-    loops.add(sockets);
-    return new LoopNetwork(
-        loop,
-        loops.indexOf(sockets),
-        handlers,
-        (address, peersLoop) -> link(new Path(sockets, address, peersLoop)),
-        callNumbers::incrementAndGet,
-        counters);
+  public Network network(Loop loop) {
+    return new LoopNetwork(loop, handlers, this::link, callNumbers::incrementAndGet, counters);
   }
 
   @Override
@@ -125,7 +110,7 @@ public final class Transport implements AutoCloseable {
                 onNewChannel(
                     channel -> {
                       encryption.ifPresent(tls -> tls.accept(channel));
-                      assemble(channel, new Callee(handlers, loops, settings.tickMillis));
+                      assemble(channel, new Callee(handlers, settings.tickMillis));
                     }))
             .bind(listening)
             .awaitUninterruptibly();
@@ -137,32 +122,21 @@ public final class Transport implements AutoCloseable {
     threads.own(bound.channel());
   }
 
-  /** The socket threads' connection serves until the one between the two loops is open. */
-  private Link link(Path direct) {
-    if (direct.address.equals(self)) {
+  private Link link(String address) {
+    if (address.equals(self)) {
       return handlers;
     }
-    Caller own = direct.loop == Shortcuts.NONE ? null : caller(direct);
-    return own != null && own.isOpen()
-        ? own
-        : caller(new Path(threads.group(), direct.address, Shortcuts.NONE));
+    Caller known = callers.get(address);
+    return known != null ? known : callers.computeIfAbsent(address, this::dial);
   }
 
-  private Caller caller(Path path) {
-    Caller known = callers.get(path);
-    return known != null ? known : callers.computeIfAbsent(path, this::dial);
-  }
-
-  private Caller dial(Path path) {
-    Caller caller = new Caller(path.address, settings.tickMillis, ended -> forgetSoon(path, ended));
-    if (path.loop != Shortcuts.NONE) {
-      caller.outbox.offer(new Message(Message.Kind.MOVE, 0, 0, path.loop, new byte[0]));
-    }
+  private Caller dial(String address) {
+    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(address, ended));
     // Looking up a host name may block.
     blocking.execute(
         () -> {
           try {
-            connect(path.from, Address.parse(path.address), caller);
+            connect(Address.parse(address), caller);
           } catch (IllegalArgumentException | SetupFailure e) {
             caller.ended(String.valueOf(e.getMessage()));
           }
@@ -170,9 +144,9 @@ public final class Transport implements AutoCloseable {
     return caller;
   }
 
-  private void connect(EventLoopGroup from, Address peer, Caller caller) {
+  private void connect(Address peer, Caller caller) {
     new Bootstrap()
-        .group(from)
+        .group(threads.group())
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(
@@ -206,9 +180,9 @@ public final class Transport implements AutoCloseable {
         .addLast(Frames.splitter(), new Handshake(settings.secret, end instanceof Caller), end);
   }
 
-  private void forgetSoon(Path path, Caller ended) {
+  private void forgetSoon(String address, Caller ended) {
     CompletableFuture.delayedExecutor(RECONNECT_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(() -> callers.remove(path, ended));
+        .execute(() -> callers.remove(address, ended));
   }
 
   private static ChannelHandler onNewChannel(Consumer<Channel> setUp) {
