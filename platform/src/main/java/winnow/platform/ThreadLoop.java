@@ -29,7 +29,10 @@ final class ThreadLoop implements Loop {
   private static final long LONGEST_WAIT_MS = TimeUnit.DAYS.toMillis(36_500);
   private static final long ORIGIN = System.nanoTime();
 
-  /** Waking costs more than most tasks, so a loop that gets many naps between turns instead. */
+  /**
+   * Waking costs more than most tasks, so a loop that gets many naps between turns instead: this
+   * long, or twice as long if it gets twice as many.
+   */
   private static final long NAP_NANOS = 250_000;
 
   private final Thread thread;
@@ -172,7 +175,7 @@ final class ThreadLoop implements Loop {
     arrivals = 0;
     lastIdleAt = now;
     if (usualGapNanos < NAP_NANOS && inbox.isEmpty()) {
-      LockSupport.parkNanos(this, NAP_NANOS);
+      LockSupport.parkNanos(this, usualGapNanos < NAP_NANOS / 2 ? 2 * NAP_NANOS : NAP_NANOS);
     }
   }
 

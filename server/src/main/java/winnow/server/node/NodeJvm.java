@@ -32,6 +32,7 @@ public final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker(settings.dir()));
     command.addAll(tuning(settings));
+    command.addAll(garbageCollection(settings));
     if (neighbours > CROWDED_NODES_A_CORE * Share.machine().cores()) {
       // Otherwise the cores go to compiling the same code, once for each node.
       command.add("-XX:TieredStopAtLevel=1");
@@ -64,12 +65,6 @@ public final class NodeJvm {
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + heapMib + "m",
         "-Xms" + Math.min(heapMib / 8, LARGEST_FIRST_HEAP_MIB) + "m",
-        // ZGC hardly pauses, but only while it has cores of its own to work on.
-        share.cores() >= 4 ? "-XX:+UseZGC" : "-XX:+UseG1GC",
-        // Left alone, ZGC fills whatever heap it is allowed. These keep it near the live data.
-        "-XX:ZCollectionIntervalMinor=2",
-        "-XX:ZCollectionIntervalMajor=20",
-        "-XX:ZUncommitDelay=20",
         // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
         "-XX:+UseTransparentHugePages",
         "-Xlog:pagesize=off",
@@ -80,6 +75,22 @@ public final class NodeJvm {
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ErrorFile=" + settings.log() + ".crash",
         "-XX:+PerfDisableSharedMem");
+  }
+
+  /** ZGC hardly pauses, but only while it has cores of its own to work on. */
+  private static List<String> garbageCollection(NodeSettings settings) {
+    if (settings.share().cores() >= 4) {
+      // Left alone, it fills whatever heap it is allowed. These keep it near the live data.
+      return List.of(
+          "-XX:+UseZGC",
+          "-XX:ZCollectionIntervalMinor=2",
+          "-XX:ZCollectionIntervalMajor=20",
+          "-XX:ZUncommitDelay=20");
+    }
+    // G1's own goal, 200 ms, suits only the role that no commit waits for.
+    int pauseMillis = settings.role() == Role.COLLECTOR ? 200 : 10;
+    return List.of(
+        "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=" + pauseMillis, "-XX:+UseCompactObjectHeaders");
   }
 
   private static String classPath() {

@@ -20,11 +20,11 @@ import winnow.runtime.Unavailable;
  *
  * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
  * That holds because a term's batches commit as a prefix, and the deciding state ends with the
- * term. Batches leave a millisecond apart and only a few are in flight, so they grow with the load.
+ * term. Batches leave 2 ms apart and only a few are in flight, so they grow with the load.
  */
 public final class Sequencer {
   private static final int MAX_IN_FLIGHT = 4;
-  private static final long SPACING_MS = 1;
+  private static final long SPACING_MS = 2;
   private static final long BATCH_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 192 << 20;
 
