@@ -29,6 +29,9 @@ public final class Remains {
   /** For each partition, the copies that hold the snapshot, newest first. */
   private final List<List<SavedCopy>> copies;
 
+  /** Likewise all copies. One that stopped a moment earlier still has nearly every body. */
+  private final List<List<SavedCopy>> found;
+
   private final long tid;
   private final long newestTid;
 
@@ -44,7 +47,7 @@ public final class Remains {
             .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
             .toList();
     int partitions = 1 + all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
-    List<List<SavedCopy>> found =
+    found =
         IntStream.range(0, partitions).mapToObj(partition -> ofPartition(all, partition)).toList();
     tid = found.stream().mapToLong(each -> each.getFirst().position()).min().orElseThrow();
     newestTid = all.getFirst().position();
@@ -97,6 +100,7 @@ public final class Remains {
   /** Where one copy is damaged, the next goes on. */
   private void read(int partition, IdSet ids, Consumer<List<Item>> receiver) {
     List<SavedObjects> sources = copies.get(partition).stream().map(SavedObjects::new).toList();
+    List<SavedObjects> bodies = found.get(partition).stream().map(SavedObjects::new).toList();
     try {
       List<Item> items = new ArrayList<>();
       long bytes = 0;
@@ -106,20 +110,21 @@ public final class Remains {
           items = new ArrayList<>();
           bytes = 0;
         }
-        items.add(readAny(sources, id));
+        items.add(readAny(sources, bodies, id));
         bytes += items.getLast().bytes();
       }
       receiver.accept(items);
     } finally {
       sources.forEach(SavedObjects::close);
+      bodies.forEach(SavedObjects::close);
     }
   }
 
-  private Item readAny(List<SavedObjects> sources, long id) {
+  private Item readAny(List<SavedObjects> sources, List<SavedObjects> bodies, long id) {
     String problem = "";
     for (SavedObjects source : sources) {
       try {
-        return source.read(id, tid);
+        return source.read(id, tid, bodies);
       } catch (Damaged damage) {
         problem = damage.getMessage();
       }

@@ -18,22 +18,44 @@ public final class SavedObjects implements AutoCloseable {
     files = new SegmentFiles(copy.disk(), copy.files());
   }
 
-  /** Throws {@link Damaged} unless the copy has the object, whole, as it was at the snapshot. */
-  public BulkCalls.Item read(long id, long snapshot) {
+  /**
+   * Throws {@link Damaged} unless the copy has the object as it was at the snapshot, and one of
+   * {@code bodies} has that version's body whole. Those may have stopped before the snapshot.
+   */
+  public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies) {
+    Header header = headerAt(id, snapshot);
+    if (header == null) {
+      throw new Damaged("it is missing");
+    }
+    for (SavedObjects source : bodies) {
+      byte[] body = source.soundBody(id, header.version());
+      if (body != null) {
+        return new BulkCalls.Item(id, header.refs(copy.rows()), body);
+      }
+    }
+    throw new Damaged("its body fails its checksum");
+  }
+
+  private @Nullable Header headerAt(long id, long snapshot) {
     if (page == null || page.number() != HeaderPage.numberOf(id)) {
       page = HeaderPage.read(copy.rows(), HeaderPage.numberOf(id));
     }
     Header newest = page.get(id);
-    Header header = newest == null ? null : OldVersions.at(copy.rows(), newest, snapshot);
-    if (header == null) {
-      throw new Damaged("it is missing");
+    return newest == null ? null : OldVersions.at(copy.rows(), newest, snapshot);
+  }
+
+  private byte @Nullable [] soundBody(long id, long version) {
+    try {
+      Header header = headerAt(id, version);
+      if (header == null || header.version() != version) {
+        return null;
+      }
+      byte[] body = new byte[header.body().size()];
+      files.read(space.locate(List.of(header.body()), List.of(body)));
+      return header.body().matches(body) ? body : null;
+    } catch (Damaged e) {
+      return null;
     }
-    byte[] body = new byte[header.body().size()];
-    files.read(space.locate(List.of(header.body()), List.of(body)));
-    if (!header.body().matches(body)) {
-      throw new Damaged("its body fails its checksum");
-    }
-    return new BulkCalls.Item(id, header.refs(copy.rows()), body);
   }
 
   @Override

@@ -59,6 +59,17 @@ class SalvageStoriesTest {
   }
 
   @Test
+  void aCopyThatStoppedBeforeTheSnapshotStillSuppliesABody() {
+    presentOnceSaved();
+    MemoryDisk early = stop("store-2");
+    Map<Long, String> present = presentOnceSaved();
+    MemoryDisk damaged = stop("store-1");
+    damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
+
+    assertThat(objects(remains(damaged, early))).isEqualTo(present);
+  }
+
+  @Test
   void aPartitionThatIsMissingOrAWindowBehindIsRefused() {
     presentOnceSaved();
     MemoryDisk early = stop("store-1");
