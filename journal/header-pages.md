@@ -31,6 +31,16 @@ A profile then put 60% of a dense purge in RocksDB's point look-ups. After three
 pages by one scan (`a51653d`). With three quarters of the objects dead, the loop's CPU for each went from 0.86 and 0.82 µs to
 0.51 and 0.61 for the purge, and from 0.83 and 0.88 to 0.67 and 0.55 for the moves.
 
+That guess at order had two faults. A document that spans three pages set it off, and once slices were short, the reads between them hid a
+purge's order. It now takes seven misses, and a purge asks outright (`ebe1e34`).
+
+## A cache of rows
+
+Under the editorial load, fetching header pages was 41% of a store lane's time: 256 decoded pages for each partition hold too little, and
+a look-up passes the unsaved rows, the write buffers and several files. A cache of encoded rows in front of them all (`baf2bb2`, 96 MiB a
+node) brought that to 20%, and a lane's CPU from about 145 to 105 µs a commit, on a busy machine with 1M objects; one run each, with the
+change above in the second. It helps only while the pages in use fit. More decoded pages, which take several times the heap, were not tried.
+
 ## Old versions
 
 They stay out of the pages, in a row for each (id, TID that replaced it), so a folder that is rewritten thousands of times

@@ -18,3 +18,7 @@ do their work on other threads. Punches are charged their wait for the disk ([th
 
 The share never falls below the work's age divided by eight minutes, so a permanently crowded machine delays work and does not
 stop it. A disk with less than a tenth (or 8 GiB) free lifts the limit.
+
+**Short slices** (`1af3eac`). A store now purges for 0.5 ms at a time, with at least 1 ms between slices. The least charge of 1.5 ms would
+have left such slices a third of their share, just when the share is smallest, so work that stays on the loop is charged what it takes.
+That did not bring a burst's p99 down; [burst-latency.md](burst-latency.md) says what does.

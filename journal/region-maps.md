@@ -63,6 +63,18 @@ The real store code on the seeded disk. A model of the editorial load on one par
 | 60/s on 31,000 objects with a 10-minute window, old | 0.15 | 279 | 72% at 60 s |
 | the same, new | 0.08 | 3,233 | 18 s |
 
+On real processes and a quiet machine, one run each. Other parts changed between these commits too.
+
+| | old | new, `e4979a7` |
+| --- | --- | --- |
+| `editorial --rate 20000`: commits/s held | 18,738 at `0ff42d9` | 19,706 |
+| 90% of the cohort back | not in the 45 s that were watched | 18 s |
+| the stores' cores | 6.9 | 5.9 |
+| a 50M burst with parent pointers: 90% back, after all were reclaimed | 116 s at `2109709` | 52 s |
+
+Those runs at 20,000/s were too short to show the disk use level off. On a machine with five runnable threads for each core, the old
+code's purge lag passed 80 s and was still rising; at about four, the new code's stayed between 27 and 41 s.
+
 Cold data: 64,000 objects, of which runs of 10 to 50 die; mean of three seeds. Each cell is the share of the dead bytes back after
 60 s, the bytes written for each dead byte, and the punches. The draws differ from the first design's table, so its code ran again.
 
@@ -98,6 +110,8 @@ A worth of 16 is as good under load and a little cheaper, but gives up sparse ga
 - An empty row for each mebibyte that was ever written and is all dead. It makes a repeated death harmless, and is far smaller than
   the record of reclaimed ids.
 - Pages are used again, so the order of steps matters more. `Cleaner` states it.
+- It fooled the benchmark. A page that was punched and filled again between two looks counted as the cohort's, which gave 52 s where
+  the next run, with that fixed (`60da919`), gave 19 s.
 
 ## What the crash tests can see
 
