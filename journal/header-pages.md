@@ -38,7 +38,7 @@ purge's order. It now takes seven misses, and a purge asks outright (`ebe1e34`).
 
 Under the editorial load, fetching header pages was 41% of a store lane's time: 256 decoded pages for each partition hold too little, and
 a look-up passes the unsaved rows, the write buffers and several files. A cache of encoded rows in front of them all (`baf2bb2`, 96 MiB a
-node) brought that to 20%, and a lane's CPU from about 145 to 105 µs a commit, on a busy machine with 1M objects; one run each, with the
+node) brought that to 20%, and one store's lanes from 130 to 101 µs a commit, on a busy machine with 1M objects; one run each, with the
 change above in the second. It helps only while the pages in use fit. More decoded pages, which take several times the heap, were not tried.
 
 ## Old versions

@@ -73,7 +73,7 @@ On real processes and a quiet machine, one run each. Other parts changed between
 | a 50M burst with parent pointers: 90% back, after all were reclaimed | 116 s at `2109709` | 52 s |
 
 Those runs at 20,000/s were too short to show the disk use level off. On a machine with five runnable threads for each core, the old
-code's purge lag passed 80 s and was still rising; at about four, the new code's stayed between 27 and 41 s.
+code's purge lag passed 80 s and was still rising; at three and a half, the new code's stayed between 27 and 41 s.
 
 Cold data: 64,000 objects, of which runs of 10 to 50 die; mean of three seeds. Each cell is the share of the dead bytes back after
 60 s, the bytes written for each dead byte, and the punches. The draws differ from the first design's table, so its code ran again.
