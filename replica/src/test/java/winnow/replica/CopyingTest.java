@@ -61,6 +61,21 @@ class CopyingTest {
   }
 
   @Test
+  void megabytesOfHolesTakeNoRoundTripsOfTheirOwn() {
+    scene.reclaim(scene.write(16_000));
+    cutLog();
+    int[] parts = {0};
+    world
+        .wires()
+        .watch(message -> parts[0] += message.reply() instanceof CopyCalls.FilePart ? 1 : 0);
+    world.machine("store-0").disk().wipe();
+    scene.start("store-0");
+    scene.assertAllCopiesRight();
+
+    assertThat(parts[0]).as("for three partitions").isBetween(3, 6);
+  }
+
+  @Test
   void objectsReclaimedDuringACopyAreNotPunchedUntilItEnds() {
     IdSet doomed = scene.write(400);
     cutLog();

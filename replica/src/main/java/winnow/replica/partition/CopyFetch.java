@@ -12,7 +12,10 @@ import winnow.runtime.Loop;
 import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
-/** One attempt to copy a partition from a peer into a new generation. It runs in a fiber. */
+/**
+ * One attempt to copy a partition from a peer into a new generation. It runs in a fiber, at the
+ * pace that the peer sets.
+ */
 final class CopyFetch {
   private static final long CALL_TIMEOUT_MS = 3_000;
   private static final int TRIES = 3;
@@ -25,7 +28,7 @@ final class CopyFetch {
   private final int partition;
   private final String peer;
   private final long copy;
-  private final long startedAt;
+
   private final LongAdder bytesCopied;
 
   CopyFetch(Lane<?> lane, int partition, String peer) {
@@ -35,7 +38,7 @@ final class CopyFetch {
     this.partition = partition;
     this.peer = peer;
     this.copy = loop.random().nextLong();
-    this.startedAt = loop.millis();
+
     this.bytesCopied = lane.host().counters().get("replica_bytes_copied");
   }
 
@@ -121,7 +124,7 @@ final class CopyFetch {
 
   private <R> R ask(Request<R> request) {
     for (int tries = 1; ; tries++) {
-      lane.pacer().pace(loop.millis() - startedAt);
+
       try {
         return lane.network().call(peer, request, CALL_TIMEOUT_MS * tries).await();
       } catch (Unavailable e) {

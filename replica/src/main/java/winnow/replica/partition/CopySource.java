@@ -25,7 +25,9 @@ final class CopySource {
   private static final int PAGE = DataFile.PAGE_BYTES;
   private static final byte[] ZEROS = new byte[PAGE];
   private static final int ROW_PAGE_BYTES = 512 << 10;
-  private static final int FILE_PART_BYTES = 1 << 20;
+  private static final int READ_BYTES = 256 << 10;
+  private static final int PART_BYTES = 4 << 20;
+  private static final int PART_SPAN_BYTES = 32 << 20;
 
   private final Replica replica;
   private final Saver saver;
@@ -80,8 +82,6 @@ final class CopySource {
   }
 
   private CopyCalls.FilePart readFile(CopyCalls.ReadFile request) {
-    int length = Math.clamp(request.end() - request.offset(), 0, FILE_PART_BYTES);
-    long next = request.offset() + length;
     return whileLeased(
         request.copy(),
         _ -> {
@@ -90,11 +90,24 @@ final class CopySource {
             return new CopyCalls.FilePart(List.of(), request.end());
           }
           try (DataFile file = open(request.name())) {
-            byte[] bytes = file.read(request.offset(), length);
-            return new CopyCalls.FilePart(
-                extents(bytes, request.offset(), next == request.end()), next);
+            return part(file, request.offset(), request.end());
           }
         });
+  }
+
+  /** Reads on through holes, which are most of a file whose objects die young. */
+  private static CopyCalls.FilePart part(DataFile file, long offset, long end) {
+    List<Extent> extents = new ArrayList<>();
+    long next = offset;
+    for (int found = 0; found < PART_BYTES && next < Math.min(end, offset + PART_SPAN_BYTES); ) {
+      int length = (int) Math.min(end - next, READ_BYTES);
+      for (Extent extent : extents(file.read(next, length), next, next + length == end)) {
+        extents.add(extent);
+        found += extent.bytes().length;
+      }
+      next += length;
+    }
+    return new CopyCalls.FilePart(extents, next);
   }
 
   /** The runs of pages that are not all zeros. A file's last page is kept, for the file's size. */
