@@ -104,6 +104,5 @@ the ledger and of a table. The rows inside a table are not fuzzed: RocksDB's che
 - Ratis waits only 3 s for its log writer when it closes. An fsync that hangs longer, just as a member reopens its log, was not tried.
 - A gateway sends no pings, so a client that loses power holds one of its 20,000 connections for up to an hour.
 
-Each procedure in the runbook was followed on a local cluster ([operator-trials.md](operator-trials.md)), except the repair of a body that
-is lost in every copy. An index mismatch and a replica mismatch
+Each procedure in the runbook was followed on a local cluster ([operator-trials.md](operator-trials.md)). An index mismatch and a replica mismatch
 were planted by swapping two partitions' folders.

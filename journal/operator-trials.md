@@ -14,7 +14,7 @@ and 4,000 commits/s, with the mistakes that a newcomer would make. What failed w
 | Read "partitions with late work: 0" | It meant partition number 0 | `#0` |
 | Dropped a dangling reference, as the runbook said | The audit still failed, for ever: the index had a row for the missing id | The runbook adds `rebuild`; `DanglingReferenceTest` |
 | Gave a secret with only its `format` | The node started, with no key | Refused |
-| Filled a disk | No alert rule would have fired | `WinnowDiskFilling` |
+| Read the alert rules against the runbook | None covered a disk that fills | `WinnowDiskFilling` |
 
 A settings file was read as Java properties. By reading, `dir = /data # ssd` then names a new, empty folder, in which the node starts without
 a word. A parser of twenty lines that refuses quotes, trailing comments and repeats replaced the library, since no option of it does.
@@ -24,7 +24,8 @@ and fail while the collectors are down, which is when an undo may be wanted most
 
 **Worked as written.** Dead nodes' copies were replaced after 5 minutes under load, and the nodes left the status. A relink ended a sweep of
 300,000 objects that awaited approval. A full store was drained, and commits went on. A ledger with two disks lost was forced, with
-nothing lost.
+no copy past the kept log. An object whose body was damaged in all three copies was detached and reclaimed. So was a component of 200,000
+imported objects with random 62-bit ids, in about 20 s on a busy machine.
 
 **Left.** `explain` calls a dangling id reachable, since the index has a row for it. The sweep limit counts one sweep, so a faulty
 application that detaches a little at a time is never stopped by it.
