@@ -136,6 +136,25 @@ class SweepStoriesTest {
   }
 
   @Test
+  void aChainThatTakesARoundTripALinkShowsAsLagAndHoldsUpNoOther() {
+    Scene.Edit edit = scene.edit().link(ROOT, a);
+    long end = a;
+    for (int link = 0; link < 10_000; link++) {
+      long next = scene.farId();
+      edit.link(end, next);
+      end = next;
+    }
+    edit.link(end).commit();
+    scene.edit().unlink(ROOT, a).link(a + 1).commit();
+
+    scene.world.runFor(SmallLedger.GRACE_MS + 3_000);
+
+    assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(a + 1));
+    assertThat(scene.ledger.lagMs()).isGreaterThan(2_000);
+    scene.settle();
+  }
+
+  @Test
   void anIdleCollectorWritesNothing() {
     scene.edit().link(x).commit();
     scene.settle();

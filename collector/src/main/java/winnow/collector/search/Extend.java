@@ -26,6 +26,9 @@ final class Extend {
    */
   private static final int PATIENCE = 8;
 
+  /** A bounded search ends here too, or a chain across partitions would hold up its whole batch. */
+  private static final int MOST_ROUND_TRIPS = 128;
+
   private final Scout scout;
   private final Findings findings;
   private final long mostRows;
@@ -48,7 +51,10 @@ final class Extend {
     confirmAt = 2 * scout.limits().sweepCandidates();
   }
 
-  /** Returns false if it stopped at {@code mostRows}, or at an older sweep's claim. */
+  /**
+   * Returns false if it stopped at {@code mostRows}, at too long a chain, or at an older sweep's
+   * claim.
+   */
   static boolean run(Scout scout, Findings findings, long mostRows) {
     Extend extend = new Extend(scout, findings, mostRows);
     try {
@@ -138,6 +144,7 @@ final class Extend {
   }
 
   private boolean isOverBudget(long more) {
-    return flood.rowsVisited() + rowsConfirmed + more > mostRows;
+    return flood.rowsVisited() + rowsConfirmed + more > mostRows
+        || (mostRows != UNBOUNDED && flood.depth() > MOST_ROUND_TRIPS);
   }
 }

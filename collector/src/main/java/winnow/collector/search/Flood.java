@@ -36,7 +36,7 @@ final class Flood {
     boolean busy;
   }
 
-  private record Arrival(int partition, Promise<SearchCalls.Followed> reply) {}
+  private record Arrival(int partition, long depth, Promise<SearchCalls.Followed> reply) {}
 
   private final Scout scout;
   private final SearchCalls.Along along;
@@ -51,6 +51,7 @@ final class Flood {
   private Promise<Boolean> arrived = new Promise<>();
   private int inFlight;
   private long rowsVisited;
+  private long depth;
 
   Flood(Scout scout, SearchCalls.Along along) {
     this.scout = scout;
@@ -64,6 +65,11 @@ final class Flood {
 
   long rowsVisited() {
     return rowsVisited;
+  }
+
+  /** How many round trips it has made one after another. */
+  long depth() {
+    return depth;
   }
 
   /** The partitions where this flood may have left claims. */
@@ -119,6 +125,7 @@ final class Flood {
     SearchCalls.Followed reply = arrival.reply().await();
     Lane lane = lane(arrival.partition());
     inFlight--;
+    depth = Math.max(depth, arrival.depth());
     lane.busy = false;
     lane.trail = reply.trail();
     visited.addAll(reply.visited());
@@ -169,9 +176,10 @@ final class Flood {
     Promise<SearchCalls.Followed> reply = scout.copies().ask(request, scout.view());
     lane.busy = true;
     inFlight++;
+    long deeper = depth + 1;
     reply.whenDone(
         () -> {
-          arrivals.add(new Arrival(partition, reply));
+          arrivals.add(new Arrival(partition, deeper, reply));
           arrived.complete(true);
         });
   }
