@@ -17,3 +17,7 @@ yet released. Ignoring every reclaimed referrer would need the whole reclaimed s
 real fault, a dead referrer that nothing will ever release and that keeps its target for ever. So a reclaimed referrer is
 excused only if its own row, on some copy, still lists the reference. The targets of those references, with the queued
 ids, are also exactly the seeds that Coverage names, so the same pass yields the missed orphans.
+
+**Checkpoints are released.** An audit left them to a lease, so every copy kept all that it overwrote or deleted for another minute. A bootstrap had the
+opposite fault: it renewed only the store copy that it was reading, so after a minute no other could have taken over. Both now use `Checkpoints`, which renews all
+copies every 10 s and releases them at the end.

@@ -24,7 +24,30 @@ and ship it to three copies. The builder takes each object's lowest referrer ins
 the parent. With imported ids that carry no such order, the first walks are longer, until they have repaired the hints.
 We have not measured that case.
 
-**Known cost.** The seeding audit queues every old orphan, not only the tops of dead subtrees.
+**Old orphans.** The seeding audit at first queued every one, which for a dead tree is the costliest way to find it. It now marks from the lowest
+orphan, then from as many more as it has taken so far, and queues only those that it started from. Taking just the orphans that nothing refers to
+would miss every component with parent pointers. Many small orphans still are nearly all queued.
 
 **First real run.** 309,000 objects at 500 commits/s, on a machine at a load of about 100: 3.6 s from the marker to the
 end, with 11,931 orphans handed back to the collector. The benchmark's own check and a second audit passed.
+
+## Making it fast
+
+Two large benchmark runs had seemed to hang after their import. They had only been cut short, but timing the phases showed that the audit at the end,
+which nobody had timed, took longer than the build, and nothing is reclaimed until it is over.
+
+| 20.7M objects, one run each on a busy machine | `2109709` | `0ff42d9` |
+| --- | --- | --- |
+| build | 38 s, 99 CPU-s on the collectors | 12 s, 59 CPU-s |
+| audit | 64 s, under 4,000 commits/s and a load average over 100 | 11 s, beside the loading of a library, at about 70 |
+
+The conditions differ too much for a ratio. On the quiet machine, 52M objects had taken 75 to 103 s without the audit; at `e4979a7`, 67M took 43 s with it.
+On 28 one-core machines, 39M took 43 s, and a later audit 9 s.
+
+- **The build** copied a page of 32 rows for each row that it wrote. See [cheap-bursts.md](cheap-bursts.md).
+- **The audit was not slow; it was resting.** A step of 2,048 rows took about 0.4 ms, and the pacer charges a step 1.5 ms, at a share that had fallen to a
+  tenth. Steps are now 8,192 rows. We had expected the mark's round trips to be the cost.
+- **Small parts.** A slice with references to shared assets sends a few bytes to every index copy, and each part took a turn of the pacer. By arithmetic, that
+  alone is three minutes for 200M such objects in 256 partitions. Parts now share a turn until they add up to 32 KiB. This was not timed.
+
+What remains all-to-all is once for each slice of 65,536 objects: the list of receivers in its request, and a part for each partition that it refers to.

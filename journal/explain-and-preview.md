@@ -44,3 +44,9 @@ parent pointers. Four runs, three calls each, timed at the client. It was not ru
 
 **Limit.** With parent pointers, ruling out a path means reading the whole component. `Ascent` holds a map entry for each object and stops at
 500,000. Counting 50M of them would take the sweep's flood of bitmaps, made able to run while paused.
+
+**Why `UNDECIDED` stays.** We looked for a sound `DETACHED` within a second inside a 50M component, and found none. Any row that has not been read may be the
+one that the root refers to, and hints say nothing about that. Reading them all is the sweep's own search, about 10 s on 32 cores. A count of the references into
+each component would answer at once, but one dropped edge can split a component, so every commit might pay for that search. Remembering a flood's result helps only
+the second question, and needs every member watched for uses. So the answer names the commit that cut the usual path, and when the object is due if that was the only
+one. That time is sound as the earliest: nothing goes while an object above it was used inside the window.

@@ -30,5 +30,5 @@ between saves is written once. Uniformly random edits of a much larger graph wou
 hundred scattered referrers would pay a key for each. Chunks are cut by count (256) and keyed by their upper bound, so one
 seek finds the chunk for an id. New references gather in the row and move out 65 at a time, so most links to a hub touch no chunk.
 
-**What is left.** In a profile of a 15M burst, a fifth of the collectors' CPU was RocksDB lookups of pages (about 5 µs each),
-and a tenth was skipping to a row inside its page. Reading ahead was not tried.
+**What was left.** In a profile of a 15M burst, a fifth of the collectors' CPU was RocksDB lookups of pages (about 5 µs each),
+and a tenth was skipping to a row inside its page. Both are dealt with in [cheap-bursts.md](cheap-bursts.md).

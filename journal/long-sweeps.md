@@ -23,10 +23,38 @@ The wrong guess behind the last was that only walks *toward* the root can collid
 **Claims go to whoever began first.** At the ledger a sweep keeps its age from one attempt to the next, so that it cannot
 starve. For claims that would let each retry displace a search that was nearly done.
 
-**Tried and taken back:** queueing only the tops of what a commit creates unlinked. Every orphan would still be reachable from
-a candidate, and a bottom-up load would queue one object a commit. But it changes what a `Cursor` must cover, and the
-simulator's oracle, which keeps the queue by the original rule, failed 2 seeds of 400. It remains the cheapest gain for such loads,
-and needs the oracle changed with it.
+**Only tops are queued** of what a commit creates unlinked (`80dec7b`): first the objects that nothing refers to, then one of
+each cycle that those miss. Every orphan is still reachable from a candidate. A first try was taken back when 2 seeds of 400
+failed, because the simulator's oracle kept its queue by the old rule. The second changed the rule in the executable model first
+(20,000 histories, clean), and in the oracle with the collector. In `ShapeCostTest`, a tree of 20,000 that is made before it is
+linked is now kept for at most 10 rows, where it took at least one for each object, and one that is never linked goes for under 2.3
+rows an object. A graph made one object a commit gains nothing.
+
+**The B-tree's third read.** At 3.3 rows an object, each leaf was read by the descent, which set it aside as shared; by the climb
+that found the chain dead; and by the witness. Shared referents are now confirmed while the descent runs, from the first 2,048
+on, so the climb takes the component before the descent has read much of it (`ce8d159`). Treating a referent as dead as soon as its
+hint has died would have been simpler, and was not built: it enters a moved subtree whose hint is stale.
+
+| 1M objects, one run each on a busy machine: rows for each object reclaimed | before | at `2efbc6c` |
+| --- | --- | --- |
+| `btree` | 3.3 | 2.31 |
+| `cycles` | 2.9 | 2.12 |
+| `candidates` | 2.4 | 2.46 |
+| `chain`; `dead-hub` (3M) | 2.05; 2.0 | 2.05; 2.02 |
+
+Purging reads one more, and each copy decodes the row once more to remove it.
+
+**One missing row held up 2,048 candidates**, because the request failed as a whole, and so did every retry. Splitting a batch that
+keeps failing would have isolated it, but in an outage every batch fails, and each would become thousands. The reply now says which row
+is missing. Only the candidates below it wait, and they show as lag until the index is rebuilt.
+
+**The limit is a chain that changes partition at every link.** It took 16 s for 30,000 links on a busy machine, and 12 s on an earlier
+one: a round trip each, whatever a row costs. So past about a million links it misses the promise, and says so. Sending the coordinator
+whole blocks ahead of the walk would cure the benchmark's chain, which comes back to each block. A chain through live blocks would read 4,096
+rows a link. It was not built.
+
+We had assumed that other orphans go meanwhile, and the test written to show it failed. A quick sweep was bounded in rows only, so it followed such a chain for
+50,000 round trips while the rest of its batch waited. It now also stops after 128 round trips in a row.
 
 **Ordinary sweeps and the ledger.** With a fixed 0.2 s between sweeps, the leader's messages from sweeps grew from 1.9k to 5.4k
 a second between 64 and 512 partitions, at the same commit rate (simulated). The interval now grows with the partition count.

@@ -18,7 +18,7 @@ after a repair therefore means "seal and look again"; only one that stands with 
 
 **Steady re-links.** A large sweep repairs before it seals, until a round is small. Under the seal it gets 40 ms, and unseals
 if that is not enough. With a fixed allowance, a slow cluster taking 1,000 re-links a second could overrun it every time, so it
-grows by half at each failure, up to a second. That risk was reasoned, not seen: with the fixed 40 ms, `bench rescue --size 5000000`
+grows at each failure (by half at first, now by a quarter), up to a second. That risk was reasoned, not seen: with the fixed 40 ms, `bench rescue --size 5000000`
 took 11,819 re-links in time and reclaimed the rest in 13 s, on an overloaded machine.
 
 **The stall is at Execute.** At 50M, commit p99 while reclaiming was 3.5 times that with reclaiming paused. Profiles showed little
@@ -29,3 +29,13 @@ work at the ledger, but each store turning its millions of ids into runs, one id
 The leader had the same kind of stall. It merged each sweep's members into one set of held ids, one of sealed ids and one of reclaimed ids,
 on the loop that admits commits: several passes over 1.6M runs for a 50M burst. It now tests the few sealed sweeps' own sets, and keeps a large
 executed set as it is (`25593d0`). This was found by reading, and not timed alone.
+
+**How long a seal really is.** The 127 ms that was taken for a missed target was the p99 of all re-links during a burst. Of tens of thousands,
+only about a hundred meet a seal, so that figure was mostly ordinary commit latency. A large sweep now logs its longest seal, from asking for it
+until the next step that lifts it is in the log, which is longer than any commit waits.
+
+Reading the code showed one real waste: a sweep sealed as soon as one repair had been small, with all the uses that had gathered behind that
+repair still to spare. It now repairs until a round no longer halves them (`b65c195`). One `bench rescue --size 20000000` on a busy machine then
+took 9,290 re-links in time, spared 29,107 objects, and was sealed for at most 85 ms; all re-links had a p99 of 145 ms, and the editors beside them 99 ms.
+The old rule's seal was never timed. A 30M burst with nothing to spare was sealed for 74 ms on a machine with one idle core: the least is two
+records and a round of reports, so on a saturated machine the target has little room.
