@@ -27,6 +27,19 @@ G1 was cheaper in CPU and memory, and the starved machine hid its pauses from th
 above the 25 ms target, so nodes with at least four cores use ZGC. Smaller ones use G1, since a concurrent collector with no
 core to spare stalls allocation in place of pausing; that threshold is reasoned, not measured.
 
+Later trials on a quiet machine, one run of about 10 s each, kept that rule. CPU includes the load generator.
+
+| | cores busy | p99 | longest pause |
+| --- | --- | --- | --- |
+| 32 cores, 4,000 commits/s: ZGC | 12.5 | 12.2 ms | not noted; 1 ms in a like run |
+| the same: G1, a 5 ms goal, compact headers | 11.2 | 14.5 ms | 12 ms |
+| 14 cores, 4,000 commits/s: G1's defaults | 8.3 | 26.0 ms | 23 ms |
+| the same: G1, a 10 ms goal, compact headers, and batches 2 ms apart (chosen for small nodes) | 7.5 | 19.0 ms | 20 ms |
+
+At the ceiling G1 paused for up to 95 ms and held 12% fewer commits than ZGC; generational Shenandoah was level with ZGC
+([throughput.md](throughput.md)). Collectors keep G1's own goal, since no commit waits for their pauses. The 10 ms goal was not timed on
+one-core machines.
+
 ## The heap's size
 
 We took it as harmless that ZGC grows into whatever heap it is allowed. But a default cluster reached 40 GB, a few at once ran
@@ -35,6 +48,9 @@ the machine out of memory, and faulting in new pages was 14 to 18% of the ledger
 A soft limit would be a cliff: the ledger's request ids alone are over 400 MB at 20,000 commits/s, and above the limit ZGC runs
 without rest. So nodes collect by the clock instead (`b30ea15`): the young generation every 2 s, the old every 20 s. The price
 is copying the feed's 10 s of batches, about 30 µs a commit over three ledger members.
+
+A heap that starts at 128 MB is grown by the thread that allocates, which was a fifth of a collector's CPU in a bootstrap. It now starts at an
+eighth of its limit, up to 512 MB (`43217f1`).
 
 ## Starting on two cores
 

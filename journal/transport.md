@@ -43,6 +43,32 @@ call: 13k calls/s in a single run that included opening the connections.
 allocate the large message's array. Which of the two makes the tail above was not measured. `TCP_NOTSENT_LOWAT` would bound
 the first, but needs Netty's native transport.
 
+## Socket threads, or loops that do their own socket work
+
+Between machines, nodes spent more time in the kernel than in Java. A call crosses a socket thread on its way out and another on its way
+in, and so does its reply: six wake-ups where two would do.
+
+Both designs were built. In the second (`1ba9170`), a loop waits in Netty's selector. Replies say which loop answered; after 32 small
+answers the caller opens a connection of its own, and the callee hands it to that loop. Rare and large calls keep the shared connection.
+One run each on a quiet machine:
+
+| | one socket thread (chosen) | direct connections |
+| --- | --- | --- |
+| 4,000 commits/s on 32 cores: nodes' CPU; p99 | 11.1 cores; 17.1 ms | 9.5 cores; 16.0 ms |
+| the same on 14 cores, where each node has one lane and G1 | 6.6 cores; 26.0 ms | 5.6 cores; 20.5 ms |
+| at the ceiling: CPU a commit, generator included | 1.06 ms at 20,422/s | 1.04 ms at 21,892/s |
+| at the ceiling: how busy the leader's loop is | 43% | 61% |
+
+The ceiling runs lost about a core to the host, and the second had batches 2 ms apart.
+
+We expected the gain to grow with load. It shrinks: a busy socket thread seldom sleeps and packs many messages into a write, while direct
+connections multiply, and each carries fewer. The price is on the one part that cannot be spread: by arithmetic the leader's loop would fill at
+36,000 commits/s instead of 47,000, before TLS, and the fleet's target is 40,000. A loop that stalls would also stop answering pings. So
+`511e380` went back. Direct connections for every role but the ledger may be the best of both; that was not measured.
+
+What did pay was fewer socket threads. With one for each loop, a loop's turn woke up to four of them. With one for all four loops, those of
+the gateways, ledger and stores took 1.8 cores where they had taken 2.3, at 4,000 commits/s (that run also sent at the end of each turn). With TLS a node has one for two loops; that figure is a guess.
+
 ## Dead connections
 
 TCP may take many minutes to give up on a peer that lost power, and after a partition heals it may be as long before it
