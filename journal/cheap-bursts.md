@@ -27,6 +27,11 @@ The page cache was 4,096 pages, which with wide rows could be 160 MB a partition
 
 The first is from `bench fleet --gap 1` and the second from `bench burst`. The stores, the commit path and the benchmark's own probes also changed between them.
 
+On 64 one-core machines with 200M objects, 50M were reclaimed in 41 s, with the ledger's leader killed meanwhile.
+
+**Memory.** With three collectors that each planned for 1,433 MiB and held all of a 52M graph, the heap after a full collection was 36 to 40 MB at rest, at most 264 MB during a 50M burst,
+and up to 810 MB, with allocation stalls, during the bootstrap. Their peak resident size was 2.3 GB, well above the plan; when, and in what, was not found out. A time limit ended that run before its check.
+
 ## Commit latency
 
 Three times the speed left the ratio where it was: 1.6 while reclaiming, and 2.0 while purging. The pacer gives background work a share of time, so cheaper work ends sooner and presses just as hard.
@@ -36,7 +41,7 @@ work at a time, p99 went from 12.1 ms to 17.8 with the index's purge alone, whic
 
 | tried | result | |
 | --- | --- | --- |
-| Charge the index's purge for its removals | It had been charged a turn for 8,192 rows, less than removing them takes, and nothing for saving and compacting them. Now a turn for 512 | kept (`0b06ced`) |
+| Charge the index's purge for its removals | It had been charged a turn for 8,192 rows, less than removing them takes, and nothing for saving and compacting them. Now a turn for 512. On a busy machine 50M rows then took over 100 s, and releases wait for that, so after two minutes it is a turn for 4,096 | kept (`0b06ced`) |
 | Sweeps leave every other turn unused for their first 30 s | Built (`0b06ced`, the loser), and taken out before it was timed (`1b0b211`). On one-core machines 10M took 17.6 s with no harm to commits, and this could add 15 s there. In the same trial, all background work at a quarter of its pace still gave 19.0 ms, or 1.57 times | dropped |
 | Lower the collectors' priority | `nice` does nothing between sessions: two spinning processes got 50% of a core each, and 25% and 75% with the same value in `/proc/PID/autogroup`. Switching the collectors between 0 and 15 there, every 3 s of a burst on a busy machine, gave a median p99 of 33 and 27 ms, from 20 seconds of each. Before the burst the difference was as large the other way | not adopted: weak evidence, and it could starve collectors on two cores |
 

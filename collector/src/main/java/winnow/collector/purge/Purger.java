@@ -36,8 +36,12 @@ public final class Purger {
 
   private static final int SURVIVORS_A_RECORD = 4_096;
 
-  /** Far fewer than fit in one. Each is also saved and compacted, and nothing waits for it. */
-  private static final int REMOVALS_A_SLICE = 512;
+  private static final int REMOVALS_A_SLICE = 4_096;
+
+  /** Removal frees little, so at first it leaves most of each slice to commits. */
+  private static final int UNHURRIED_REMOVALS_A_SLICE = 512;
+
+  private static final long UNHURRIED_MS = 120_000;
 
   private static final int COPIES = 3;
 
@@ -117,7 +121,9 @@ public final class Purger {
      */
     private void payForRemoval() {
       int rows = batches.stream().mapToInt(DeadRows.Batch::size).sum();
-      for (int slice = 0; slice < rows * COPIES / REMOVALS_A_SLICE; slice++) {
+      boolean late = replica.time().clockMs() - view.dueMs() > UNHURRIED_MS;
+      int each = late ? REMOVALS_A_SLICE : UNHURRIED_REMOVALS_A_SLICE;
+      for (int slice = 0; slice < rows * COPIES / each; slice++) {
         replica.pace(replica.time().clockMs() - view.dueMs());
       }
     }
