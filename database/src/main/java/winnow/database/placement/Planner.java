@@ -108,7 +108,7 @@ public final class Planner {
             .collect(Collectors.toSet());
     List<Node> kept =
         nodes.values().stream()
-            .filter(node -> node.up() || !unwanted(node) || holding.contains(node.member().name()))
+            .filter(node -> !hasLeft(node) || holding.contains(node.member().name()))
             .toList();
     Map<String, Integer> positions = new HashMap<>();
     kept.forEach(node -> positions.put(node.member().name(), positions.size()));
@@ -161,6 +161,15 @@ public final class Planner {
     return partitions.stream()
         .map(copies -> copies.stream().map(holder -> holder.name).toList())
         .toList();
+  }
+
+  /**
+   * A node that crashes during its drain has not left: if it were forgotten, it would be refilled.
+   */
+  private boolean hasLeft(Node node) {
+    Heartbeat last = roster.last(node.member().name());
+    boolean drained = node.draining() && last != null && last.replicas().isEmpty();
+    return !node.up() && (drained || roster.silentMs(node.member().name()) >= DEAD_MS);
   }
 
   private boolean unwanted(Node node) {

@@ -78,6 +78,20 @@ class PlannerTest {
   }
 
   @Test
+  void aNodeThatCrashesDuringItsDrainIsNotRefilledWhenItReturns() {
+    start(0, 8);
+    settle();
+    round(Set.of("store-0"));
+    running.remove("store-0");
+    settle();
+
+    start(0, 1);
+    settle();
+
+    assertThat(loads()).doesNotContainKey("store-0");
+  }
+
+  @Test
   void aNodeIsReplacedOnlyOnceItHasStayedDead() {
     start(0, 9);
     settle();
