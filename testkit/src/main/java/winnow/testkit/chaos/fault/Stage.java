@@ -46,6 +46,7 @@ final class Stage {
   private final Recorder recorder;
   private final Rig rig;
   private final Set<String> retired = new HashSet<>();
+  private final Set<String> emptied = new HashSet<>();
   private String fault = "";
 
   Stage(TestCluster cluster, Wire wire, Recorder recorder, Rig rig, SplittableRandom random) {
@@ -64,9 +65,12 @@ final class Stage {
     fault = next + (amid.isPresent() ? " *" : "");
     try {
       List<String> leaving = amid.map(this::burstAndRebalance).orElse(List.of());
+      emptied.clear();
       next.strike(this);
       recorder.note(Entry.Kind.REPAIRED, fault, "");
       awaitHealth();
+      // A drain must outlast any fault. But once it is done, a node that goes down joins as new.
+      leaving.stream().filter(emptied::contains).forEach(this::drain);
       leaving.forEach(this::retireWhenEmpty);
       recorder.note(Entry.Kind.RECOVERED, fault, "");
       return true;
@@ -77,6 +81,7 @@ final class Stage {
   }
 
   void begin(Object detail) {
+    look();
     recorder.note(Entry.Kind.FAULT, fault, detail.toString());
   }
 
@@ -185,7 +190,11 @@ final class Stage {
             status.getHealthy()
                 && status.getNodesList().stream()
                     .noneMatch(each -> each.getName().equals(node) && each.getCopies() > 0));
+    // Until the node has reported that it is empty, stopping it counts as a crash in the drain.
+    awaitHealth();
     retire(node);
+    awaitStatus(
+        status -> status.getNodesList().stream().noneMatch(each -> each.getName().equals(node)));
   }
 
   /** Switches the node off, and throws its disk away. */
@@ -233,7 +242,7 @@ final class Stage {
   private StatusReply awaitStatus(Predicate<StatusReply> wanted) {
     for (long start = System.nanoTime(); ; Time.sleep(Duration.ofMillis(200))) {
       restartStopped();
-      Optional<StatusReply> status = wire.status();
+      Optional<StatusReply> status = look();
       if (status.filter(wanted).isPresent()) {
         return status.get();
       }
@@ -245,6 +254,15 @@ final class Stage {
                     status.map(last -> last.getBlockersList().toString()).orElse("no status")));
       }
     }
+  }
+
+  private Optional<StatusReply> look() {
+    Optional<StatusReply> status = wire.status();
+    status.stream()
+        .flatMap(seen -> seen.getNodesList().stream())
+        .filter(node -> node.getUp() && node.getDraining() && node.getCopies() == 0)
+        .forEach(node -> emptied.add(node.getName()));
+    return status;
   }
 
   private void restartStopped() {
