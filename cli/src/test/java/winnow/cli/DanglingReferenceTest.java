@@ -11,7 +11,6 @@ import winnow.client.WinnowClient;
 import winnow.model.IdSet;
 import winnow.server.backup.Import;
 import winnow.server.backup.Visit;
-import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.ReferrersRequest;
 
@@ -21,15 +20,7 @@ class DanglingReferenceTest {
 
   @Test
   void droppingItAndRebuildingLeavesACleanAudit(@TempDir Path folder) {
-    var options =
-        new LocalCluster.Options()
-            .port(0)
-            .partitions(2)
-            .ledgers(1)
-            .stores(1)
-            .collectors(1)
-            .gateways(1);
-    try (TestCluster cluster = TestCluster.throwaway(folder, options);
+    try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
         Visit visit = cluster.visit()) {
       WinnowClient client = cluster.client();
       Path dir = cluster.local().dir();

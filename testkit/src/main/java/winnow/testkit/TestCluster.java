@@ -49,6 +49,17 @@ public final class TestCluster implements AutoCloseable {
     this.client = connect(1);
   }
 
+  /** One node of each role, with two partitions, on free ports. */
+  public static LocalCluster.Options smallest() {
+    return new LocalCluster.Options()
+        .port(0)
+        .partitions(2)
+        .ledgers(1)
+        .stores(1)
+        .collectors(1)
+        .gateways(1);
+  }
+
   /** The default cluster, in a new folder under {@code parent}. It goes when closed, or on exit. */
   public static TestCluster throwaway(Path parent, LocalCluster.Options options) {
     try {

@@ -1,0 +1,89 @@
+package winnow.cli;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import winnow.platform.JsonFiles;
+import winnow.platform.security.Secret;
+
+/**
+ * A zip of a stopped cluster's node folders, with an export in each form, as one version of Winnow
+ * wrote them. The constants describe every fixture that exists, so they never change.
+ */
+final class Fixture {
+  static final Path FOLDER = Path.of("src/test/resources/formats");
+  static final List<String> NODES = List.of("ledger-1", "store-1", "collector-1");
+  static final String BINARY = "export.winnow";
+  static final String JSON_LINES = "export.jsonl";
+
+  /** Imported. Every document refers to it. */
+  static final long HUB = 7;
+
+  /** Imported, detached and reclaimed. */
+  static final long RECLAIMED = 8;
+
+  /** Detached with its one child, and kept by the hold. */
+  static final long ORPHAN = 9;
+
+  /** Rewritten by {@link #REQUEST}. The hold keeps the version before. */
+  static final long EDITED = 10;
+
+  static final String REQUEST = "the last edit";
+  static final String HOLD = "for the fixture";
+  static final String PAUSE = "a fixture is written";
+
+  private Fixture() {}
+
+  static void pack(Path cluster, Path zip) throws IOException {
+    try (FileSystem packed = FileSystems.newFileSystem(zip, Map.of("create", true))) {
+      for (String name : Stream.concat(NODES.stream(), Stream.of(BINARY, JSON_LINES)).toList()) {
+        copy(cluster.resolve(name), packed.getPath(name));
+      }
+    }
+  }
+
+  /** A fixture holds no credentials: it gets new ones, in a secret of format 1. */
+  static void unpack(Path zip, Path cluster) throws IOException {
+    try (FileSystem packed = FileSystems.newFileSystem(zip)) {
+      copy(packed.getPath("/"), cluster);
+    }
+    Object id = JsonFiles.read(cluster.resolve("store-1/node.json"), Map.class).get("clusterId");
+    Secret made = Secret.create(cluster);
+    JsonFiles.write(
+        cluster.resolve(Secret.FILE),
+        Map.of(
+            "format",
+            1,
+            "clusterId",
+            id.toString(),
+            "nodeKey",
+            made.nodeKey(),
+            "token",
+            made.token(),
+            "applicationToken",
+            made.applicationToken(),
+            "authority",
+            made.authority(),
+            "authorityKey",
+            made.authorityKey()));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Path target = to.resolve(from.relativize(path).toString());
+        if (Files.isDirectory(path)) {
+          Files.createDirectories(target);
+        } else if (!path.getFileName().toString().startsWith("LOG")) {
+          // RocksDB's own messages name the machine's folders, and are not data.
+          Files.copy(path, target);
+        }
+      }
+    }
+  }
+}
