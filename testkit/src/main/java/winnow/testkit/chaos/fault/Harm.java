@@ -33,10 +33,10 @@ record Harm(Stage stage) {
     for (String other : stage.all().stream().filter(node -> !side.contains(node)).toList()) {
       for (String node : side) {
         if (outward) {
-          stage.network().cut(node, other);
+          stage.cut(node, other);
         }
         if (inward) {
-          stage.network().cut(other, node);
+          stage.cut(other, node);
         }
       }
     }
@@ -53,7 +53,7 @@ record Harm(Stage stage) {
             .limit(RANDOM_CUTS)
             .toList();
     stage.begin(links);
-    links.forEach(link -> stage.network().cut(link.getFirst(), link.getLast()));
+    links.forEach(link -> stage.cut(link.getFirst(), link.getLast()));
     stage.linger();
     stage.network().heal();
   }

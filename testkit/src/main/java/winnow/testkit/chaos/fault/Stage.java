@@ -47,6 +47,7 @@ final class Stage {
   private final Rig rig;
   private final Set<String> retired = new HashSet<>();
   private final Set<String> emptied = new HashSet<>();
+  private final Set<String> silencedWhenEmpty = new HashSet<>();
   private String fault = "";
 
   Stage(TestCluster cluster, Wire wire, Recorder recorder, Rig rig, SplittableRandom random) {
@@ -66,11 +67,12 @@ final class Stage {
     try {
       List<String> leaving = amid.map(this::burstAndRebalance).orElse(List.of());
       emptied.clear();
+      silencedWhenEmpty.clear();
       next.strike(this);
       recorder.note(Entry.Kind.REPAIRED, fault, "");
       awaitHealth();
       // A drain must outlast any fault. But once it is done, a node that goes down joins as new.
-      leaving.stream().filter(emptied::contains).forEach(this::drain);
+      leaving.stream().filter(silencedWhenEmpty::contains).forEach(this::drain);
       leaving.forEach(this::retireWhenEmpty);
       recorder.note(Entry.Kind.RECOVERED, fault, "");
       return true;
@@ -128,6 +130,8 @@ final class Stage {
 
   /** All die at once, and have let go of their files when this returns. */
   void kill(List<String> nodes) {
+    look();
+    nodes.forEach(this::silence);
     List<ProcessHandle> processes =
         nodes.stream().flatMap(node -> cluster.local().process(node).stream()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
@@ -139,6 +143,7 @@ final class Stage {
   }
 
   void signal(String signal, List<String> nodes) {
+    nodes.forEach(this::silence);
     nodes.forEach(
         node ->
             cluster
@@ -146,6 +151,13 @@ final class Stage {
                 .process(node)
                 .ifPresent(
                     process -> Command.run("kill", "-" + signal, Long.toString(process.pid()))));
+  }
+
+  /** TCP needs both directions, so either end may fall silent. */
+  void cut(String from, String to) {
+    silence(from);
+    silence(to);
+    network().cut(from, to);
   }
 
   Path folder(String node) {
@@ -265,10 +277,18 @@ final class Stage {
     return status;
   }
 
+  /** The ledger may miss this node's heartbeats from now on, and anybody's if it is a relay. */
+  private void silence(String node) {
+    emptied.stream()
+        .filter(each -> each.equals(node) || node.startsWith(Role.RELAY.word()))
+        .forEach(silencedWhenEmpty::add);
+  }
+
   private void restartStopped() {
     for (ClusterFile.Node node : cluster.local().file().nodes()) {
       if (!retired.contains(node.name()) && ProcessHandle.of(node.pid()).isEmpty()) {
         recorder.note(Entry.Kind.NODE_STOPPED, node.name(), lastWords(node));
+        silence(node.name());
         start(List.of(node.name()));
       }
     }
