@@ -64,6 +64,16 @@ class ReleaseTest {
   }
 
   @Test
+  void thePythonExampleFindsItsProto() throws Exception {
+    SharedCluster.needs(
+        SharedCluster.onPath("grpc_python_plugin").isPresent(), "protobuf-compiler-grpc");
+
+    run("winnow/examples/python/generate", "python").succeeded();
+
+    assertThat(folder.resolve("python/winnow/v1/winnow_pb2_grpc.py")).isNotEmptyFile();
+  }
+
+  @Test
   void aMistypedDurationIsRefusedBeforeAnythingIsMade() throws Exception {
     Result result = run("winnow/winnow", "up", "--dir", "typo", "--grace", "5 minutes");
 
