@@ -1,6 +1,7 @@
 package winnow.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
@@ -70,6 +71,7 @@ class ImportFileTest {
           {"id": 7.5}                            | whole numbers
           {"id": "-7"}                           | whole numbers
           {"id": "4611686018427387904"}          | out of range
+          {"reclaimed": "1", "count": 1048577}   | has 1 to 1048576
           {"id": "7", "refs": "0"}               | must be a list
           {"id": "7", "refs": [[0]]}             | whole numbers
           {"id": "7", "data": "not base64!"}     | base64
@@ -137,6 +139,26 @@ class ImportFileTest {
   }
 
   @Test
+  void anObjectOnePastEitherLimitIsRefusedInEitherForm() {
+    for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
+      assertThatThrownBy(() -> checkRoot(format, 1_000_001, 0))
+          .hasMessageContaining("1000000 references");
+      assertThatThrownBy(() -> checkRoot(format, 1, (32 << 20) - 7))
+          .hasMessageContaining("33554432 bytes");
+      assertThatNoException()
+          .isThrownBy(() -> checkRoot(format, 1_000_000, (32 << 20) - 8_000_000));
+    }
+  }
+
+  @Test
+  void aLineOrFrameOverEightyMibIsRefused() {
+    assertThatThrownBy(() -> check(new byte[90 << 20]))
+        .hasMessageContaining("line 1: the line is longer than 80 MiB");
+    assertThatThrownBy(() -> check("WINNOW\0\1" + "\5\0\0\1" + "\0\0\0\0"))
+        .hasMessageContaining("byte 8: a frame of 83886081 bytes");
+  }
+
+  @Test
   void aFileWithoutARootIsRefused() {
     assertThatThrownBy(() -> check("{\"id\": 7}")).hasMessageContaining("without a root");
     assertThatThrownBy(() -> check("")).hasMessageContaining("without a root");
@@ -145,7 +167,7 @@ class ImportFileTest {
   @Test
   void anExportThatIsCutShortAnywhereIsRefused() throws IOException {
     for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
-      byte[] whole = export(format);
+      byte[] whole = file(format, EXPORT);
       assertThat(check(whole).restores()).isTrue();
       for (int length = 0; length < whole.length - 1; length++) {
         byte[] cut = Arrays.copyOf(whole, length);
@@ -156,7 +178,7 @@ class ImportFileTest {
 
   @Test
   void aBinaryExportWithAnyByteChangedIsRefused() throws IOException {
-    byte[] whole = export(new BinaryFrames());
+    byte[] whole = file(new BinaryFrames(), EXPORT);
     for (int at = 0; at < whole.length; at++) {
       byte[] changed = whole.clone();
       changed[at] ^= 0x10;
@@ -184,10 +206,15 @@ class ImportFileTest {
     }
   }
 
-  private static byte[] export(Format format) throws IOException {
+  private void checkRoot(Format format, int refs, int bodyBytes) throws IOException {
+    var root = new BulkCalls.Item(0, new long[refs], new byte[bodyBytes]);
+    check(file(format, List.of(new Part.Stored(root))));
+  }
+
+  private static byte[] file(Format format, List<Part> parts) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     format.writePreamble(file);
-    EXPORT.forEach(part -> file.writeBytes(format.encode(List.of(part))));
+    parts.forEach(part -> file.writeBytes(format.encode(List.of(part))));
     return file.toByteArray();
   }
 

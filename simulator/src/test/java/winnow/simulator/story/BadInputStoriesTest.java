@@ -2,20 +2,25 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.database.gateway.Refusal.Code.INVALID;
+import static winnow.database.gateway.Refusal.Code.TOO_LARGE;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 
-/** Commits that no correct application sends. */
+/** Requests that no correct application sends. */
 class BadInputStoriesTest {
   private final Story story = new Story();
 
@@ -58,12 +63,33 @@ class BadInputStoriesTest {
               }
             });
 
-    assertThatThrownBy(() -> empty(wide))
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.TOO_LARGE));
+    assertRefusal(TOO_LARGE, "4000000 references", () -> empty(wide));
     empty(Arrays.copyOf(wide, 4));
 
     assertThat(fetched.getMax()).isEqualTo(Api.MAX_REPLACED_REFS);
+  }
+
+  @Test
+  void anOrderOnePastAStatedLimitIsRefused() {
+    assertInvalid("365 days", new Order.Hold("long", Duration.ofDays(365).toMillis() + 1));
+    assertInvalid("200 characters", new Order.Hold("x".repeat(201), 1));
+    assertInvalid("200 characters", new Order.Pause("x".repeat(201)));
+    assertInvalid("100 ms", new Order.SetGrace(99));
+    assertInvalid("30 days", new Order.SetGrace(Duration.ofDays(30).toMillis() + 1));
+
+    IntStream.range(0, 1_000).forEach(i -> story.order(new Order.Hold("hold " + i, 3_600_000)));
+    assertInvalid("1000 holds", new Order.Hold("one more", 1));
+  }
+
+  private void assertInvalid(String cause, Order order) {
+    assertRefusal(INVALID, cause, () -> story.order(order));
+  }
+
+  private static void assertRefusal(Refusal.Code code, String cause, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(cause)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
   }
 
   private void empty(long[] ids) {
