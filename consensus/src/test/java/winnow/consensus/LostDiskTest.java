@@ -89,10 +89,7 @@ class LostDiskTest {
   @Test
   void fiveRestartWithOneWipedAndOneMissing() throws IOException {
     try (Members members = Members.started(root, 5)) {
-      members.stop(3);
-      members.stop(4);
-      members.commit("on 0, 1 and 2 only");
-      members.stopAll();
+      stopAfterACommitOnTheFirstThree(members);
       members.wipe(1);
 
       List.of(1, 3, 4).forEach(members::start);
@@ -106,10 +103,7 @@ class LostDiskTest {
   @Test
   void withTwoOfFiveWipedAllFiveMustCompare() throws IOException {
     try (Members members = Members.started(root, 5)) {
-      members.stop(3);
-      members.stop(4);
-      members.commit("on 0, 1 and 2 only");
-      members.stopAll();
+      stopAfterACommitOnTheFirstThree(members);
       members.wipe(1);
       members.wipe(2);
 
@@ -135,5 +129,12 @@ class LostDiskTest {
       members.commit("after the restart");
       members.awaitAgreement();
     }
+  }
+
+  private static void stopAfterACommitOnTheFirstThree(Members members) throws IOException {
+    members.stop(3);
+    members.stop(4);
+    members.commit("on 0, 1 and 2 only");
+    members.stopAll();
   }
 }

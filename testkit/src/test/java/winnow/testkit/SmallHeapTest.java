@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.server.backup.Visit;
-import winnow.server.local.LocalCluster;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Census;
 import winnow.testkit.graph.Imported;
@@ -24,12 +23,7 @@ class SmallHeapTest {
   @Test
   void oneComponentOfOrphansThatIsLargerThanEveryHeapIsReclaimed(@TempDir Path folder) {
     var options =
-        new LocalCluster.Options()
-            .port(0)
-            .ledgers(1)
-            .stores(1)
-            .collectors(1)
-            .gateways(1)
+        TestCluster.smallest()
             .partitions(4)
             .grace(Duration.ofSeconds(1))
             // This variable outranks the command line. ZGC needs room to spare.

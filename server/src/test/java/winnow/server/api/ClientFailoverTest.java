@@ -91,9 +91,9 @@ class ClientFailoverTest {
 
     calls.stream().skip(1).forEach(call -> call.cancel(true));
     var later = stub.commit(COMMIT);
-    while (!later.isDone() && first.database.stalledCalls.availablePermits() == 0) {
-      Thread.sleep(10);
-    }
+    Polling.await(
+        "the later call ends or arrives",
+        () -> later.isDone() || first.database.stalledCalls.availablePermits() > 0);
     first.database.release();
 
     assertThat(calls.getFirst().get().getTid()).isPositive();

@@ -140,10 +140,7 @@ class LimitsTest {
   }
 
   private void awaitBufferedBytes(long bytes) throws InterruptedException {
-    for (int i = 0; i < 3_000 && budget.bytes() != bytes; i++) {
-      Thread.sleep(10);
-    }
-    assertThat(budget.bytes()).isEqualTo(bytes);
+    Polling.await(bytes + " bytes are buffered", () -> budget.bytes() == bytes);
   }
 
   private Socket upload(long announcedBytes, int sentMib) throws IOException {

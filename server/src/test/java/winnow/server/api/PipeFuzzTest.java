@@ -58,8 +58,6 @@ class PipeFuzzTest {
     assertThat(verdicts)
         .as("OK, INVALID_ARGUMENT, RESOURCE_EXHAUSTED")
         .containsExactly("0", "3", "8");
-    while (budget.calls() + budget.bytes() != 0) {
-      Thread.sleep(10);
-    }
+    Polling.await("the budget is given back", () -> budget.calls() + budget.bytes() == 0);
   }
 }

@@ -113,10 +113,7 @@ class PipeTest {
     }
     gateway.database.release();
 
-    for (int i = 0; i < 3_000 && budget.calls() > 0; i++) {
-      Thread.sleep(10);
-    }
-    assertThat(budget.calls()).isZero();
+    Polling.await("no call is open", () -> budget.calls() == 0);
   }
 
   @Test
