@@ -16,6 +16,13 @@ back when it reads as a hole or its file is gone. That alone would flatter: a re
 old segment looks like freed space. So a second pass, over every node's folder, must agree before the time is accepted.
 It reads all of the data once while the load runs, which costs the measured latency something.
 
+**A page that is used again** (`60da919`). Since [region maps](region-maps.md) a store fills punched pages again. One that was a
+hole only between two looks, half a second apart, still counted as the cohort's, which gave 52 s where the next run gave 19 s.
+A page now also counts as back when its first and its last eight bytes have both changed. That change to the measure improved
+our figure, so it was reviewed apart from its author, by another model. It is as strict as before: a store writes only to pages
+that it has already punched, it punches whole pages, and the second pass finds a cohort body that moved in. The figure was
+always gross. It does not subtract the pages that moved neighbours take; `du` over a long run shows the net.
+
 The demo has few writes and large bodies, so it uses plain `du`. A cluster on other machines offers no files to search,
 so a burst there is followed by the stores' disk use, and that figure has a name of its own.
 
