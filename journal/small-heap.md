@@ -18,8 +18,37 @@ are begun at once, the receiver sets aside memory for each, and no bound on requ
 the four oldest take turns. The dump should have come first: it took a minute.
 
 **Not shown.** The ids alone are 18 MB as `long`s, so the test proves that no node holds the rows or bodies of the set, and
-not that none holds an array of its ids. A set with more than 80 MiB of ids takes too long for a test. The ledger's queue
-(192 MiB) and the gateway's budget do not shrink with the heap.
+not that none holds an array of its ids. A set with more than 80 MiB of ids takes too long for a test.
 
 The same scaling lets the simulator run with buffers of a few bytes, so that saves, back-pressure and reads of the log from
 disk happen all the time.
+
+## Commits that are large for the heap
+
+**Problem.** Legal commits of 32 MiB stopped ledger members: three in a row at a `memory-mib` of 512, 12 at once at 1024, 30 at
+once through six gateways at 1536. We suspected the ledger's fixed queue of 192 MiB.
+
+This time the dump came first, and the queue was not full. A leader with 409 MiB of heap died with two commits under way and
+eight or nine arrays of 32 MiB: the request, the decoded body, the encoder's buffers, the entry (which Ratis's cache holds whole
+for the sake of any one piece), the feed's tail and the answer to a pull.
+
+| option | verdict |
+| --- | --- |
+| Remove the copies | It changes the codec, the log and the feed, which every commit passes through |
+| Refuse to start below 1 GiB | A default cluster on a machine of 8 GB would not start, though its commits are small |
+| Let the smallest heap bound one commit, and the commits under way | Chosen: `CommitMemory`, at the gateway and at the leader, which hears each heap's size with the heartbeats |
+
+Floods at 256 MiB then stopped members three more times, each with its dump:
+
+| what we saw | what changed |
+| --- | --- |
+| ZGC gave up with about 110 MB of arrays in 204 MiB, under commits of 100,000 small writes | G1 below 2 GiB. A write weighs 200 bytes more than its content |
+| The limit, a twentieth of the heap, forgot what a node needs when idle, and a feed has three tails | An eighteenth of what is left after 80 MiB. Tails are halved under 1 GiB |
+| A follower split several commits of references at once for a lagging collector. A reference is one byte in the log and tens when split | A small heap reads the old log 256 KiB at a time |
+
+Four more bounds came from reading, and no dump shows that they were needed. A request counts from its first frame, since six
+gateways could each have four half-sent. The old log's cache kept 32 stretches whatever they weighed. The leader's memory of recent
+writes grew with their rate. Ratis's cache, a connection's backlog and the gateway's budget were fixed.
+
+**Not shown.** The factors are measured, not derived, so a shape of commit that we did not try may still be too much for the
+smallest heaps. Reads have no such bound on stores.

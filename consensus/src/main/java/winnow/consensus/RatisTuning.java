@@ -59,7 +59,8 @@ final class RatisTuning {
   private static void log(RaftProperties properties) {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
     Log.setSegmentCacheNumMax(properties, 16);
-    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
+    long cacheBytes = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cacheBytes));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf("256MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("4MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));

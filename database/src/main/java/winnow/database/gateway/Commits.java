@@ -67,6 +67,8 @@ final class Commits {
                     + reused.tid()
                     + " with other content; give each commit its own");
         case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
+        case CommitCalls.TooLarge large ->
+            throw new Refusal(Refusal.Code.TOO_LARGE, large.reason());
       }
     }
     throw new Unavailable("the commit could not be validated in time");

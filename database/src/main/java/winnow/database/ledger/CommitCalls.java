@@ -48,6 +48,10 @@ public final class CommitCalls {
   @Tag(3)
   public record Overloaded(String reason) implements Verdict {}
 
+  /** Some node has too little memory for it. */
+  @Tag(4)
+  public record TooLarge(String reason) implements Verdict {}
+
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   public record GetChanges(long[] ids) implements Request<Changes> {}
 

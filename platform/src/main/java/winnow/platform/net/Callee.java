@@ -20,6 +20,20 @@ final class Callee extends Connection {
     }
   }
 
+  @Override
+  public boolean reserve(long call, int bytes) {
+    boolean reserved = handlers.reserve(bytes);
+    if (!reserved) {
+      answer(handlers.noMemory(call));
+    }
+    return reserved;
+  }
+
+  @Override
+  public void release(int bytes) {
+    handlers.release(bytes);
+  }
+
   private void answer(Message answer) {
     if (!outbox.offer(answer)) {
       // If there is no room for this either, the call times out.

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * What both ends of a connection share. Silence is counted in ticks and not on the clock, so a
  * process that was itself paused does not blame its peers.
  */
-abstract sealed class Connection extends SimpleChannelInboundHandler<Message>
+abstract sealed class Connection extends SimpleChannelInboundHandler<Message> implements Frames.Room
     permits Caller, Callee {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final RateLimiter WARNINGS = RateLimiter.create(0.2);

@@ -23,7 +23,25 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int HEADER_BYTES = 25;
   private static final List<Message.Kind> KINDS = List.of(Message.Kind.values());
 
+  /** Memory for messages that have begun to arrive. By default there is enough. */
+  interface Room {
+    /** If this is false, the message is dropped as it comes. */
+    default boolean reserve(long call, int bytes) {
+      return true;
+    }
+
+    default void release(int bytes) {}
+  }
+
+  private final Room room;
   private final Map<Long, ByteBuffer> unfinished = new HashMap<>();
+
+  /** How many bytes are still to come of each message that had no room. */
+  private final Map<Long, Integer> dropping = new HashMap<>();
+
+  Frames(Room room) {
+    this.room = room;
+  }
 
   /** Cuts a stream into frames, and refuses at once a length that no frame has. */
   static ChannelHandler splitter() {
@@ -59,6 +77,9 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
       throw new Malformed("a frame claims a body of " + length + " bytes");
     }
     boolean whole = length == frame.readableBytes();
+    if (!whole && !unfinished.containsKey(call) && drops(call, length, frame.readableBytes())) {
+      return;
+    }
     ByteBuffer body =
         whole
             ? ByteBuffer.allocate(length)
@@ -70,9 +91,28 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
     if (body.position() == body.capacity()) {
       if (!whole) {
         unfinished.remove(call);
+        room.release(length);
       }
       context.fireChannelRead(new Message(kind, call, type, partition, array(body)));
     }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    unfinished.values().forEach(body -> room.release(body.capacity()));
+    unfinished.clear();
+  }
+
+  private boolean drops(long call, int length, int piece) {
+    Integer left = dropping.remove(call);
+    if (left == null && room.reserve(call, length)) {
+      return false;
+    }
+    int rest = (left == null ? length : left) - piece;
+    if (rest > 0) {
+      dropping.put(call, rest);
+    }
+    return true;
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // It was allocated here, whole.

@@ -33,6 +33,23 @@ final class Handlers implements Link {
     return () -> handlers.remove(route, handler);
   }
 
+  /** Counts a request that has begun to arrive, unless there is no memory for it. */
+  boolean reserve(int bytes) {
+    if (largeBytes.getAndAdd(bytes) >= mostLargeBytes && bytes >= LARGE_BYTES) {
+      release(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  void release(int bytes) {
+    largeBytes.addAndGet(-bytes);
+  }
+
+  Message noMemory(long call) {
+    return Message.refusal(call, self + " has no memory for more large requests");
+  }
+
   @Override
   public void send(Message request, Consumer<Message> onAnswer) {
     Link handler = handlers.get(new Route(request.type(), request.partition()));
@@ -43,8 +60,7 @@ final class Handlers implements Link {
     } else if (request.weight() < LARGE_BYTES) {
       handler.send(request, onAnswer);
     } else if (largeBytes.get() >= mostLargeBytes) {
-      onAnswer.accept(
-          Message.refusal(request.call(), self + " has no memory for more large requests"));
+      onAnswer.accept(noMemory(request.call()));
     } else {
       long weight = request.weight();
       largeBytes.addAndGet(weight);

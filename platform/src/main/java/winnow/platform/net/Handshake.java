@@ -107,7 +107,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (!calling) {
       send(context, new Proof(sign(false, ownNonce, theirs)));
     }
-    context.pipeline().replace(this, null, new Frames());
+    context.pipeline().replace(this, null, new Frames(context.pipeline().get(Connection.class)));
     context.pipeline().fireUserEventTriggered(new Passed());
   }
 

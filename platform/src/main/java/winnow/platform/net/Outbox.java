@@ -18,7 +18,8 @@ final class Outbox {
   /** A message is taken while less than this waits, so even the largest gets its turn. */
   private static final long SMALL_BACKLOG_BYTES = 32 << 20;
 
-  private static final long LARGE_BACKLOG_BYTES = 192 << 20;
+  private static final long LARGE_BACKLOG_BYTES =
+      Math.min(192 << 20, Runtime.getRuntime().maxMemory() / 8);
   private static final int WRITE_BYTES = 128 << 10;
 
   /** The receiver sets memory aside for the whole of each large message that has begun. */

@@ -45,7 +45,8 @@ class FramesFuzzTest {
   }
 
   private static int receive(byte[] bytes) {
-    EmbeddedChannel channel = new EmbeddedChannel(Frames.splitter(), new Frames());
+    EmbeddedChannel channel =
+        new EmbeddedChannel(Frames.splitter(), new Frames(new Frames.Room() {}));
     channel.writeInbound(Unpooled.wrappedBuffer(bytes));
     return channel.inboundMessages().size();
   }

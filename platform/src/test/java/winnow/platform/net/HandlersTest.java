@@ -2,6 +2,9 @@ package winnow.platform.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,36 @@ class HandlersTest {
     send(MIB);
     assertThat(unanswered).hasSize(2);
     assertThat(answers).containsExactly(Message.Kind.REFUSAL, Message.Kind.REPLY);
+  }
+
+  @Test
+  void aRequestTakesItsShareFromItsFirstFrameUntilItsConnectionEnds() {
+    EmbeddedChannel first = connection();
+    EmbeddedChannel second = connection();
+
+    frames(first, 3 * MIB, 1);
+    frames(second, MIB, MIB / Frames.PIECE_BYTES);
+    assertThat(second.inboundMessages()).isEmpty();
+
+    first.finishAndReleaseAll();
+    frames(second, MIB, MIB / Frames.PIECE_BYTES);
+    assertThat(second.<Message>readInbound().body()).hasSize(MIB);
+    frames(second, 3 * MIB, 3 * MIB / Frames.PIECE_BYTES);
+    assertThat(second.<Message>readInbound().body()).hasSize(3 * MIB);
+    assertThat(handlers.reserve(MIB)).isTrue();
+  }
+
+  private EmbeddedChannel connection() {
+    return new EmbeddedChannel(Frames.splitter(), new Frames(new Callee(handlers, 1_000)));
+  }
+
+  private static void frames(EmbeddedChannel channel, int bytes, int count) {
+    var message = new Message(Message.Kind.REQUEST, 1, TYPE.id(), Request.NODE, new byte[bytes]);
+    ByteBuf out = Unpooled.buffer();
+    for (int i = 0; i < count; i++) {
+      Frames.write(out, message, i * Frames.PIECE_BYTES);
+    }
+    channel.writeInbound(out);
   }
 
   private void send(int bytes) {

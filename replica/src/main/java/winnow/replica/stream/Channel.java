@@ -67,7 +67,11 @@ final class Channel {
     this.splitter = splitter;
     this.oldStretches =
         new OldStretches(
-            loop, history, audience != Role.COLLECTOR, batch -> new SplitBatch(batch, splitter));
+            loop,
+            history,
+            audience != Role.COLLECTOR,
+            host.heapBytes(),
+            batch -> new SplitBatch(batch, splitter));
     this.pulls = host.counters().get("feed_pulls");
     loop.execute(
         () -> {

@@ -15,11 +15,15 @@ import winnow.runtime.Promise;
  *
  * <p>Replicas that were down together come back together, so recent stretches are kept. The one in
  * front pays for each read, which lets the others close up behind it.
+ *
+ * <p>A stretch holds whole batches, so a large commit makes it heavy. Heavy stretches are read one
+ * at a time and not ahead, and few are kept. A small heap reads any stretch in turn.
  */
 final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final long KEEP_MS = 5_000;
+  private static final long SMALL_HEAP_BYTES = 1L << 30;
   private static final int SPLITTING_THREADS = 4;
 
   private final Loop loop;
@@ -27,11 +31,20 @@ final class OldStretches {
   private final boolean bodies;
   private final Function<Batch, SplitBatch> splitter;
   private final Map<Long, Promise<Optional<List<SplitBatch>>>> stretches = new LinkedHashMap<>();
+  private final long heapBytes;
+  private Promise<Boolean> lastTurn = Promise.of(true);
+  private boolean heavy;
 
-  OldStretches(Loop loop, History history, boolean bodies, Function<Batch, SplitBatch> splitter) {
+  OldStretches(
+      Loop loop,
+      History history,
+      boolean bodies,
+      long heapBytes,
+      Function<Batch, SplitBatch> splitter) {
     this.loop = loop;
     this.history = history;
     this.bodies = bodies;
+    this.heapBytes = heapBytes;
     this.splitter = splitter;
   }
 
@@ -39,7 +52,7 @@ final class OldStretches {
   Optional<List<SplitBatch>> after(long position) {
     Optional<List<SplitBatch>> batches = stretchAfter(position).await();
     List<SplitBatch> found = batches.orElse(List.of());
-    if (!found.isEmpty()) {
+    if (!found.isEmpty() && !heavy) {
       // Read ahead, while the puller applies these.
       stretchAfter(found.getLast().last());
     }
@@ -48,7 +61,7 @@ final class OldStretches {
 
   private Promise<Optional<List<SplitBatch>>> stretchAfter(long position) {
     for (Promise<Optional<List<SplitBatch>>> stretch : stretches.values()) {
-      List<SplitBatch> kept = stretch.succeeded() ? stretch.await().orElse(List.of()) : List.of();
+      List<SplitBatch> kept = batchesOf(stretch);
       if (!kept.isEmpty()
           && kept.getFirst().previous() <= position
           && position < kept.getLast().last()) {
@@ -62,7 +75,11 @@ final class OldStretches {
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
     Promise<Optional<List<SplitBatch>>> stretch =
-        loop.fork(() -> loop.offload(() -> read(position)).await().map(this::splitAll));
+        loop.fork(
+            () ->
+                heavy || heapBytes < SMALL_HEAP_BYTES
+                    ? readInTurn(position)
+                    : readAndSplit(position));
     stretches.put(position, stretch);
     loop.after(KEEP_MS, () -> stretches.remove(position));
     if (stretches.size() > STRETCHES_KEPT) {
@@ -71,8 +88,44 @@ final class OldStretches {
     return stretch;
   }
 
+  private Optional<List<SplitBatch>> readInTurn(long position) {
+    Promise<Boolean> previous = lastTurn;
+    Promise<Boolean> mine = new Promise<>();
+    lastTurn = mine;
+    previous.await();
+    try {
+      return readAndSplit(position);
+    } finally {
+      mine.complete(true);
+    }
+  }
+
+  private Optional<List<SplitBatch>> readAndSplit(long position) {
+    Optional<List<SplitBatch>> batches =
+        loop.offload(() -> read(position)).await().map(this::splitAll);
+    long bytes = weigh(batches.orElse(List.of()));
+    heavy = bytes > heapBytes / 64;
+    for (Promise<Optional<List<SplitBatch>>> stretch : List.copyOf(stretches.values()).reversed()) {
+      bytes += weigh(batchesOf(stretch));
+      if (bytes > heapBytes / 16 && stretch.isDone()) {
+        stretches.values().remove(stretch);
+      }
+    }
+    return batches;
+  }
+
+  private static List<SplitBatch> batchesOf(Promise<Optional<List<SplitBatch>>> stretch) {
+    return stretch.succeeded() ? stretch.await().orElse(List.of()) : List.of();
+  }
+
+  private static long weigh(List<SplitBatch> batches) {
+    return batches.stream().mapToLong(SplitBatch::bytes).sum();
+  }
+
   private Optional<List<Batch>> read(long position) {
-    List<Batch> batches = history.after(position, bodies, STRETCH_BYTES);
+    // Decoded and split, references take tens of times their size in the log.
+    int bytes = heapBytes < SMALL_HEAP_BYTES ? STRETCH_BYTES / 8 : STRETCH_BYTES;
+    List<Batch> batches = history.after(position, bodies, bytes);
     if (batches == null) {
       return Optional.empty();
     }

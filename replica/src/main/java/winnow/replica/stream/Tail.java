@@ -17,7 +17,8 @@ final class Tail {
   private long bytes;
 
   Tail(Host host, long position) {
-    maxBytes = host.bufferBytes(USUAL_BYTES);
+    // A feed has a tail for each of three roles, and a small heap needs the room for large commits.
+    maxBytes = host.bufferBytes(USUAL_BYTES) / (host.heapBytes() < 1L << 30 ? 2 : 1);
     start = position;
     head = position;
   }

@@ -32,6 +32,7 @@ final class ApplicationCalls {
 
   private final Lanes lanes;
   private final Bulk bulk;
+  private final LargeCommits largeCommits = new LargeCommits(Runtime.getRuntime().maxMemory());
 
   ApplicationCalls(Lanes lanes, Bulk bulk) {
     this.lanes = lanes;
@@ -81,6 +82,10 @@ final class ApplicationCalls {
   }
 
   CompletableFuture<CommitReply> commit(CommitRequest request) {
+    return largeCommits.admit(request, () -> commitAdmitted(request));
+  }
+
+  private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
     List<Api.Put> puts = new ArrayList<>(request.getWritesCount());
     for (Write write : request.getWritesList()) {
       puts.add(

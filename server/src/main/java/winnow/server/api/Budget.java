@@ -25,9 +25,10 @@ final class Budget {
     this.maxBytes = maxBytes;
   }
 
-  /** A message takes a few times its size while it is decoded. The largest must always fit. */
+  /** A message takes a few times its size while it is decoded. The largest fits in 768 MiB. */
   static Budget forThisHeap() {
-    return new Budget(16_384, Math.max(Runtime.getRuntime().maxMemory() / 8, 192L << 20));
+    long heap = Runtime.getRuntime().maxMemory();
+    return new Budget(16_384, Math.clamp(192L << 20, heap / 8, heap / 4));
   }
 
   /** Admits a call, which must close its share. */
@@ -68,6 +69,11 @@ final class Budget {
     /** The last quarter is reserved for small calls, so that uploads cannot crowd them out. */
     void take(long more) {
       long limit = held + more > BULKY_BYTES ? maxBytes / 4 * 3 : maxBytes;
+      if (held + more > limit) {
+        throw Rejection.tooLarge(
+            "this gateway has memory for messages of %d MiB; ask for less, or raise its memory-mib"
+                .formatted(limit >> 20));
+      }
       if (bytes.addAndGet(more) > limit) {
         bytes.addAndGet(-more);
         throw Rejection.unavailable("the gateway is overloaded: its buffers are full");

@@ -14,6 +14,7 @@ import winnow.model.Role;
 public final class NodeJvm {
   private static final int CROWDED_NODES_A_CORE = 3;
   private static final int LARGEST_FIRST_HEAP_MIB = 512;
+  private static final int LEAST_ZGC_MIB = 2048;
 
   private NodeJvm() {}
 
@@ -77,9 +78,9 @@ public final class NodeJvm {
         "-XX:+PerfDisableSharedMem");
   }
 
-  /** ZGC hardly pauses, but only while it has cores of its own to work on. */
+  /** ZGC hardly pauses, but only while it has cores of its own and heap to spare. */
   private static List<String> garbageCollection(NodeSettings settings) {
-    if (settings.share().cores() >= 4) {
+    if (settings.share().cores() >= 4 && settings.share().memoryMib() >= LEAST_ZGC_MIB) {
       // Left alone, it fills whatever heap it is allowed. These keep it near the live data.
       return List.of(
           "-XX:+UseZGC",

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import winnow.database.ledger.CommitMemory;
 import winnow.platform.Folders;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -20,6 +21,7 @@ final class Usage {
     Loop loop = host.newLoop("usage");
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Runtime heap = Runtime.getRuntime();
+    set(host.counters().get(CommitMemory.HEAP_COUNTER), host.heapBytes());
     loop.repeat(
         500,
         () -> {

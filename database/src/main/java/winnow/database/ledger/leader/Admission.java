@@ -80,6 +80,10 @@ final class Admission {
   }
 
   Verdict propose(Propose proposal) {
+    return backpressure.withinMemory(proposal, () -> decide(proposal));
+  }
+
+  private Verdict decide(Propose proposal) {
     String lag = backpressure.awaitStores();
     if (!lag.isEmpty()) {
       return new CommitCalls.Overloaded(lag);
@@ -93,6 +97,10 @@ final class Admission {
         || state.requests().find(key) != null
         || !stillValid(proposal)) {
       return recall(key);
+    }
+    String excess = backpressure.excess(proposal);
+    if (!excess.isEmpty()) {
+      return new CommitCalls.TooLarge(excess);
     }
     String objection = backpressure.objectionTo(proposal);
     return objection.isEmpty() ? admit(proposal.commit()) : new CommitCalls.Overloaded(objection);

@@ -1,17 +1,22 @@
 package winnow.database.ledger.leader;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Supplier;
+import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.CommitCalls.Propose;
+import winnow.database.ledger.CommitCalls.Verdict;
+import winnow.database.ledger.CommitMemory;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Loop;
 
-/** Slows and refuses commits when the stores or the log cannot take more. */
+/** Slows and refuses commits when the stores, the log or some heap cannot take more. */
 final class Backpressure {
   /** Commits slow down once stores are this far behind, and stop at the second limit. */
   private static final long SLOW_AT_LAG_MS = 2_000;
@@ -22,6 +27,8 @@ final class Backpressure {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Roster roster;
+  private final CommitMemory memory = new CommitMemory();
+  private SmallestHeap heap = SmallestHeap.UNKNOWN;
   private long storeLagMs;
   private String fullNode = "";
 
@@ -36,6 +43,39 @@ final class Backpressure {
   void observe() {
     storeLagMs = measureStoreLagMs();
     fullNode = findFullNode();
+    heap = heap.update(roster);
+  }
+
+  /** No more than this member's own, once that has been heard. */
+  long heapBytes() {
+    return heap.bytes();
+  }
+
+  /** In a fiber: decides on the commit, unless those being decided or logged take too much. */
+  Verdict withinMemory(Propose proposal, Supplier<Verdict> decision) {
+    long bytes = proposal.commit().bytes() + 8L * proposal.linked().length;
+    long weight = CommitMemory.weigh(bytes, proposal.expected().length);
+    if (!memory.take(weight, heap.bytes())) {
+      return new CommitCalls.Overloaded("the ledger has no memory for more commits of this size");
+    }
+    try {
+      return decision.get();
+    } finally {
+      memory.giveBack(weight);
+    }
+  }
+
+  /** Why some node could never take the commit, or nothing. */
+  String excess(Propose proposal) {
+    long written = 0;
+    long replaced = 0;
+    for (Write write : proposal.commit().writes()) {
+      written += Write.bytes(write.refs(), write.size());
+      replaced += Write.bytes(write.undo().middle(), 0);
+    }
+    long weight =
+        CommitMemory.weigh(Math.max(written, replaced), proposal.commit().writes().size());
+    return CommitMemory.excess(weight, heap.node(), heap.bytes());
   }
 
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */

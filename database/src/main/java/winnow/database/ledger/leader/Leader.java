@@ -115,7 +115,12 @@ public final class Leader {
     every(Timekeeper.TICK_MS, timekeeper::tick);
     every(Timekeeper.TICK_MS, sweeps::expire);
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
-    every(Heartbeat.INTERVAL_MS, backpressure::observe);
+    every(
+        Heartbeat.INTERVAL_MS,
+        () -> {
+          backpressure.observe();
+          recent.ageIfLarge(sequencer.newest(), state.position(), backpressure.heapBytes());
+        });
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);

@@ -11,11 +11,13 @@ import winnow.model.IdSet;
  * commit's validation and its admission. It has two generations, and drops the older as a whole.
  */
 final class RecentChanges {
-  /** A generation's life. The memory reaches back at least this far. */
+  /** A generation's life. The memory reaches back at least this far, if it fits. */
   static final long GENERATION_MS = 10_000;
 
   /** A larger set is kept as it is, because merging it would hold up commits. */
   private static final long MERGED_IDS = 500_000;
+
+  private static final long HEAP_PER_WRITE = 1_024;
 
   private record Generation(
       long after, Long2LongOpenHashMap written, IdSet reclaimed, List<IdSet> bursts) {
@@ -45,6 +47,16 @@ final class RecentChanges {
   void age(long tid) {
     older = newer;
     newer = new Generation(tid, older.written().size());
+  }
+
+  /**
+   * Ends a generation early once it is large for the heap, if all that this forgets has been
+   * applied. Slow commits then validate again.
+   */
+  void ageIfLarge(long tid, long applied, long heapBytes) {
+    if (newer.written().size() > heapBytes / HEAP_PER_WRITE && newer.after() <= applied) {
+      age(tid);
+    }
   }
 
   void written(long id, long tid) {

@@ -1,0 +1,67 @@
+package winnow.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.Write;
+
+/** A node that runs out of heap stops, and nothing here starts it again. */
+class LargeCommitsTest {
+  private static final int MIB = 1 << 20;
+  private static final int COMMITS = 48;
+
+  @Test
+  void nodesWithTheLeastMemoryTakeOrRefuseEveryLegalCommit(@TempDir Path folder) {
+    var options =
+        TestCluster.smallest()
+            .memoryMib(256)
+            // This variable outranks the command line. The gateway holds little back.
+            .wrappers(
+                name ->
+                    name.startsWith("gateway")
+                        ? List.of("env", "_JAVA_OPTIONS=-Xmx2g")
+                        : List.of());
+    try (TestCluster cluster = TestCluster.throwaway(folder, options)) {
+      cluster.awaitHealthy();
+      WinnowClient client = cluster.client();
+      long first = client.allocate(COMMITS + 1);
+      ByteString body = ByteString.copyFrom(new byte[4 * MIB]);
+
+      // Together they are more than any heap behind the gateway. The client repeats those refused.
+      CompletableFuture.allOf(
+              LongStream.range(first, first + COMMITS)
+                  .mapToObj(id -> client.commitAsync(creating(id, body)))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+      CommitRequest largest = creating(first + COMMITS, ByteString.copyFrom(new byte[32 * MIB]));
+
+      assertThatExceptionOfType(WinnowException.class)
+          .isThrownBy(() -> client.commit(largest))
+          .matches(refusal -> refusal.error() == Failure.Error.TOO_LARGE)
+          .withMessageContaining("memory-mib");
+      for (long id = first; id < first + COMMITS; id++) {
+        assertThat(client.read(id).getData().size()).isEqualTo(body.size());
+      }
+      assertThat(cluster.nodes())
+          .allMatch(node -> cluster.local().process(node.name()).isPresent());
+    }
+  }
+
+  private static CommitRequest creating(long id, ByteString body) {
+    return CommitRequest.newBuilder()
+        .setRequestId("object " + id)
+        .addWrites(Write.newBuilder().setId(id).setData(body))
+        .build();
+  }
+}
