@@ -1,6 +1,7 @@
 package winnow.testkit.chaos.fault;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,16 +31,18 @@ record Harm(Stage stage) {
   /** Cuts the links between these nodes and the rest. Clients still reach every gateway. */
   void cut(List<String> side, boolean outward, boolean inward) {
     stage.begin(side);
+    List<List<String>> links = new ArrayList<>();
     for (String other : stage.all().stream().filter(node -> !side.contains(node)).toList()) {
       for (String node : side) {
         if (outward) {
-          stage.cut(node, other);
+          links.add(List.of(node, other));
         }
         if (inward) {
-          stage.cut(other, node);
+          links.add(List.of(other, node));
         }
       }
     }
+    stage.cut(links);
     stage.linger();
     stage.network().heal();
   }
@@ -53,7 +56,7 @@ record Harm(Stage stage) {
             .limit(RANDOM_CUTS)
             .toList();
     stage.begin(links);
-    links.forEach(link -> stage.cut(link.getFirst(), link.getLast()));
+    stage.cut(links);
     stage.linger();
     stage.network().heal();
   }

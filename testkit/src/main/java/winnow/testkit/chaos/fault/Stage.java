@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
+import winnow.testkit.Parallel;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.Violation;
@@ -37,6 +39,7 @@ final class Stage {
   /** Longer than the ledger takes to notice that a node has gone. */
   private static final Duration STEADY = Duration.ofSeconds(3);
 
+  private static final Duration POLL = Duration.ofMillis(200);
   private static final int WITH_SPARE = 4;
   private static final List<Role> HOLDERS = List.of(Role.STORE, Role.COLLECTOR);
 
@@ -46,8 +49,8 @@ final class Stage {
   private final Recorder recorder;
   private final Rig rig;
   private final Set<String> retired = new HashSet<>();
-  private final Set<String> emptied = new HashSet<>();
-  private final Set<String> silencedWhenEmpty = new HashSet<>();
+  private final Set<String> emptied = ConcurrentHashMap.newKeySet();
+  private final Set<String> silencedWhenEmpty = ConcurrentHashMap.newKeySet();
   private String fault = "";
 
   Stage(TestCluster cluster, Wire wire, Recorder recorder, Rig rig, SplittableRandom random) {
@@ -130,8 +133,7 @@ final class Stage {
 
   /** All die at once, and have let go of their files when this returns. */
   void kill(List<String> nodes) {
-    look();
-    nodes.forEach(this::silence);
+    silence(nodes);
     List<ProcessHandle> processes =
         nodes.stream().flatMap(node -> cluster.local().process(node).stream()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
@@ -143,7 +145,7 @@ final class Stage {
   }
 
   void signal(String signal, List<String> nodes) {
-    nodes.forEach(this::silence);
+    silence(nodes);
     nodes.forEach(
         node ->
             cluster
@@ -153,11 +155,10 @@ final class Stage {
                     process -> Command.run("kill", "-" + signal, Long.toString(process.pid()))));
   }
 
-  /** TCP needs both directions, so either end may fall silent. */
-  void cut(String from, String to) {
-    silence(from);
-    silence(to);
-    network().cut(from, to);
+  /** Each link is a sender and a receiver. TCP needs both directions, so either may fall silent. */
+  void cut(List<List<String>> links) {
+    silence(links.stream().flatMap(List::stream).toList());
+    links.forEach(link -> network().cut(link.getFirst(), link.getLast()));
   }
 
   Path folder(String node) {
@@ -252,7 +253,7 @@ final class Stage {
   }
 
   private StatusReply awaitStatus(Predicate<StatusReply> wanted) {
-    for (long start = System.nanoTime(); ; Time.sleep(Duration.ofMillis(200))) {
+    for (long start = System.nanoTime(); ; Time.sleep(POLL)) {
       restartStopped();
       Optional<StatusReply> status = look();
       if (status.filter(wanted).isPresent()) {
@@ -277,18 +278,31 @@ final class Stage {
     return status;
   }
 
-  /** The ledger may miss this node's heartbeats from now on, and anybody's if it is a relay. */
-  private void silence(String node) {
-    emptied.stream()
-        .filter(each -> each.equals(node) || node.startsWith(Role.RELAY.word()))
-        .forEach(silencedWhenEmpty::add);
+  /**
+   * The ledger may miss these nodes' heartbeats from now on, and anybody's if one is a relay. A
+   * node can report that it is empty with its last heartbeat, so the status is watched for as long
+   * as it still shows that one.
+   */
+  private void silence(List<String> nodes) {
+    boolean relay = nodes.stream().anyMatch(node -> node.startsWith(Role.RELAY.word()));
+    long start = System.nanoTime();
+    var _ =
+        Parallel.start(
+            () -> {
+              for (; Time.since(start).compareTo(STEADY) < 0; Time.sleep(POLL)) {
+                look();
+                emptied.stream()
+                    .filter(node -> relay || nodes.contains(node))
+                    .forEach(silencedWhenEmpty::add);
+              }
+            });
   }
 
   private void restartStopped() {
     for (ClusterFile.Node node : cluster.local().file().nodes()) {
       if (!retired.contains(node.name()) && ProcessHandle.of(node.pid()).isEmpty()) {
         recorder.note(Entry.Kind.NODE_STOPPED, node.name(), lastWords(node));
-        silence(node.name());
+        silence(List.of(node.name()));
         start(List.of(node.name()));
       }
     }
