@@ -28,11 +28,38 @@ The five promises, the interface and the manual come to these. Each is a line of
 | 4 | They never go back, nor does `analysedTid` except for a rebuild | four statuses a second |
 | 4 | Audits find nothing | one every 90 s, and one in the end |
 | 5 | Orphans go in 10 minutes, or the status says so | each sight of an overdue orphan. It may not outlast one more window and 30 s of statuses that show no lag |
-| manual | The cluster heals by itself | healthy within 5 minutes of each repair |
+| 5 | Space goes back to the file system | in the end the stores count exactly three copies of the live objects and bytes, and their disks hold at most that, a tenth of the reclaimed bytes, and 2 MiB a copy |
+| manual | A pause, a hold and a longer window keep what they should | each sight of a reclaimed object or an expired snapshot while one was certainly in force; the count stands still in a pause |
+| manual | Setting or lifting one of those is durable | each status |
+| manual | `relink` appends a reference and leaves the body alone | recorded as the commit that it must equal |
+| manual | The Java client fails no call while the cluster commits | a quarter of the clerks use it |
+| manual | The cluster heals by itself, and a drain ends | healthy, with the drained nodes empty, within 5 minutes of each repair. Only where chaos makes the faults itself |
 
-Promised, and not checked here: space going back to the file system, the limits, tokens, the JSON mapping, holds and the
-other operators' commands, the Java client, and the last minutes of a request id's ten. Other tests have those. That
-`healthy` is true to its meaning is checked only by its effect on the next fault.
+Promised, and left to other tests:
+
+| promise | test |
+| --- | --- |
+| The limits, and refusals past them | `LimitsTest`, `BadInputStoriesTest`, `PipeTest` |
+| The JSON mapping, tokens and roles | `JsonApiTest` |
+| A node without the secret gets nothing; traffic is encrypted | `MembersOnlyTest` |
+| A request id is recognised for all of 10 minutes (chaos repeats for 4) | `RecentRequestsTest` for the table; the simulator's oracle for the outcome |
+| `up`, `down`, `cluster.json`; a node refuses a foreign folder | `LocalClusterTest`, `NodeProcessTest`, `FormatsTest` |
+| `explain`, `preview`, the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
+| Export is one snapshot; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
+| Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
+| The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
+| `healthy` is false while a member is behind | `HealthStoriesTest`, the simulator's oracle |
+| Overload is refused, and a full disk still reclaims | `OverloadStoriesTest`, `SpaceStoriesTest` |
+| Three copies on different racks | `PlannerTest` |
+| Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
+
+Promised, and not checked under real faults:
+
+- The default window of 10 minutes. Every chaos run had 5 s or less, so old versions and candidates never piled up.
+- `explain`, `preview`, export and the JSON encoding while real processes fail. Chaos speaks gRPC and calls none of the three.
+- Moving a ledger member to another address. Members were replaced at the same address.
+- A disk that tears a page or gives I/O errors. Only the simulator has those. A machine's power loss here drops unsynced writes whole.
+- Faults in a large database. The live graph had under a million objects, so a wiped disk was refilled in seconds.
 
 ## Decisions
 
@@ -43,11 +70,13 @@ other operators' commands, the Java client, and the last minutes of a request id
 - **Windows without a reachability pass for each commit.** An object's last protected moment is the newest use among all
   that reach it in the *final* graph, dead objects keeping their last references. If a path had changed since, that
   change would be a newer use further down it. One flood in order of use gives every window.
-- **Plain gRPC, not the Java client,** which hides its attempts.
+- **Mostly plain gRPC.** The Java client hides its attempts, so only a quarter of the clerks use it.
 - **Links are cut in a router.** A rule on the sender would fail its calls at once. A namespace between the nodes drops
   packets in silence, so TCP backs off as it does on a real network. The second finding below depends on that.
+- **Power loss on one machine is a shutdown of ext4** on a loop device, without flushing its journal. `kill -9` keeps the page
+  cache, and tests no fsync.
 
-## Runs
+## The first runs
 
 All on one 32-core machine that builds and other tests kept at a load of up to 240, with a 5 s window, two relays and
 `--cut-links`. Each was asked for 4,000 commits/s. **None held that rate**: the clients share the machine, and the figure
@@ -64,10 +93,7 @@ In the first, 147,643 requests had an unanswered attempt, and repeats settled al
 known to be reclaimed, and all were refused. No object was seen reclaimed sooner than 0.26 s after its window, and no
 orphan later than 111 s after it.
 
-**Not made: the run on separate machines.** None could be had on three attempts. So real power loss and clock jumps have
-been tried only in the simulator; `kill -9` keeps the page cache, and does not test fsync.
-
-## Findings
+### Findings
 
 1. **A read was torn across an Execute.** Two replies of 2,001 ids showed an object as present and its children as
    reclaimed. Each store answered `RECLAIMED` from its own newest position, so partitions on either side of the Execute
@@ -91,10 +117,40 @@ The check had faults of its own:
   for every collector missed that one. Fixed before the second run.
 - It missed two wrong answers that the simulator found. An object could read as present just after it had read as
   reclaimed (1fe68ba): the checker has that rule, but these clients seldom read again within milliseconds. And a request
-  that was sent twice to a full cluster could be refused, and yet commit: chaos fills no disk.
+  that was sent twice to a full cluster could be refused, and yet commit: chaos then filled no disk. It now does, and `Vigil` reads a dying ring
+  without pause.
 
 The restart rule changed once more after those runs. The same tool, run by the author of that change on `be0996a` with seed 101
 for 100 s, found no broken promise.
+
+## The second runs
+
+The tool then gained the operator's controls, bursts, the check of space, the Java client, power loss, full disks and clock jumps.
+**The records and outputs of these runs were lost with a machine.** The figures are from notes, and cannot be checked again.
+
+| commit | where | ledger members | under load | commits | rate held | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2109709 | one loaded machine | not noted | 30 min | 6.0M | 3,289/s, of 4,000 asked | clean |
+| not noted | one machine: ext4 power losses, full disks, clock jumps | not noted | short runs | | | clean |
+| 77d59c3 | 16 machines: power loss, one-way partitions, clock jumps, a drain, an added node, a machine dead for 6 minutes, 14 bursts | 3 | 30 min | 7.86M | 4,362/s | clean |
+| 2a1172b | separate machines | 5 | cut off | | | no result |
+
+That round of checks found four faults, all fixed:
+
+6. **A hold expired early** (938cf71).
+7. **`ca.pem` was not fsynced** (fd93b98).
+8. **Copying a partition was slow,** with a round trip for each megabyte of holes (e2c4e38).
+9. **A drain was forgotten when its node crashed,** so the node was refilled when it came back (5862754). Seed 205 found it, with five
+   members and `--burst`.
+
+## The final runs
+
+All had a 5 s window, two relays and bursts of 500,000 objects. The rate held includes the outages.
+
+| commit | where | seed | ledger members | under load | commits | rate asked, held | faults | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6883484 | one machine | 301 | 3 | 30 min | 8,994,257 | 5,000, 4,947/s | 67, of 29 kinds; 22 bursts | clean |
+| 6883484 | one machine, `--own-disk` | 205 | 5 | 7.5 min | 1,798,413 | 4,000, 3,997/s | 4 | **failed**: a drain never ended. A fault of the check; see below |
 
 ## Tests that were changed after they failed
 
@@ -103,3 +159,5 @@ for 100 s, found no broken promise.
 | `LedgerTest.aNewLeaderTrustsNoOlderValidation` | Right, and as strict. It had demanded a refusal though nothing had changed, which nothing promises. It now has a conflicting commit before the restart, which only the rule under test can notice |
 | `SpaceStoriesTest.coldScattered…` | The first change was looser: it took the explain history off one side only, and nothing bounded that history. As strict now that both sides leave it out and `RingTest` asserts the bound |
 | The oracle's `Answers` (fbc32bd) | Right. It drops only the inference that whoever saw an object reclaimed must also see earlier commits that nobody was told of. It still catches a reclaimed object that comes back |
+| `Stage` (6883484) | **Looser; now strict** (b70dd1b). A node that falls silent after its drain rightly joins as new, so chaos must drain it again. But it did so for any node once seen empty, even one that the fault never touched. With a planted fault, a new leader that forgets drains, that version passed and b70dd1b fails. With 5862754 taken out and the draining nodes killed, b70dd1b fails too |
+| `Cohort` (60da919) | Right, and as strict, by reading. It counts a page as returned once both its ends have changed. That would flatter a store that overwrote pages in place, but this one writes only to pages that it has punched, and punches only whole pages. A cohort's body that moves into such a page is found by the second search. As before, the pages that moved neighbours take are not subtracted |
