@@ -46,6 +46,10 @@ Floods at 256 MiB then stopped members three more times, each with its dump:
 | The limit, a twentieth of the heap, forgot what a node needs when idle, and a feed has three tails | An eighteenth of what is left after 80 MiB. Tails are halved under 1 GiB |
 | A follower split several commits of references at once for a lagging collector. A reference is one byte in the log and tens when split | A small heap reads the old log 256 KiB at a time |
 
+With a follower down, a leader still died at 1024, with 14 whole entries in Ratis's cache. Copying each piece, so that it would not
+hold its entry, did not help: the next dump had 266 MB in a cache bounded at 51. Ratis then drops one segment for each signal, and
+signals that come together count as one. `Eviction` now asks until the cache fits, through methods that are not public.
+
 Four more bounds came from reading, and no dump shows that they were needed. A request counts from its first frame, since six
 gateways could each have four half-sent. The old log's cache kept 32 stretches whatever they weighed. The leader's memory of recent
 writes grew with their rate. Ratis's cache, a connection's backlog and the gateway's budget were fixed.

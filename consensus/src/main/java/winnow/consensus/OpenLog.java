@@ -192,6 +192,7 @@ final class OpenLog implements Closeable {
     long limit = Math.min(cut, saved.index());
     if (division.getInfo().isLeader()) {
       limit = retention.limit(limit, nowMs);
+      Eviction.catchUp(division.getRaftLog());
     }
     pruner.stepToward(limit, this::purge);
   }
