@@ -12,9 +12,7 @@ import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
-import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
-import winnow.model.message.Outcome;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.RefillCalls;
@@ -36,12 +34,13 @@ public final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
   private static final long CHECK_MS = 1_000;
   private static final long CALL_TIMEOUT_MS = 10_000;
-  private static final long SLICE_TIMEOUT_MS = 90_000;
+  private static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long SEED_PATIENCE_MS = 600_000;
 
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
+  private final Fanout fanout;
   private final long marker;
   private final List<Receiver> receivers = new ArrayList<>();
   private boolean over;
@@ -53,22 +52,17 @@ public final class Bootstrap {
    */
   public static void watch(
       Loop loop, Network network, Cluster cluster, Member self, Runnable seed) {
+    Turn turn = new Turn(loop, cluster, self);
     loop.repeat(
         CHECK_MS,
-        () -> {
-          if (cluster.topology().isFirstUp(self)
-              && cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()
-              && cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild()))
-                  instanceof Outcome.Accepted marker) {
-            new Bootstrap(loop, network, cluster, marker.tid()).run(seed);
-          }
-        });
+        () -> turn.take().ifPresent(at -> new Bootstrap(loop, network, cluster, at).run(seed)));
   }
 
   private Bootstrap(Loop loop, Network network, Cluster cluster, long marker) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
+    this.fanout = new Fanout(loop, network);
     this.marker = marker;
   }
 
@@ -88,13 +82,14 @@ public final class Bootstrap {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE)) {
       loop.spawn(this::keepSessions);
-      forEachPartition(
+      fanout.forEach(
+          partitions().toList(),
           partition ->
               awaitAll(
                   topology.copies(Role.COLLECTOR, partition).stream().filter(Topology.Node::up),
                   node -> begin(partition, node.member().address())));
       requireEveryPartition();
-      forEachPartition(this::sendAll);
+      awaitAll(partitions(), this::sendAll);
       awaitAll(List.copyOf(receivers).stream(), this::finish);
       requireEveryPartition();
     } finally {
@@ -104,11 +99,7 @@ public final class Bootstrap {
 
   private void begin(int partition, String address) {
     try {
-      long session =
-          network
-              .call(address, new RefillCalls.Begin(partition, marker), CALL_TIMEOUT_MS)
-              .await()
-              .id();
+      long session = fanout.ask(address, new RefillCalls.Begin(partition, marker)).id();
       receivers.add(new Receiver(partition, address, session));
     } catch (Unavailable e) {
       LOG.warn("{} takes no part in building partition {}: {}", address, partition, e.getMessage());
@@ -178,8 +169,8 @@ public final class Bootstrap {
     }
   }
 
-  private void forEachPartition(Consumer<Integer> work) {
-    awaitAll(IntStream.range(0, cluster.topology().partitions()).boxed(), work);
+  private Stream<Integer> partitions() {
+    return IntStream.range(0, cluster.topology().partitions()).boxed();
   }
 
   private <T> void awaitAll(Stream<T> items, Consumer<T> work) {

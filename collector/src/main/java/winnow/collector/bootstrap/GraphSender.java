@@ -3,10 +3,11 @@ package winnow.collector.bootstrap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -17,7 +18,6 @@ import winnow.model.view.StoreView;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -25,10 +25,6 @@ import winnow.runtime.Unavailable;
  * reference straight to the index copies that need it.
  */
 public final class GraphSender {
-  static final long ADD_TIMEOUT_MS = 20_000;
-  private static final int ATTEMPTS = 3;
-  private static final long RETRY_MS = 500;
-
   /** An index copy that is being built. */
   record Receiver(int partition, String address, long session) {}
 
@@ -103,39 +99,28 @@ public final class GraphSender {
                                 Map.Entry::getKey, share -> share.getValue().encode())))
             .await();
 
-    List<Promise<Optional<Receiver>>> deliveries = new ArrayList<>();
-    for (Receiver receiver : request.receivers()) {
-      byte[] part = parts.get(receiver.partition());
-      if (part != null) {
-        var add =
-            new RefillCalls.Add(
-                receiver.partition(),
-                receiver.session(),
-                request.partition(),
-                request.from(),
-                part);
-        deliveries.add(
-            replica
-                .loop()
-                .fork(() -> delivers(receiver, add) ? Optional.empty() : Optional.of(receiver)));
-      }
-    }
-    return new Sent(next, Promise.awaitAll(deliveries).stream().flatMap(Optional::stream).toList());
-  }
-
-  private boolean delivers(Receiver receiver, RefillCalls.Add add) {
-    for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
-      try {
-        replica
-            .network()
-            .call(receiver.address(), add, ADD_TIMEOUT_MS * attempt / ATTEMPTS)
-            .await();
-        return true;
-      } catch (Unavailable e) {
-        // Sending it again is harmless, and a receiver that is short of memory needs a moment.
-        replica.loop().sleep(RETRY_MS * attempt);
-      }
-    }
-    return false;
+    List<Receiver> wanted = new ArrayList<>(request.receivers());
+    wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
+    // Each store starts at another place, or all would call the same few collectors at once.
+    Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);
+    List<Receiver> failed = new ArrayList<>();
+    Fanout fanout = new Fanout(replica.loop(), replica.network());
+    fanout.forEach(
+        wanted,
+        receiver -> {
+          try {
+            fanout.ask(
+                receiver.address(),
+                new RefillCalls.Add(
+                    receiver.partition(),
+                    receiver.session(),
+                    request.partition(),
+                    request.from(),
+                    Objects.requireNonNull(parts.get(receiver.partition()))));
+          } catch (Unavailable e) {
+            failed.add(receiver);
+          }
+        });
+    return new Sent(next, failed);
   }
 }

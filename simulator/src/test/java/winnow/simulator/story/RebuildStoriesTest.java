@@ -17,6 +17,7 @@ import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.replica.RefillCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 
@@ -87,27 +88,55 @@ class RebuildStoriesTest {
 
   @Test
   void aSlowBuildIsNotTakenForALostIndex() {
-    List<Long> attempts = new ArrayList<>();
-    story.oracle.watch(
-        entry -> {
-          if (entry.record() instanceof Notice.Rebuild) {
-            attempts.add(entry.tid());
-          }
-        });
-    story
-        .world
-        .wires()
-        .delay(
-            message ->
-                message.request().getClass().getEnclosingClass() == GraphSender.class
-                        && message.reply() != null
-                    ? 40_000
-                    : 0);
+    List<Long> attempts = watchAttempts();
+    slowTheSlices(40_000);
 
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
 
     assertThat(story.world.millis()).isGreaterThan(40_000);
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void aCoordinatorThatLooksDownForSomeSecondsKeepsItsBuild() {
+    List<Long> attempts = watchAttempts();
+    slowTheSlices(30_000);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    story.world.runFor(1_000);
+
+    Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
+    long silentUntil = story.world.millis() + 8_000;
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                story.world.millis() < silentUntil
+                    && message.from().equals(first.address())
+                    && message.to().startsWith("ledger"));
+    story.world.runFor(6_000);
+    assertThat(story.oracle.topology().orElseThrow().isFirstUp(first)).isFalse();
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(attempts).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {RefillCalls.Begin.class, RefillCalls.Add.class})
+  void aBuildOutlastsCallsThatFailFourTimes(Class<?> call) {
+    List<Long> attempts = watchAttempts();
+    long lostUntil = story.world.millis() + 42_000;
+    story
+        .world
+        .wires()
+        .drop(message -> call.isInstance(message.request()) && story.world.millis() < lostUntil);
+
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(story.world.millis()).isGreaterThan(lostUntil);
     assertThat(attempts).hasSize(1);
   }
 
@@ -137,5 +166,28 @@ class RebuildStoriesTest {
     story.world.runUntil(audit::isDone);
 
     assertThat(audit.await().missedOrphans()).isZero();
+  }
+
+  private List<Long> watchAttempts() {
+    List<Long> attempts = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof Notice.Rebuild) {
+            attempts.add(entry.tid());
+          }
+        });
+    return attempts;
+  }
+
+  private void slowTheSlices(long millis) {
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request().getClass().getEnclosingClass() == GraphSender.class
+                        && message.reply() != null
+                    ? millis
+                    : 0);
   }
 }

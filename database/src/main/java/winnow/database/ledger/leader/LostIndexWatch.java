@@ -15,6 +15,9 @@ final class LostIndexWatch {
   /** How many checks in a row, a second apart, must find an index partition lost. */
   private static final int CHECKS_UNTIL_LOST = 15;
 
+  /** Giving up a build wastes it, and in a large fleet its copies are slow to begin. */
+  private static final int CHECKS_DURING_A_BUILD = 50;
+
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Roster roster;
@@ -37,7 +40,8 @@ final class LostIndexWatch {
     checksWithLostIndex = lost.isPresent() && rebuild.equals(watched) ? checksWithLostIndex + 1 : 0;
     watched = rebuild;
     boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
-    if (checksWithLostIndex >= CHECKS_UNTIL_LOST && !awaitsAttempt && !state.lastImport().open()) {
+    int patience = rebuild.wanted() ? CHECKS_DURING_A_BUILD : CHECKS_UNTIL_LOST;
+    if (checksWithLostIndex >= patience && !awaitsAttempt && !state.lastImport().open()) {
       checksWithLostIndex = 0;
       sequencer
           .append(
