@@ -6,6 +6,9 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
 
@@ -16,7 +19,8 @@ class PunchStoriesTest {
   @Test
   void bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace() {
     for (int seed = 0; seed < TELLINGS; seed++) {
-      Story story = new Story(seed, 1, 1);
+      // With more partitions, the first punch may be in one where nothing has moved.
+      Story story = new Story(seed, new Layout(3, 0, 1, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
       Node store = story.fleet.node("store-1");
       long[] folder = story.folder(200, 1_500);
       List<Long> kept = LongStream.of(folder).skip(1).filter(id -> id % 2 == 1).boxed().toList();
@@ -35,6 +39,10 @@ class PunchStoriesTest {
       store.machine().setSlowestOffload(2);
       store.start();
 
+      Promise<?> read =
+          story.client.loop().fork(() -> story.client.insist(() -> story.client.read(folder, 0)));
+      story.world.runUntil(() -> read.isDone() || store.counter("store_damaged_reads") > 0);
+      assertThat(store.counter("store_damaged_reads")).as("damaged reads").isZero();
       story.settle();
       assertThat(story.present(folder)).containsAll(kept);
     }
@@ -53,7 +61,10 @@ class PunchStoriesTest {
       story.restart(List.of(store));
       story.world.runFor(60_000);
 
-      assertThat(segmentBytes(store)).isLessThanOrEqualTo(lean).isLessThan(16 * 30_000 / 4);
+      assertThat(segmentBytes(store))
+          .as("bytes on disk")
+          .isLessThanOrEqualTo(lean)
+          .isLessThan(16 * 30_000 / 4);
     }
   }
 
