@@ -77,6 +77,11 @@ public final class Quorum {
     }
   }
 
+  /** The leader applies nothing for so long. It still leads, and its followers go on applying. */
+  public void stallLeader(long millis) {
+    Objects.requireNonNull(leader).seat().stalledUntil = world.millis() + millis;
+  }
+
   Slot slot(long index) {
     return log.get((int) index);
   }
@@ -172,7 +177,13 @@ public final class Quorum {
       seat.last = end;
       // Even the leader may apply an entry after its followers have.
       boolean prompt = seat.equals(source) && dice.chance(0.7);
-      world.after(dice.spread(prompt ? 1 : slowestFollowerMs), () -> session.learn(end));
+      world.after(
+          dice.spread(prompt ? 1 : slowestFollowerMs),
+          () -> {
+            if (world.millis() >= seat.stalledUntil) {
+              session.learn(end);
+            }
+          });
     }
   }
 

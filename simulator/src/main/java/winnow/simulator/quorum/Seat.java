@@ -14,6 +14,7 @@ public final class Seat {
   long first;
   long last = -1;
   long deafUntil;
+  long stalledUntil;
   long votedIn;
 
   /** The furthest that the member has applied the log, in any of its lives. */

@@ -43,12 +43,8 @@ class MutantTest {
     return Mutants.TOLD.stream().filter(told -> isWanted(told.mutant()));
   }
 
-  static Stream<Mutant> everyMutant() {
-    return Stream.concat(mutants(), told().map(Mutants.Told::mutant));
-  }
-
-  @ParameterizedTest
-  @MethodSource("everyMutant")
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("mutants")
   void eachMutantStillFitsTheCode(Mutant mutant) throws IOException {
     assertThat(compile(mutant)).isZero();
   }
@@ -84,7 +80,6 @@ class MutantTest {
 
   @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("told")
-  @EnabledIfSystemProperty(named = "mutants", matches = ".+")
   void aStoryCatchesEachMutantThatSeedsMiss(Mutants.Told told) throws Exception {
     assertThat(compile(told.mutant())).isZero();
     try (URLClassLoader loader = mutatedClasses()) {
@@ -94,6 +89,7 @@ class MutantTest {
       assertThatThrownBy(
               () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
           .isInstanceOf(AssertionError.class)
+          .hasMessageContaining(told.symptom())
           .satisfies(
               failure ->
                   System.out.printf(

@@ -5,7 +5,8 @@ import java.util.stream.Stream;
 
 /** Each rule that the promises rest on, and the edit that takes it out. */
 final class Mutants {
-  record Told(Mutant mutant, String stories, String story) {}
+  /** The story must fail with a message that holds {@code symptom}, and not in some other way. */
+  record Told(Mutant mutant, String stories, String story, String symptom) {}
 
   private static final String CLEANER = "database/store/Cleaner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
@@ -213,9 +214,6 @@ final class Mutants {
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
           new Mutant(
-              "reclaimed_stays_reclaimed",
-              swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
-          new Mutant(
               "pin_while_copied", swap("database/store/Store", "replica.filesPinned() ||", "")),
           new Mutant("resumed_visit", never("database/store/Deaths", "sorted < inherited")),
           new Mutant(
@@ -254,11 +252,30 @@ final class Mutants {
                       "deaths.awaitSaved(); segments.awaitOffloaded();",
                       "segments.awaitOffloaded();")),
               "PunchStoriesTest",
-              "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace"),
+              "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
+              "damaged reads"),
           new Told(
               new Mutant("fsync_after_punch", drop(CLEANER, "open.sync();")),
               "PunchStoriesTest",
-              "spaceThatHasComeBackStaysSoAfterAPowerCut"));
+              "spaceThatHasComeBackStaysSoAfterAPowerCut",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "reclaimed_stays_reclaimed",
+                  swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
+              "ReadStoriesTest",
+              "anObjectThatReadAsReclaimedStaysSoWhileTheLeaderLags",
+              "shows as PRESENT"),
+          new Told(
+              new Mutant(
+                  "many_stay_reclaimed",
+                  swap(
+                      "database/gateway/NewestPosition",
+                      "end.appended()",
+                      "end.newest().position()")),
+              "ReadStoriesTest",
+              "manyObjectsThatReadAsReclaimedStaySoWhileTheLeaderLags",
+              "shows as PRESENT"));
 
   private Mutants() {}
 
