@@ -9,20 +9,25 @@ changed file is compiled, into a folder that comes first on a fresh class loader
 The first hunt counted any failing seed, and so "caught" six mutants with seed 366, which failed because of a real fault
 in the gateway. A seed now counts only if the real code passes it.
 
-## The design model's rules
+**Result.** All 55 mutants are caught: 51 by seeds and 4 by stories. The seeds below are the lowest that fail, from one hunt
+at `6883484` of up to 20,000 seeds for each mutant, which took 17 minutes.
 
-All 33 rules whose mutants the model of the design catches, and its `stamp_age`, are caught. The lowest failing seed, at
-`fbc32bd` unless noted:
+## Caught by seeds: the design model's rules
+
+These are the 33 rules whose mutants the model of the design catches, and its `stamp_age`.
 
 | seen as | rule (seed) |
 | --- | --- |
-| reclaimed inside the window | `used_check` (0), `used_on_write` (0), `used_on_drop` (0), `seal_writes` (0), `seal_writes_and_links` (0), `seal_links` (9), `through_f` (15), `live_seal` (94), `chain` (1,747) |
-| a commit that should have been refused | `written_since` (0), `reclaimed_since` (0), `check_after_wait` (0), `oldest_answer` (2), `memory_age` (20), `term` (232) |
-| deleted twice | `report_reclaimed` (0), `holds` (1), `read_p` (9) |
-| Coverage broken | `queue_created` (0), `cursor_waits` (0), `cursor_no_skip` (1), `suspect` (2), `stamp_age` (5, a later commit) |
-| garbage stays, or the collector never rests | `hold_lease` (0), `queue_on_release` (0), `durable_release` (0), `give_way` (0), `stop_at_lost` (8, an earlier commit) |
-| the safety rule had to stop a sweep | `used_on_add` (0), `propagate` (0), `leave_with_reach` (0) |
-| other | `due_at_used` (0, hidden lag), `abandon` (15, an Execute of nothing), `coverage_wording` (241, a false finding of the audit) |
+| reclaimed inside the window | `used_check` (0), `used_on_add` (0), `used_on_write` (3), `seal_writes_and_links` (4), `seal_writes` (5), `used_on_drop` (6), `through_f` (9), `seal_links` (18), `chain` (333), `live_seal` (477) |
+| a commit that should have been refused | `oldest_answer` (1), `written_since` (1), `memory_age` (4), `reclaimed_since` (4), `check_after_wait` (5) |
+| deleted twice | `holds` (0), `read_p` (0), `report_reclaimed` (3) |
+| a wrong answer or record | `abandon` (32), `term` (357) |
+| Coverage broken | `suspect` (1) |
+| garbage stays | `give_way` (0), `queue_created` (0), `cursor_no_skip` (3), `hold_lease` (49) |
+| the cluster never comes to rest | `queue_on_release` (0), `due_at_used` (1), `stop_at_lost` (6) |
+| hidden lag | `stamp_age` (5), `cursor_waits` (6), `durable_release` (13) |
+| a false finding of the audit | `coverage_wording` (60) |
+| a node raises an alarm | `leave_with_reach` (0), `propagate` (0) |
 
 Three needed more than the first workload or the plain edit:
 
@@ -31,20 +36,50 @@ Three needed more than the first workload or the plain edit:
 - `give_way` cannot fail by itself: sweeps condemn in ascending order, so they cannot wait on each other in a circle. The
   mutant also shuffles the chunks, as the model does.
 - `stop_at_lost` is made redundant by two later shortcuts; the model agrees (6,000 histories clean with them, 57 of 600 stuck
-  without). The mutant removes all three. Its hunt is very slow, since a collector that goes in circles fills its trails; at
-  `fbc32bd` we stopped it after nine minutes on a busy machine.
+  without). The mutant removes all three. Its hunt was very slow, since a collector that goes in circles fills its trails; at
+  `fbc32bd` we stopped it after nine minutes on a busy machine. A run now fails once the collector has written 20,000 records.
 
-`chain` is the weak spot: it fell at seed 7 at first, and needs 1,747 seeds on the later code and workload. The 300 seeds of
-the ordinary tests would not notice that rule going.
+## Caught by seeds: 17 other rules
 
-## Other rules
+| seen as | rule (seed) |
+| --- | --- |
+| the window is short | `monotonic_clock` (0) |
+| a commit that should have been refused | `sighting_position` (1) |
+| a wrong answer or record | `read_after_write` (2), `confirmed_leader` (6), `successor_term` (6), `request_ids_saved` (13), `recall_before_refusal` (42), `whole_execute` (110), `healthy_ledger` (660), `body_checksum` (1,015) |
+| garbage stays | `tops_of_cycles` (0) |
+| the cluster never comes to rest | `two_copies_before_cut` (165) |
+| hidden lag | `silent_lag` (6) |
+| a node raises an alarm | `segment_fsync` (4), `move_to_free_pages` (53), `pin_while_copied` (2,652) |
+| a store frees a body twice | `resumed_visit` (115) |
 
-Caught within 200 seeds: `recall_before_refusal`, `request_ids_saved`, `confirmed_leader`, `successor_term`,
-`read_after_write`, `read_last_write`, `sighting_position`, `whole_execute`, `monotonic_clock`, `segment_fsync`,
-`two_copies_before_cut` and `silent_lag`. `body_checksum` needs 688. `reclaimed_stays_reclaimed` has not been hunted; the fault that it restores was found by one seed in
-about 3,000.
+The ordinary tests run 300 seeds, which would not notice six rules going: `chain`, `term`, `live_seal`, `healthy_ledger`,
+`body_checksum` and `pin_while_copied`. The numbers move with the code and the workload: `chain` fell at seed 7 at first,
+at 1,747 at `fbc32bd`, and now at 333.
 
-## The three that survived
+## Caught by stories
+
+| rule | story | without the rule |
+| --- | --- | --- |
+| `save_before_punch` | `PunchStoriesTest`: a kill at the first punch after a move | a moved body reads as damaged |
+| `fsync_after_punch` | `PunchStoriesTest`: a power cut a minute after the last punch | 397 KB on disk where 16 KB were |
+| `reclaimed_stays_reclaimed` | `ReadStoriesTest`: the leader stalls before it applies an Execute; one read goes to a copy that has it, the next to one that does not | an object is present after it read as reclaimed |
+| `many_stay_reclaimed` | the same with 101 ids, for which the gateway does not ask the leader about each | the same |
+
+The hunt at `6883484` missed two of the three that it had, and both misses were the tests' fault.
+
+- **`save_before_punch` had rotted.** Its story killed the store at the first punch in any of four partitions. With the
+  redesigned cleaner, that punch was often in a partition where nothing had moved, and otherwise the periodic save could still
+  win. The story now has one partition: the mutant loses bodies in 11 of 20 seeds, and the story runs 8. Nobody had noticed,
+  because these mutants ran only in the hunt. They are now in the ordinary tests, and each must fail with its own symptom.
+- **`reclaimed_stays_reclaimed` outlived 20,000 seeds**, although one seed in about 3,000 had found the fault that it restores.
+  The rule is not redundant. The leader corrects a read only if some of its objects are reclaimed and others are not, so nothing
+  else protects a read that one stale copy answers whole. The first story for it (`1fe68ba`) relied on random delays, passed
+  without the rule, and was deleted. The new one stalls the leader outright, and the mutant fails it in 20 of 20 seeds.
+
+`many_stay_reclaimed` is the other half of that rule. It was added with its story and has not been hunted with seeds. Our first
+try cut the stale copy off from the whole ledger, and missed: the copy lacked the Seal too, so even the mutant waited for it.
+
+## The three that survived the first hunts
 
 | edit | clean seeds | why | what became of it |
 | --- | --- | --- | --- |
