@@ -51,3 +51,4 @@ On 28 one-core machines, 39M took 43 s, and a later audit 9 s.
   alone is three minutes for 200M such objects in 256 partitions. Parts now share a turn until they add up to 32 KiB. This was not timed.
 
 What remains all-to-all is once for each slice of 65,536 objects: the list of receivers in its request, and a part for each partition that it refers to.
+That was harmless on 226 machines, and [stopped the build on 749](fleet-runs.md#the-bootstrap-that-never-ended).

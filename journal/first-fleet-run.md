@@ -26,5 +26,4 @@ as 1.5 ms whatever it took, so the collector starved the store beside it; see [p
 ledger's commit latency to be the signal that mattered. We also saw more system time than user time on ledger members,
 relays and gateways: wake-ups and small sends.
 
-The pacer, the index's pages and the read path have all changed since, and **none of that has been measured on one-core
-machines**. No run with 64 or more machines has been made.
+[fleet-runs.md](fleet-runs.md) has the later runs.

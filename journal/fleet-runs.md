@@ -1,0 +1,47 @@
+# From 28 machines to 772
+
+**Question.** Message counts in the simulator said that nothing grows with the fleet. Is that so on machines, and what breaks first?
+[docs/performance.md](../docs/performance.md#separate-machines) has the hardware and the figures of the runs that count.
+
+| storage machines | commit | graph | outcome |
+| --- | --- | --- | --- |
+| 28 | `4c40ac1` | 39M, a 10M burst, with kills | passed; reclaimed in 26 s, bytes back in 62 s |
+| 28 | `4dc9f48` | the same, without kills | passed; 18 s and 52 s; commit p99 0.93× and 1.09× of paused. [The first run](first-fleet-run.md) had taken 71 s and 85 s on 16 |
+| 64 | `bb4614e` | 200M | passed. Its output was lost afterwards, so its figures are from notes, and some are missing |
+| 232 | `e2c4e38` | 200M | cut off in its first phase by the loss of the machine that controlled it |
+| 226 | `6883484` | 200M | passed |
+| 749 | `6883484` | 52M, imported | **the bootstrap never ended**; stopped after 85 s and six attempts |
+| 749 | `6883484` | 5.7M, loaded by commits | passed |
+
+We asked for 1,000 machines and got 788, of which 16 were in a fault run. They took 19 minutes to start, which left 13 minutes of
+machine time: too little for 200M objects.
+
+## The bootstrap that never ended
+
+It had taken 71 s on 226 machines. On 749, with 1,024 partitions, a build makes 560,000 connections at once, between one-core machines
+whose tunnels took seconds to reach a new peer. The logs of two coordinators showed two faults, and a story written for them a third.
+
+| fault | evidence | now (`ce9721a`) |
+| --- | --- | --- |
+| The coordinator dialled everybody at once, missed its heartbeats and was marked down. The next collector then began a build, whose marker cancelled the first. The two took turns | their markers alternate, 6 to 12 s apart | A collector replaces another's build only after 20 s as the first that is up. Copies are begun 64 partitions at a time |
+| One dial that timed out dropped a copy for good, and a copy has 1,024 senders | about 3,000 "takes no part" lines on each | Six attempts. A store has 64 calls open, and starts at its own place in the list |
+| The leader took a partition whose copies had not begun within 15 s for a lost one, and so discarded the build | the story, not the logs | It waits 50 s during a build |
+
+Each has a story in `RebuildStoriesTest` that fails without the change. **The change has not been run on more than a few machines**, so
+whether it is enough at 749 is not known. The price is that a coordinator that really dies is replaced 20 s later.
+
+**Wrong guess.** We had counted the bootstrap's all-to-all as messages and bytes, which are small, and not as first connections. The
+simulator has no cost for those.
+
+## What else showed
+
+- **The first orphans are slow**: a p99 of 3.9 s on 64 machines and 8.6 s on 226, and 1.0 and 1.6 s from the second half minute. We suppose cold
+  code and first connections between collectors. It was not profiled.
+- **Small fleets are cheaper.** The same load kept 16 cores of stores and collectors busy on 64 machines, and 29 to 50 on 226, falling as they
+  warmed up. Each copy saves, pulls and gathers on its own timers, and a quiet JVM warms up slowly.
+- **The ledger's work did not grow** from 64 to 226. While reclaiming, with a member restarting, it was 3.3 cores at 226 and 4.2 at 749. The relays' did.
+- **Commit p99 is about 55 ms, not 25.** A read and its commit cross a dozen tunnels and end on one-core machines, where a G1 pause is 13 ms at the median.
+  ZGC for relays, a 15 ms goal for G1, and a lower priority for the compiler were tried together on 28 machines, with no clear gain.
+- **A burst on 749 machines disturbed commits more than one ten times as large on 226.** It came two minutes after their start, with a smaller
+  machine leading the ledger afterwards. We do not know which of those matters.
+- **`explain` is slower on a large fleet**: 904 ms for the slowest of 21 on 226 machines, and three answered `UNDECIDED`.
