@@ -18,13 +18,13 @@ machine time: too little for 200M objects.
 
 ## The bootstrap that never ended
 
-It had taken 71 s on 226 machines. On 749, with 1,024 partitions, a build makes 560,000 connections at once, between one-core machines
+It had taken 71 s on 226 machines. On 749, with 1,024 partitions, a build asks for up to 560,000 connections at once, between one-core machines
 whose tunnels took seconds to reach a new peer. The logs of two coordinators showed two faults, and a story written for them a third.
 
 | fault | evidence | now (`ce9721a`) |
 | --- | --- | --- |
 | The coordinator dialled everybody at once, missed its heartbeats and was marked down. The next collector then began a build, whose marker cancelled the first. The two took turns | their markers alternate, 6 to 12 s apart | A collector replaces another's build only after 20 s as the first that is up. Copies are begun 64 partitions at a time |
-| One dial that timed out dropped a copy for good, and a copy has 1,024 senders | about 3,000 "takes no part" lines on each | Six attempts. A store has 64 calls open, and starts at its own place in the list |
+| A copy was dropped for good after one failed call from the coordinator, or three from any of its 1,024 senders | about 3,000 "takes no part" lines on each, some for dials that timed out | Six attempts. A store has 64 calls open, and starts at its own place in the list |
 | The leader took a partition whose copies had not begun within 15 s for a lost one, and so discarded the build | the story, not the logs | It waits 50 s during a build |
 
 Each has a story in `RebuildStoriesTest` that fails without the change. **The change has not been run on more than a few machines**, so
