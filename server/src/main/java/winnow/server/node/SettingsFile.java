@@ -47,8 +47,8 @@ public final class SettingsFile {
 
   private static List<String> lines(Path file) {
     try {
-      // Editors on Windows start a file with a byte order mark.
-      return Files.readString(file).replace("\uFEFF", "").lines().toList();
+      // Editors on Windows start a file with a byte order mark; web pages paste no-break spaces.
+      return Files.readString(file).replace("\uFEFF", "").replace('\u00A0', ' ').lines().toList();
     } catch (IOException e) {
       throw new SetupFailure("cannot read the settings in " + file + " as UTF-8: " + e, e);
     }

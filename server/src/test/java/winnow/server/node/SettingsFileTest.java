@@ -26,6 +26,11 @@ class SettingsFileTest {
         .isEqualTo(Map.of("role", "store", "dir", "/a\\b#1"));
   }
 
+  @Test
+  void noBreakSpacesFromAWebPageAreSpaces() throws IOException {
+    assertThat(SettingsFile.read(file("dir =\u00A0/data\u00A0"))).isEqualTo(Map.of("dir", "/data"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"dir = /data # ssd", "dir = \"/data\"", "role = ledger", "[node]", "dir"})
   void aLineThatCouldBeMisreadIsRefusedWithItsNumber(String line) {
