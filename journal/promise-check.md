@@ -145,12 +145,42 @@ That round of checks found four faults, all fixed:
 
 ## The final runs
 
-All had a 5 s window, two relays and bursts of 500,000 objects. The rate held includes the outages.
+All had a 5 s window, two relays and bursts of 500,000 objects. The rate held includes the outages. Runs on one machine had
+`--cut-links --jump-clocks`, and shared its 32 cores with light work.
 
-| commit | where | seed | ledger members | under load | commits | rate asked, held | faults | result |
+| production code | where | seed | ledger members | under load | commits | rate asked, held | faults | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 6883484 | one machine | 301 | 3 | 30 min | 8,994,257 | 5,000, 4,947/s | 67, of 29 kinds; 22 bursts | clean |
-| 6883484 | one machine, `--own-disk` | 205 | 5 | 7.5 min | 1,798,413 | 4,000, 3,997/s | 4 | **failed**: a drain never ended. A fault of the check; see below |
+| 6883484 | 16 machines | 305 | 5 | 32 min | 8,987,733 | 4,800, 4,679/s | below; 15 bursts | clean |
+| 6883484 | one machine, `--own-disk` | 205 | 5 | 7.5 min | 1,798,413 | 4,000, 3,997/s | 4 | **failed**, through a fault of the check |
+| 39618c8 | the same command | 205 | 5 | 17 min | 4,012,560 | 4,000, 3,883/s | 38, of 33 kinds; 12 bursts | clean |
+| cbfb801, the last | 13 machines | 303 | 3 | 15 min | 4,059,944 | 4,600, 4,505/s | below; 7 bursts | clean |
+
+In the clean runs no object was seen reclaimed sooner than 0.17 s after its window, and no orphan later than 60 s after it.
+424,444 requests had an unanswered attempt, and none had two outcomes. 553,483 commits named a reclaimed or uncreated id, and all were refused.
+Nodes stopped by themselves only when their disk had no byte left.
+
+**Both runs on separate machines** had power losses (of one machine, of the whole ledger, of every server), one-way partitions,
+clock jumps of up to a day, a killed and a frozen leader, a leader replaced by an empty member, a wiped storage machine, and a node
+added and one drained while a burst was pending and the leader was killed. The first also had a draining node that lost power, and a
+machine that never returned. The second had two rebuilds of the index. Its coordinator was killed in one, and another collector had
+finished 31 s later. These faults followed a timetable, so the checker does not judge recovery there; a log of the status showed that the
+cluster became healthy again. Some faults came before it had.
+
+**The 30-minute runs are not of the last code.** The fixes after 6883484 bound the memory of large commits, and make an index build
+more patient. They came from other tests, and have had the two shorter runs. Chaos sends no commit near the size limit.
+
+**Seed 205** repeats the run that found the forgotten drain. Only its seed, its five members and its use of `--burst` were known; the
+other flags were lost, so the order of faults may differ. Its first try waited five minutes for a drain. The record's statuses show why:
+the collector had 4 copies when chaos last looked, and reported none 70 ms later, as it was killed. Its drain was over, so it rightly
+joined as new. Chaos now watches the status for 3 s after it silences a node (1c430d3), and the same command was run again. Timing is not
+seeded, so that run need not have met the same race.
+
+**Bursts are often over before the fault.** 500,000 objects go in about a second. In the first run 12 of the 22 bursts were still
+pending when their fault struck; in the others it hit only the purge and the rebalance.
+
+These runs found no fault in the system. They showed two limits, now in the manual: a drained node that restarts is filled again, and the
+five minutes before a dead node is replaced are counted by the leader, so an election starts them afresh (seen in the code, not in a run).
 
 ## Tests that were changed after they failed
 
@@ -161,3 +191,5 @@ All had a 5 s window, two relays and bursts of 500,000 objects. The rate held in
 | The oracle's `Answers` (fbc32bd) | Right. It drops only the inference that whoever saw an object reclaimed must also see earlier commits that nobody was told of. It still catches a reclaimed object that comes back |
 | `Stage` (6883484) | **Looser; now strict** (b70dd1b). A node that falls silent after its drain rightly joins as new, so chaos must drain it again. But it did so for any node once seen empty, even one that the fault never touched. With a planted fault, a new leader that forgets drains, that version passed and b70dd1b fails. With 5862754 taken out and the draining nodes killed, b70dd1b fails too |
 | `Cohort` (60da919) | Right, and as strict, by reading. It counts a page as returned once both its ends have changed. That would flatter a store that overwrote pages in place, but this one writes only to pages that it has punched, and punches only whole pages. A cohort's body that moves into such a page is found by the second search. As before, the pages that moved neighbours take are not subtracted |
+| `Stage` again (1c430d3) | As strict, judged by a model that did not write it. Only a node that the status showed empty within 3 s of being silenced is drained again. The planted faults were not run on it |
+| `PunchStoriesTest` (11b115e) | Stricter, judged likewise. It has one partition, so that the punch follows a move, and asserts that no read is damaged. The mutant now fails it |
