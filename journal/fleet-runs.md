@@ -12,6 +12,8 @@
 | 226 | `6883484` | 200M | passed |
 | 749 | `6883484` | 52M, imported | **the bootstrap never ended**; stopped after 85 s and six attempts |
 | 749 | `6883484` | 5.7M, loaded by commits | passed |
+| 16 | `cbfb801` | 54M, imported; no kills | passed |
+| 16 | `cbfb801` | 1M, at 10,000 and 20,000 commits/s from 3,600 connections | stopped before its check, with the collectors four minutes behind |
 
 We asked for 1,000 machines and got 788, of which 16 were in a fault run. They took 19 minutes to start, which left 13 minutes of
 machine time: too little for 200M objects.
@@ -27,7 +29,7 @@ whose tunnels took seconds to reach a new peer. The logs of two coordinators sho
 | A copy was dropped for good after one failed call from the coordinator, or three from any of its 1,024 senders | about 3,000 "takes no part" lines on each, some for dials that timed out | Six attempts. A store has 64 calls open, and starts at its own place in the list |
 | The leader took a partition whose copies had not begun within 15 s for a lost one, and so discarded the build | the story, not the logs | It waits 50 s during a build |
 
-Each has a story in `RebuildStoriesTest` that fails without the change. **The change has not been run on more than a few machines**, so
+Each has a story in `RebuildStoriesTest` that fails without the change. **The change has been run on 16 storage machines at most**, so
 whether it is enough at 749 is not known. The price is that a coordinator that really dies is replaced 20 s later.
 
 **Wrong guess.** We had counted the bootstrap's all-to-all as messages and bytes, which are small, and not as first connections. The
@@ -45,3 +47,8 @@ simulator has no cost for those.
 - **A burst on 749 machines disturbed commits more than one ten times as large on 226.** It came two minutes after their start, with a smaller
   machine leading the ledger afterwards. We do not know which of those matters.
 - **`explain` is slower on a large fleet**: 904 ms for the slowest of 21 on 226 machines, and three answered `UNDECIDED`.
+- **Sixteen one-core machines are too few for a 50M burst**: 197 s, five times as long as on 64, with half their cores idle. The pacer gives
+  background work a tenth of a crowded core, and commit p99 stayed within 1.3×. That is the trade that [one machine](burst-latency.md) makes the other way.
+- **Overload starves the collector, not the commits.** At 18,000/s on 16 machines it reclaimed 2,700 objects a second of the 30,000 that died,
+  since it runs under `nice` beside a busy store. Nothing slows commits for its sake, and the status showed the lag.
+- **An import can leave a slow third copy short.** Two of 192 then copied a peer, as designed, but their log calls that damage.
