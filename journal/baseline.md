@@ -37,7 +37,21 @@ Every run passed its check against the model, and its audit.
 
 ## Timed against it
 
-`e721fb9` and the baseline ran a 3M burst alternately, three times each, on a machine that ran nothing else; the table is
-in [performance.md](../docs/performance.md). Reclaiming is 3.6 times as fast, and time to space fell from 28 s to 22 s.
-Purging did not gain. `editorial` was not compared alternately. On that machine the baseline's p99 with reclaiming paused
-was 34 and 41 ms in two of its three runs, so the seconds above were indeed the shared machine's.
+Three sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The last, of `cbfb801`, is in
+[performance.md](../docs/performance.md#against-the-baseline), with the command. `editorial` was not compared alternately.
+
+| | baseline | `e721fb9`, 3M (median, worst) | baseline | `6883484`, 5M (each run) |
+| --- | --- | --- | --- | --- |
+| 90% of the bytes back, s | 28.2, 35.2 | 21.7, 22.1 | 52.0, 42.9, 35.1 | 30.8, 13.2, 10.4 |
+| all reclaimed, s | 8.8, 16.6 | 2.4, 2.7 | 33.9, 24.6, 15.0 | 14.8, 4.3, 2.5 |
+| purged, s | 15.0, 21.9 | 16.5, 21.2 | 38.8, 29.6, 22.0 | 37.4, 26.3, 21.1 |
+| commit p99, reclaiming paused, ms | 41, 2,757 | 15, 109 | 14,271, 5,046, 40 | 6,484, 65, 17 |
+| commit p99 while reclaiming, ms | 54, 1,796 | 24, 32 | 28,836, 6,890, 58 | 5,874, 87, 27 |
+
+No set had a machine wholly to itself. In the second, the host's other tenants withheld about 12, 6 and 1 cores during the three
+pairs, and neither version held 4,000 commits/s in the first. Its last pair is the quietest that we have: space came back 3.4
+times as soon, and commit p99 was about half. So the 21 times in the third set says how much less the baseline can bear a
+neighbour, and not what a quiet machine would show.
+
+Purging did not gain in any set. The figure waits for the last of a burst's work, and a region now waits up to 15 s for more
+dead to gather ([region-maps.md](region-maps.md)).

@@ -19,4 +19,16 @@ We had expected the index's own writes to be the limit. They took about 14 µs a
 time, the last 41 s after the start. The log waits a minute for a node that is down, and is then cut below the second-best copy. With all three down, that gained about a second
 of log and lost a copy. A copy that is within a minute of the second-best now holds the cut, however long it has been down (`9929b4d`).
 
-The two changes were not timed apart. The current figure is in `docs/performance.md`.
+The two changes were not timed apart, and they did not reach the target: the full ten minutes took 101 s at `6883484`, in one run.
+
+**Where the limit is.** One run of five minutes at `cbfb801`, on the quiet machine, with `status` read every 7 s, which costs it a little:
+
+| seconds after the return | what happened | cores idle, of 32 |
+| --- | --- | --- |
+| 0 to 24 | 1.3M commits were analysed, about 55,000 a second. Next to nothing was reclaimed | 6 to 8 |
+| 24 to 30 | 2M orphans were reclaimed | 15 |
+| 30 to 45 | The reclaim lag fell to 10 s, and then under 2 | 20 or more |
+
+That is no faster than the 34 s at `e4979a7`, and the time is about in proportion to the outage. Analysis takes most of the machine, which
+three copies of the index share with the load; the disk is nearly idle. Reclaiming cannot begin until it ends. The last 15 s were not
+explained. Nothing more was tried.

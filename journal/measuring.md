@@ -35,6 +35,21 @@ includes the read before each commit; the call alone is printed beside it.
 Editors take turns from one schedule, and not each from its own, so that one slow call delays no later commit while
 another editor is free.
 
+## Differences near the noise
+
+Case 4 allows a hub 10% of a p99 that is under 20 ms. `hub` therefore ends by repeating its first phase. At `6883484`:
+
+| p99 in ms, 40 s each | without | hub | folder | without, again |
+| --- | --- | --- | --- | --- |
+| first run | 18.8 | 20.0 | 26.0 | 19.7 |
+| second run | 13.5 | 15.1 | 15.0 | 15.5 |
+
+In the second run the drift alone is over the target. In the first, the folder's 26 ms is beyond it, and its cause was not found.
+The medians rose by 7 and 8% with the folder, and by 3 and 4% without. One run at `2109709` gave 0.90× and 0.95×. We report the
+folder as missed, since both of the newest runs are over. What was done for hubs is in [index-pages.md](index-pages.md) and
+[read-path.md](read-path.md); nothing was tried for this last millisecond. Short phases that alternate many times would take the
+drift out, as in [burst-latency.md](burst-latency.md), and are the next thing to build.
+
 ## An exact model under concurrency
 
 Real editors would conflict on popular folders and retry. Then a read could only be checked loosely, after the fact. Here
