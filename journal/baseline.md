@@ -54,4 +54,4 @@ times as soon, and commit p99 was about half. So the 21 times in the third set s
 neighbour, and not what a quiet machine would show.
 
 Purging did not gain in any set. The figure waits for the last of a burst's work, and a region now waits up to 15 s for more
-dead to gather ([region-maps.md](region-maps.md)).
+dead to gather ([region-maps.md](region-maps.md)). That is the likely reason; it was not tested.

@@ -30,5 +30,5 @@ The two changes were not timed apart, and they did not reach the target: the ful
 | 30 to 45 | The reclaim lag fell to 10 s, and then under 2 | 20 or more |
 
 That is no faster than the 34 s at `e4979a7`, and the time is about in proportion to the outage. Analysis takes most of the machine, which
-three copies of the index share with the load; the disk is nearly idle. Reclaiming cannot begin until it ends. The last 15 s were not
+three copies of the index share with the load; cores waited for the disk 2% of the time. Reclaiming cannot begin until it ends. The last 15 s were not
 explained. Nothing more was tried.
