@@ -54,6 +54,7 @@ could also mean a blind judge, which is what [the mutants](mutants.md) are for.
 | `9a414a8` | 100,000 to 144,999 | 117005 (`NO_SPACE`) |
 | `e721fb9`, later | 200,000 to 204,999 | none |
 | `6883484`, after every fix above | 1,000,000 to 1,099,999, none of them run before | none |
+| `8a45c98`, after changes to memory bounds and the bootstrap | 3,000,000 to 3,099,999 | none |
 
 The first two rows are 115,000 seeds, 18 virtual days and 4.8 billion tasks, with no wrongful deletion and no lost or repeated commit. A seed took about 0.2 s of CPU on a busy
 machine. An earlier attempt was stopped after 10,000 seeds, because two failed through a mistake in the oracle: it took a
@@ -63,7 +64,7 @@ client that had seen an Execute to know of the unacknowledged commits before it.
 
 Runs on real processes found two wrong answers that the oracle did not
 look for: one reply that showed part of an Execute's set reclaimed and part present, and `healthy` while a ledger member was
-far behind. The oracle checked both in the last 100,000 seeds, and neither in the first 115,000.
+far behind. The oracle checked both in the last 200,000 seeds, and neither in the first 115,000.
 
 Line coverage (JaCoCo, one batch of under 2,000 seeds) was 93% of the collector, 97% of `replica`, 97% of the audit and
 89% of `database`. Most of the rest was import, export, preview and bad input, which have their own tests. But the lines
