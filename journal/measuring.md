@@ -43,10 +43,11 @@ Case 4 allows a hub 10% of a p99 that is under 20 ms. `hub` therefore ends by re
 | --- | --- | --- | --- | --- |
 | first run | 18.8 | 20.0 | 26.0 | 19.7 |
 | second run | 13.5 | 15.1 | 15.0 | 15.5 |
+| third, on the code of `cbfb801` | 9.7 | 11.7 | 11.6 | 13.5 |
 
-In the second run the drift alone is over the target. In the first, the folder's 26 ms is beyond it, and its cause was not found.
+In the second and third runs the drift alone is over the target. In the first, the folder's 26 ms is beyond it, and its cause was not found.
 The medians rose by 7 and 8% with the folder, and by 3 and 4% without. One run at `2109709` gave 0.90× and 0.95×. We report the
-folder as missed, since both of the newest runs are over. What was done for hubs is in [index-pages.md](index-pages.md) and
+folder as missed, since the three newest runs are over. What was done for hubs is in [index-pages.md](index-pages.md) and
 [read-path.md](read-path.md); nothing was tried for this last millisecond. Short phases that alternate many times would take the
 drift out, as in [burst-latency.md](burst-latency.md), and are the next thing to build.
 
