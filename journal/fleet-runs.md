@@ -32,6 +32,9 @@ whose tunnels took seconds to reach a new peer. The logs of two coordinators sho
 Each has a story in `RebuildStoriesTest` that fails without the change. **The change has been run on 16 storage machines at most**, so
 whether it is enough at 749 is not known. The price is that a coordinator that really dies is replaced 20 s later.
 
+The first version had only the first two changes, and failed its own story: waiting longer for a copy to begin ran into the leader's 15 s.
+Beginning 64 partitions at a time would have made that more likely in a large fleet, not less.
+
 **Wrong guess.** We had counted the bootstrap's all-to-all as messages and bytes, which are small, and not as first connections. The
 simulator has no cost for those.
 
