@@ -48,9 +48,8 @@ public final class Roles {
         () -> {
           LedgerMember member =
               LedgerMember.start(
+                  host,
                   loop,
-                  network,
-                  host.disk(),
                   consensus,
                   peers,
                   founding,

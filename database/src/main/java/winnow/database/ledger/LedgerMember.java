@@ -16,7 +16,7 @@ import winnow.model.message.Request;
 import winnow.replica.Peers;
 import winnow.replica.stream.History;
 import winnow.replica.stream.StreamSink;
-import winnow.runtime.Disk;
+import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -29,8 +29,8 @@ import winnow.runtime.Unavailable;
 public final class LedgerMember implements Consensus.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerMember.class);
 
+  private final Host host;
   private final Loop loop;
-  private final Network network;
   private final Consensus consensus;
   private final Peers peers;
   private final Founding founding;
@@ -40,16 +40,16 @@ public final class LedgerMember implements Consensus.Listener {
 
   /** Call on {@code loop}. {@code feed} makes the member's feed from the log on its disk. */
   public static LedgerMember start(
+      Host host,
       Loop loop,
-      Network network,
-      Disk disk,
       Consensus consensus,
       Peers peers,
       Founding founding,
       Function<History, StreamSink> feed) {
-    LedgerFolder folder = new LedgerFolder(loop, network, disk, consensus);
+    Network network = host.network(loop);
+    LedgerFolder folder = new LedgerFolder(loop, network, host.disk(), consensus);
     LedgerMember member =
-        new LedgerMember(loop, network, consensus, peers, founding, folder, feed.apply(folder));
+        new LedgerMember(host, loop, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, member::leader);
     Mandate.serve(network, peers, consensus);
     member.restartStream();
@@ -58,15 +58,15 @@ public final class LedgerMember implements Consensus.Listener {
   }
 
   private LedgerMember(
+      Host host,
       Loop loop,
-      Network network,
       Consensus consensus,
       Peers peers,
       Founding founding,
       LedgerFolder folder,
       StreamSink stream) {
+    this.host = host;
     this.loop = loop;
-    this.network = network;
     this.consensus = consensus;
     this.peers = peers;
     this.founding = founding;
@@ -112,8 +112,8 @@ public final class LedgerMember implements Consensus.Listener {
     LedgerState state = folder.table().state();
     leader =
         new Leader(
+            host,
             loop,
-            network,
             new Sequencer(loop, consensus, term, state.position()),
             state,
             peers,

@@ -75,6 +75,20 @@ class LedgerTest {
   }
 
   @Test
+  void onlyACommitThatMeetsASealIsCountedWithItsWait() {
+    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    ledger.ask(write(x + 2));
+    Promise<CommitCalls.Verdict> link = ledger.send(write(x + 1, x));
+    ledger.world.runFor(150);
+    accepted(1, seal, new SweepStep.Unseal());
+
+    assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(Committed.class);
+    assertThat(ledger.counted("seal_waits")).isEqualTo(1);
+    assertThat(ledger.counted("seal_waits_over_100_ms")).isEqualTo(1);
+    assertThat(ledger.counted("seal_waits_over_250_ms")).isZero();
+  }
+
+  @Test
   void aLinkThatWasValidatedBeforeAHugeExecuteIsStopped() {
     long first = ledger.ask(new CommitCalls.Allocate(1_000_000)).first();
     Propose link = write(x, first + 999_999);

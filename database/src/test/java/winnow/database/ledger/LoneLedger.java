@@ -10,6 +10,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.replica.Peers;
 import winnow.replica.stream.StreamSink;
+import winnow.runtime.Counters;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -25,6 +26,7 @@ final class LoneLedger {
   final Loop loop;
   private final Network network;
   private final List<byte[]> log = new ArrayList<>();
+  private Counters counters;
   private long term;
   private long epochAbove;
 
@@ -67,16 +69,20 @@ final class LoneLedger {
     return ask(new LedgerCalls.GetNewest());
   }
 
+  long counted(String name) {
+    return counters.get(name).sum();
+  }
+
   private void boot() {
     Host host = world.host(ADDRESS);
+    counters = host.counters();
     Loop own = host.newLoop("ledger");
     Peers peers = new Peers(new Member("ledger-1", Role.LEDGER, ADDRESS, ""), List.of(ADDRESS));
     own.execute(
         () ->
             LedgerMember.start(
+                host,
                 own,
-                host.network(own),
-                host.disk(),
                 new ListLog(own, ++term),
                 peers,
                 new Founding(4, GRACE_MS, 3, 3),

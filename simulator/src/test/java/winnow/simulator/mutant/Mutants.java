@@ -36,10 +36,11 @@ final class Mutants {
                   "Math.max(position % Long.MAX_VALUE, answer.position())")),
           new Mutant(
               "check_after_wait",
+              swap(SWEEPS, "private boolean sealsAny(", "boolean sealsAny("),
               swap(
                   ADMISSION,
-                  "while (sweeps.sealsAny(proposal)) {",
-                  "boolean waited = false; while (sweeps.sealsAny(proposal)) { waited = true;"),
+                  "sweeps.awaitUnsealed(proposal);",
+                  "boolean waited = sweeps.sealsAny(proposal); sweeps.awaitUnsealed(proposal);"),
               swap(ADMISSION, "!stillValid(proposal)", "!(waited || stillValid(proposal))")),
           new Mutant(
               "term",

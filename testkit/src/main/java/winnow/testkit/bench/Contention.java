@@ -1,10 +1,14 @@
 package winnow.testkit.bench;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
 import winnow.testkit.editorial.Editors;
@@ -16,6 +20,7 @@ import winnow.testkit.graph.Known;
 import winnow.testkit.graph.Session;
 import winnow.testkit.graph.Shape;
 import winnow.testkit.measure.Meter;
+import winnow.testkit.measure.Phase;
 
 /** Commits that meet on one object, or meet the collector. */
 final class Contention {
@@ -24,18 +29,20 @@ final class Contention {
 
   private Contention() {}
 
-  /** The same load without a hub, with a shared one, with a huge folder, and without again. */
+  /**
+   * The load without a hub, with a shared one and with a huge folder; and without, as a control.
+   */
   static void hub(Bench bench) {
     long hub = loadHub(bench, bench.settings().size());
     long folder = bench.loadArchive(Shape.FOLDER, bench.settings().size()).subject().top();
     Pace everyday = Pace.everyday(bench.settings().rate());
     try (Editors editors = bench.startEditors(bench.loadLibrary(), everyday)) {
-      Load plain = bench.measure(editors);
-      plain.report(bench.report(), "plain");
-      onHub(bench, editors, "hub", hub, plain);
-      onHub(bench, editors, "folder", folder, plain);
-      editors.change(everyday);
-      bench.measure(editors).report(bench.report(), "plain again");
+      new Alternation(bench)
+          .with("plain", everyday)
+          .with("hub", everyday.toggling(hub))
+          .with("folder", everyday.toggling(folder))
+          .with("plain again", everyday)
+          .run(editors);
     }
   }
 
@@ -43,19 +50,6 @@ final class Contention {
     long hub = bench.site().holder().id();
     bench.loadArchive(Shape.HUB, referrers, 1, hub);
     return hub;
-  }
-
-  static void onHub(Bench bench, Editors editors, String name, long hub, Load plain) {
-    editors.change(new Pace(bench.settings().rate(), Mix.EVERYDAY, OptionalLong.of(hub)));
-    Load load = bench.measure(editors);
-    load.report(bench.report(), name);
-    bench
-        .report()
-        .add(
-            name + " against plain",
-            "rate %.2fx, p99 %.2fx",
-            load.rate() / plain.rate(),
-            load.p99() / plain.p99());
   }
 
   static void race(Bench bench) {
@@ -71,7 +65,7 @@ final class Contention {
     editors.runFor(bench.session().window());
     Load load = bench.measure(editors);
     load.report(bench.report(), "race");
-    reportRelinks(bench, load.reading());
+    reportRelinks(bench, load.reading(), load.phase());
   }
 
   /** Re-links random members of a detached tree, until the rest of it is gone. */
@@ -97,9 +91,7 @@ final class Contention {
     var turns = new AtomicLong();
     CompletableFuture<Void> rest =
         Parallel.start(() -> burst.awaitSampleGone("the rest reclaimed"));
-    Parallel.each(
-        RESCUERS,
-        RESCUERS,
+    IntConsumer rescuer =
         i -> {
           var random = new SplittableRandom(seeds[i]);
           do {
@@ -109,9 +101,17 @@ final class Contention {
             meter.raced(
                 due, relink(burst, holders.get(i), random.nextLong(archive.subject().foliage())));
           } while (!rest.isDone());
-        });
+        };
+    Phase phase =
+        Phase.of(
+            bench.cluster(),
+            () -> {
+              Parallel.each(RESCUERS, RESCUERS, rescuer);
+              // The count of the last seal's waits takes a heartbeat to arrive.
+              Time.sleep(Duration.ofSeconds(1));
+            });
     Parallel.join(rest);
-    reportRelinks(bench, meter.read());
+    reportRelinks(bench, meter.read(), phase);
   }
 
   private static boolean relink(Burst burst, Known holder, long number) {
@@ -124,9 +124,21 @@ final class Contention {
     return won;
   }
 
-  private static void reportRelinks(Bench bench, Meter.Reading reading) {
+  private static void reportRelinks(Bench bench, Meter.Reading reading, Phase phase) {
     bench
         .report()
         .add("re-links, %d of them in time".formatted(reading.racesWon()), reading.races());
+    ToLongFunction<String> counted = name -> phase.counted(name).getOrDefault("ledger", 0L);
+    long waits = counted.applyAsLong("seal_waits");
+    bench
+        .report()
+        .add(
+            "waits at a seal",
+            "%d, mean %.1f ms; over 25, 50, 100, 250 ms: %s",
+            waits,
+            (double) counted.applyAsLong("seal_wait_ms") / Math.max(1, waits),
+            Stream.of(25, 50, 100, 250)
+                .map(bound -> counted.applyAsLong("seal_waits_over_" + bound + "_ms"))
+                .toList());
   }
 }

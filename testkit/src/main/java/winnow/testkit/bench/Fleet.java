@@ -27,7 +27,16 @@ final class Fleet {
       Load plain = bench.measure(editors);
       plain.report(bench.report(), "editorial");
       bench.report().progress("phase hub");
-      Contention.onHub(bench, editors, "hub", hub, plain);
+      editors.change(everyday.toggling(hub));
+      Load onHub = bench.measure(editors);
+      onHub.report(bench.report(), "hub");
+      bench
+          .report()
+          .add(
+              "hub against plain",
+              "rate %.2fx, p99 %.2fx",
+              onHub.rate() / plain.rate(),
+              onHub.p99() / plain.p99());
       Questions.explain(bench, archive, hub);
       bench.report().progress("phase race");
       Contention.race(bench, editors);

@@ -33,6 +33,10 @@ record Load(Phase phase, Meter.Reading reading, Editors editors) {
     return (double) phase.rowsRead() / commits();
   }
 
+  double nodesCpuSeconds() {
+    return phase.counted("process_cpu_ms").values().stream().mapToLong(ms -> ms).sum() / 1e3;
+  }
+
   /** The rate and latency, in one line. */
   void reportBriefly(Report report, String name) {
     report.add(name + " %.0f commits/s".formatted(rate()), reading.latency());

@@ -18,4 +18,8 @@ public record Pace(int rate, Mix mix, OptionalLong hub) {
   public static Pace everyday(int rate) {
     return new Pace(rate, Mix.EVERYDAY, OptionalLong.empty());
   }
+
+  public Pace toggling(long hub) {
+    return new Pace(rate, mix, OptionalLong.of(hub));
+  }
 }

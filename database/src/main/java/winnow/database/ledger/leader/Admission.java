@@ -88,9 +88,7 @@ final class Admission {
     if (!lag.isEmpty()) {
       return new CommitCalls.Overloaded(lag);
     }
-    while (sweeps.sealsAny(proposal)) {
-      sweeps.awaitSealChange();
-    }
+    sweeps.awaitUnsealed(proposal);
     refuseWhileImporting();
     RequestKey key = proposal.commit().request();
     if (inFlight.contains(idOf(key))

@@ -24,6 +24,7 @@ import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.replica.Peers;
+import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
@@ -80,8 +81,8 @@ public final class Leader {
   }
 
   public Leader(
+      Host host,
       Loop loop,
-      Network network,
       Sequencer sequencer,
       LedgerState state,
       Peers peers,
@@ -100,13 +101,13 @@ public final class Leader {
     firstRecord = sequencer.append(new Notice.NewLeader());
     Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
     roster = new Roster(loop);
-    sweeps = new OpenSweeps(loop, sequencer, state, recent);
+    sweeps = new OpenSweeps(loop, sequencer, state, recent, new SealWaits(host.counters()));
     if (forced) {
       sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
     }
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     admission = new Admission(sequencer, state, recent, sweeps, backpressure);
-    Mandate mandate = new Mandate(loop, network, sequencer, peers);
+    Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);

@@ -60,6 +60,7 @@ final class OpenSweeps {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final RecentChanges recent;
+  private final SealWaits waits;
   private final Map<Long, Sweep> open = new LinkedHashMap<>();
 
   /** Their sets are not merged: one of 50M ids would hold up every commit while it was copied. */
@@ -68,11 +69,13 @@ final class OpenSweeps {
   private Promise<Boolean> sealChange = new Promise<>();
   private boolean paused;
 
-  OpenSweeps(Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent) {
+  OpenSweeps(
+      Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, SealWaits waits) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
     this.recent = recent;
+    this.waits = waits;
     paused = !state.pauseReason().isEmpty();
   }
 
@@ -106,8 +109,18 @@ final class OpenSweeps {
     };
   }
 
-  /** Whether the commit writes or links a member of a sealed set. */
-  boolean sealsAny(CommitCalls.Propose proposal) {
+  /** In a fiber: waits until the commit neither writes nor links a member of a sealed set. */
+  void awaitUnsealed(CommitCalls.Propose proposal) {
+    if (sealsAny(proposal)) {
+      long startMs = loop.millis();
+      do {
+        sealChange.await();
+      } while (sealsAny(proposal));
+      waits.count(loop.millis() - startMs);
+    }
+  }
+
+  private boolean sealsAny(CommitCalls.Propose proposal) {
     for (Write write : proposal.commit().writes()) {
       if (isSealed(write.id())) {
         return true;
@@ -128,10 +141,6 @@ final class OpenSweeps {
       }
     }
     return false;
-  }
-
-  void awaitSealChange() {
-    sealChange.await();
   }
 
   /** Lifts the seals and ends the sweeps whose time is up. */
