@@ -4,12 +4,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import winnow.platform.net.Address;
+import winnow.platform.security.Secret;
+import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Violation;
@@ -20,6 +27,7 @@ import winnow.testkit.chaos.fault.Fault;
 import winnow.testkit.chaos.fault.Namespaces;
 import winnow.testkit.chaos.fault.Rig;
 import winnow.testkit.chaos.fault.Volume;
+import winnow.testkit.chaos.load.Mix;
 
 @Command(
     name = "chaos",
@@ -74,6 +82,17 @@ final class ChaosCommand implements Runnable {
           "Every third fault strikes while N objects are reclaimed at once and partitions move. With --url, N objects go every two minutes (0).")
   int burst;
 
+  @Option(
+      names = "--live",
+      paramLabel = "N",
+      description = "Builds N more objects that stay reachable, and keeps reading them (0).")
+  int live;
+
+  @Option(
+      names = "--largest",
+      description = "Also makes commits of exactly the size limit. Every node needs 1 GiB.")
+  boolean largest;
+
   @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 3 or 5 (3).")
   int ledgers = 3;
 
@@ -84,6 +103,26 @@ final class ChaosCommand implements Runnable {
   Duration window = Duration.ofSeconds(5);
 
   @Mixin TestClusterOptions where = new TestClusterOptions();
+
+  @ArgGroup(exclusive = false)
+  @Nullable Exports exports;
+
+  static final class Exports {
+    @Option(
+        names = "--export-from",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "With --url, also checks exports. Give every ledger member's address.")
+    List<String> ledgers = new ArrayList<>();
+
+    @Option(
+        names = "--secret",
+        required = true,
+        paramLabel = "FILE",
+        description = "That cluster's secret.json.")
+    Path secret = Path.of("");
+  }
 
   @Option(
       names = "--record",
@@ -113,20 +152,20 @@ final class ChaosCommand implements Runnable {
       throw new IllegalArgumentException(
           "--rate must be from 1 to 100000, --ledgers 3 or 5, and --window at least 1s");
     }
-    if (burst != 0 && (burst < 1000 || burst > 50_000_000)) {
-      throw new IllegalArgumentException("--burst must be 0, or from 1000 to 50000000");
+    if (IntStream.of(burst, live).anyMatch(n -> n != 0 && (n < 1000 || n > 50_000_000))) {
+      throw new IllegalArgumentException("--burst and --live must be 0, or from 1000 to 50000000");
     }
     Path file = record.orElse(where.scratch.resolve("chaos-" + seed + ".record"));
     try (Namespaces network = cutLinks && !where.isElsewhere() ? new Namespaces() : null;
         Volume volume = ownDisk && !where.isElsewhere() ? new Volume(where.scratch) : null;
         Clocks clocks = jumpClocks && !where.isElsewhere() ? new Clocks(where.scratch) : null) {
       var rig = new Rig(network, volume, clocks);
-      var chaos = new Chaos(seed, rate, burst, duration, deck(rig));
+      var chaos = new Chaos(seed, new Mix(rate, burst, live, largest), duration, deck(rig));
       if (volume != null) {
         where.scratch = volume.folder();
       }
       try (TestCluster cluster = cluster(rig)) {
-        chaos.record(cluster, rig, file, System.out::println);
+        chaos.record(cluster, rig, cluster.isLocal() || exports != null, file, System.out::println);
       }
     }
     return file;
@@ -151,10 +190,12 @@ final class ChaosCommand implements Runnable {
 
   private TestCluster cluster(Rig rig) {
     var options = new LocalCluster.Options().grace(window).ledgers(ledgers).relays(relays);
-    return where.open(
-        rig.place(options),
-        () -> {
-          throw new IllegalStateException("chaos uses only the public API");
-        });
+    return where.open(rig.place(options), this::visit);
+  }
+
+  private Visit visit() {
+    Exports given = Objects.requireNonNull(exports);
+    return new Visit(
+        given.ledgers.stream().map(Address::parse).toList(), Secret.read(given.secret));
   }
 }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
@@ -13,29 +14,31 @@ import winnow.testkit.chaos.fault.Disks;
 import winnow.testkit.chaos.fault.Fault;
 import winnow.testkit.chaos.fault.Nemesis;
 import winnow.testkit.chaos.fault.Rig;
+import winnow.testkit.chaos.load.Exporter;
+import winnow.testkit.chaos.load.Mix;
 import winnow.testkit.chaos.load.Wire;
 import winnow.testkit.chaos.load.Workload;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.RecordFile;
 import winnow.testkit.chaos.record.Recorder;
 
-/**
- * One recorded run: load, faults if there are any, and a last look.
- *
- * @param burst the objects in each very large subtree that is dropped, or 0 for none
- */
-public record Chaos(long seed, int rate, int burst, Duration duration, List<Fault> faults) {
+/** One recorded run: load, faults if there are any, and a last look. */
+public record Chaos(long seed, Mix mix, Duration duration, List<Fault> faults) {
   private static final Duration BETWEEN_BURSTS = Duration.ofMinutes(2);
 
-  public void record(TestCluster cluster, Rig rig, Path file, Consumer<String> progress) {
+  /** {@code exports} says whether the nodes themselves can be reached, as an export needs. */
+  public void record(
+      TestCluster cluster, Rig rig, boolean exports, Path file, Consumer<String> progress) {
     try (var recorder = new Recorder(file, progress);
-        var wire = new Wire(cluster.access(), recorder)) {
+        var wire = Wire.grpc(cluster.access(), recorder);
+        var json = Wire.json(cluster.access(), recorder)) {
       recorder.note(
           Entry.Kind.BEGAN,
           "",
-          "seed %d, %,d commits a second, from %s".formatted(seed, rate, Instant.now()));
-      var workload = new Workload(wire, recorder, seed, burst);
-      workload.start(rate, cluster.client());
+          "seed %d, %,d commits a second, from %s".formatted(seed, mix.rate(), Instant.now()));
+      var workload = new Workload(wire, json, recorder, seed, mix);
+      var exporter = new Exporter(cluster::visit, Path.of(file + ".jsonl"), recorder);
+      workload.start(cluster.client(), exports ? Optional.of(exporter) : Optional.empty());
       try {
         if (faults.isEmpty()) {
           awaitOthersFaults(workload);
@@ -58,7 +61,7 @@ public record Chaos(long seed, int rate, int burst, Duration duration, List<Faul
     for (long next = System.nanoTime();
         workload.hasBursts() && (next += BETWEEN_BURSTS.toNanos()) - end < 0; ) {
       Time.sleepUntil(next);
-      workload.burst(() -> {});
+      workload.burstInPassing();
     }
     Time.sleepUntil(end);
   }

@@ -13,6 +13,7 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.chaos.check.Verdict;
 import winnow.testkit.chaos.fault.Fault;
 import winnow.testkit.chaos.fault.Rig;
+import winnow.testkit.chaos.load.Mix;
 
 class ChaosTest {
   @Test
@@ -21,8 +22,8 @@ class ChaosTest {
     var faults = List.of(Fault.KILL_LEADER, Fault.PAUSE_ONE_OF_EACH, Fault.WIPE_ONE_OF_EACH);
     var options = new LocalCluster.Options().port(0).grace(Duration.ofSeconds(2));
     try (var cluster = TestCluster.throwaway(scratch, options)) {
-      new Chaos(1, 200, 0, Duration.ZERO, faults)
-          .record(cluster, Rig.NONE, record, System.out::println);
+      new Chaos(1, new Mix(200, 0, 0, false), Duration.ZERO, faults)
+          .record(cluster, Rig.NONE, true, record, System.out::println);
     }
 
     Verdict verdict = Chaos.check(record);

@@ -1,6 +1,5 @@
 package winnow.testkit.chaos.check;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,8 +11,11 @@ import winnow.testkit.chaos.record.Entry;
 import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
 import winnow.v1.IdsReply;
+import winnow.v1.PreviewReply;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -43,9 +45,9 @@ public final class Checker {
   private final List<Entry.Note> notes = new ArrayList<>();
   private final List<Entry.Call> statuses = new ArrayList<>();
   private final List<Entry.Call> controlCalls = new ArrayList<>();
-  private final LongOpenHashSet askedForReferrers = new LongOpenHashSet();
   private final NavigableMap<Long, IdsReply> blocks = new TreeMap<>();
   private @Nullable StoredObject firstRoot;
+  private long answeredInJson;
 
   private Checker() {}
 
@@ -59,10 +61,9 @@ public final class Checker {
   private void gather(Entry entry) {
     switch (entry) {
       case Entry.Note note -> notes.add(note);
+      case Entry.Export _ -> {}
       case Entry.Call call when call.request() instanceof CommitRequest request ->
           outcomes.attempt(call, request);
-      case Entry.Call call when call.request() instanceof ReferrersRequest request ->
-          askedForReferrers.add(request.getId());
       case Entry.Call call when Controls.isControl(call) -> controlCalls.add(call);
       case Entry.Call call -> {
         switch (call.reply()) {
@@ -99,15 +100,21 @@ public final class Checker {
     List<Outcomes.Request> committed = outcomes.committed(record);
     var committing = new BitSet();
     committed.forEach(commit -> committing.set(Lateness.second(commit.firstKnown)));
-    var history = new History(firstRoot, committed, window, askedForReferrers, verdict);
+    var history = new History(firstRoot, committed, window, verdict);
     var lateness = new Lateness(committing, statuses, history, verdict);
     var controls = new Controls(controlCalls, window, verdict);
     var reads = new ReadCheck(history, lateness, controls, verdict);
     var commits = new CommitCheck(history, outcomes, reads, verdict);
     var claims = new StatusCheck(history, controls, verdict);
+    var explanations = new ExplainCheck(history, reads, verdict);
     record.replay(
         entry -> {
-          if (entry instanceof Entry.Call call) {
+          if (entry instanceof Entry.Export export) {
+            new ExportCheck(history, reads, verdict).export(export);
+          } else if (entry instanceof Entry.Call call) {
+            if (call.gateway() >= Entry.Call.FIRST_JSON && !Outcomes.leavesOpen(call.reply())) {
+              answeredInJson++;
+            }
             if (call.gateway() == Entry.Call.JAVA_CLIENT) {
               javaCall(call, committing);
             }
@@ -120,12 +127,17 @@ public final class Checker {
                   reads.referrers(call, (ReferrersRequest) call.request(), reply);
               case StatusReply reply -> claims.status(call, reply, call.sent() >= lastLook);
               case AuditReply reply -> claims.audit(call, reply);
+              case ExplainReply reply ->
+                  explanations.explain(call, (ExplainRequest) call.request(), reply);
+              case PreviewReply reply -> explanations.preview(call, reply);
               case Failure failure when !Outcomes.leavesOpen(failure) ->
                   refused(call, failure, reads, commits);
               default -> {}
             }
           }
         });
+    verdict.figure("calls answered in JSON: %,d".formatted(answeredInJson));
+    explanations.finish();
     commits.finish();
     reads.finish();
     claims.finish();
@@ -139,7 +151,7 @@ public final class Checker {
     int to = Lateness.second(call.received());
     verdict.test(
         Promise.CLIENT_CARRIES_ON,
-        !(call.reply() instanceof Failure failure && Outcomes.leavesOpen(failure))
+        !Outcomes.leavesOpen(call.reply())
             || (to - from >= JAVA_TIMEOUT_SECONDS
                 && 2 * committing.get(from, to).cardinality() < to - from),
         () ->

@@ -1,11 +1,14 @@
 package winnow.testkit.chaos.check;
 
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import winnow.testkit.chaos.record.Digest;
 import winnow.testkit.chaos.record.Entry;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
@@ -15,6 +18,9 @@ import winnow.v1.Write;
 
 /** Checks that what had to be refused was, and that nothing else was. */
 final class CommitCheck {
+  private static final long LARGE = 30 << 20;
+
+  private final Set<Long> large = new HashSet<>();
   private final History history;
   private final Outcomes outcomes;
   private final ReadCheck reads;
@@ -29,6 +35,9 @@ final class CommitCheck {
   }
 
   void accepted(Entry.Call call, CommitRequest request, CommitReply reply) {
+    if (bytes(request) >= LARGE) {
+      large.add(reply.getTid());
+    }
     // A repeat rightly succeeds long after its objects have gone, so go by when it took effect.
     namesTheDead(request, history.timeline.earliestAfter(reply.getTid() - 1))
         .ifPresent(
@@ -67,12 +76,13 @@ final class CommitCheck {
       blamed.stream()
           .map(history::life)
           .filter(Objects::nonNull)
-          .forEach(life -> reads.seenReclaimed(life, call));
+          .forEach(life -> reads.seenReclaimed(life, call.received()));
     }
   }
 
   void finish() {
     verdict.figure("refusals: " + refusals);
+    verdict.figure("commits of 30 MiB or more: " + large.size());
   }
 
   private Optional<Long> namesTheDead(CommitRequest request, long time) {
@@ -95,6 +105,13 @@ final class CommitCheck {
   private long versionAt(long id, long tid) {
     Life.Version version = history.version(id, tid);
     return version == null ? 0 : version.tid();
+  }
+
+  private static long bytes(CommitRequest request) {
+    return request.getWritesList().stream()
+        .mapToLong(
+            write -> Digest.bodyLength(Digest.value(write.getData())) + 8L * write.getRefsCount())
+        .sum();
   }
 
   private static Stream<Long> referenced(CommitRequest request) {

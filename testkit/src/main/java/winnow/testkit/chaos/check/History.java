@@ -1,8 +1,6 @@
 package winnow.testkit.chaos.check;
 
 import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.testkit.chaos.record.Digest;
 import winnow.v1.CommitRequest;
@@ -27,21 +26,12 @@ final class History {
   final long window;
   private final Verdict verdict;
   private final Lives lives = new Lives();
-  private final Long2ObjectOpenHashMap<LongArrayList> everReferrers =
-      new Long2ObjectOpenHashMap<>();
   private final Map<Long, Referrers> sortedReferrers = new HashMap<>();
 
-  /** {@code asked} are the objects whose referrers will be wanted. */
-  History(
-      StoredObject firstRoot,
-      List<Outcomes.Request> commits,
-      long window,
-      LongOpenHashSet asked,
-      Verdict verdict) {
+  History(StoredObject firstRoot, List<Outcomes.Request> commits, long window, Verdict verdict) {
     this.window = window;
     this.verdict = verdict;
     this.timeline = new Timeline(commits, verdict);
-    asked.forEach(id -> everReferrers.put(id, new LongArrayList()));
     Life root = lives.create(0);
     root.add(
         new Life.Version(firstRoot.getVersion(), new long[0], Digest.value(firstRoot.getData())));
@@ -67,7 +57,16 @@ final class History {
     return sortedReferrers.computeIfAbsent(
         id,
         _ -> {
-          long[] ids = everReferrers.get(id).longStream().sorted().distinct().toArray();
+          Life life = lives.get(id);
+          long[] ids =
+              Stream.iterate(
+                      life == null ? null : life.referrers,
+                      Objects::nonNull,
+                      Life.Referrer::earlier)
+                  .mapToLong(referrer -> referrer.source().id)
+                  .sorted()
+                  .distinct()
+                  .toArray();
           return new Referrers(
               ids,
               LongStream.of(ids)
@@ -86,20 +85,9 @@ final class History {
   private void apply(CommitRequest commit, long tid) {
     commit.getWritesList().forEach(write -> requireCurrent(write.getId(), write.getVersion(), tid));
     commit.getChecksList().forEach(check -> requireCurrent(check.getId(), check.getVersion(), tid));
-    var touched = new LongArrayList();
-    commit.getWritesList().forEach(write -> write(write, tid, touched));
-    touched.forEach(
-        id -> {
-          Life life = lives.get(id);
-          if (life == null) {
-            verdict.test(
-                Promise.DEAD_REFUSED,
-                false,
-                () -> "commit %d refers to %d, which was never created".formatted(tid, id));
-          } else {
-            life.used = tid;
-          }
-        });
+    // All are written first, since one may refer to another that the commit creates.
+    List<Life> written = commit.getWritesList().stream().map(write -> write(write, tid)).toList();
+    written.forEach(life -> use(life, tid));
   }
 
   private void requireCurrent(long id, long named, long tid) {
@@ -113,25 +101,41 @@ final class History {
                 .formatted(tid, named, id, current));
   }
 
-  private void write(Write write, long tid, LongArrayList touched) {
-    long id = write.getId();
-    Life known = lives.get(id);
-    var dropped = known == null ? new LongOpenHashSet() : new LongOpenHashSet(known.last().refs());
-    long[] refs = Longs.toArray(write.getRefsList());
-    new LongOpenHashSet(refs)
+  private Life write(Write write, long tid) {
+    Life known = lives.get(write.getId());
+    Life life = known == null ? lives.create(write.getId()) : known;
+    life.add(
+        new Life.Version(tid, Longs.toArray(write.getRefsList()), Digest.value(write.getData())));
+    return life;
+  }
+
+  /** A write uses its object, and each one that it adds or drops a reference to. */
+  private void use(Life source, long tid) {
+    source.used = tid;
+    Life.Version before = source.at(tid - 1);
+    var dropped = before == null ? new LongOpenHashSet() : new LongOpenHashSet(before.refs());
+    new LongOpenHashSet(source.last().refs())
         .forEach(
             ref -> {
-              if (!dropped.remove(ref)) {
-                touched.add(ref);
-                if (ref != id && everReferrers.containsKey(ref)) {
-                  everReferrers.get(ref).add(id);
-                }
+              Life target = dropped.remove(ref) ? null : use(ref, tid);
+              if (target != null && ref != source.id) {
+                target.referrers = new Life.Referrer(source, target.referrers);
               }
             });
-    touched.addAll(dropped);
-    touched.add(id);
-    (known == null ? lives.create(id) : known)
-        .add(new Life.Version(tid, refs, Digest.value(write.getData())));
+    dropped.forEach(ref -> use(ref, tid));
+  }
+
+  private @Nullable Life use(long id, long tid) {
+    Life life = lives.get(id);
+    if (life == null) {
+      verdict.test(
+          Promise.DEAD_REFUSED,
+          false,
+          () -> "commit %d refers to %d, which was never created".formatted(tid, id));
+    } else {
+      life.used = tid;
+    }
+    return life;
   }
 
   /**

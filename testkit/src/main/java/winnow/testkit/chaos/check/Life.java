@@ -15,6 +15,8 @@ final class Life {
     }
   }
 
+  record Referrer(Life source, @Nullable Referrer earlier) {}
+
   final long id;
   private final List<Version> versions = new ArrayList<>(1);
 
@@ -23,6 +25,9 @@ final class Life {
 
   /** The TID at which its last window began, or NEVER if it is reachable in the end. */
   long protectedAt;
+
+  /** Each time that another object began to refer to it, newest first. */
+  @Nullable Referrer referrers;
 
   long firstSeenReclaimed = NEVER;
   boolean lookedAtLast;
@@ -45,6 +50,22 @@ final class Life {
 
   /** Null before it was created. */
   @Nullable Version at(long tid) {
+    int count = writesThrough(tid);
+    return count == 0 ? null : versions.get(count - 1);
+  }
+
+  /** The versions that were current at some TID of the span. */
+  List<Version> during(long from, long through) {
+    return versions.subList(Math.max(0, writesThrough(from) - 1), writesThrough(through));
+  }
+
+  /** The TID of its next write, or NEVER. */
+  long writtenAfter(long tid) {
+    int count = writesThrough(tid);
+    return count < versions.size() ? versions.get(count).tid : NEVER;
+  }
+
+  private int writesThrough(long tid) {
     int low = 0;
     for (int high = versions.size(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -54,6 +75,6 @@ final class Life {
         high = middle;
       }
     }
-    return low == 0 ? null : versions.get(low - 1);
+    return low;
   }
 }

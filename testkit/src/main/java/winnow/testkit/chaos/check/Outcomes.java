@@ -2,6 +2,7 @@ package winnow.testkit.chaos.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,7 +87,7 @@ final class Outcomes {
     }
     request.firstSent = Math.min(request.firstSent, call.sent());
     long tid = call.reply() instanceof CommitReply reply ? reply.getTid() : 0;
-    if (call.reply() instanceof Failure failure && leavesOpen(failure)) {
+    if (leavesOpen(call.reply())) {
       request.unanswered = true;
       return;
     }
@@ -140,8 +141,8 @@ final class Outcomes {
         .toList();
   }
 
-  static boolean leavesOpen(Failure failure) {
-    return failure.getError() == Failure.Error.UNAVAILABLE;
+  static boolean leavesOpen(Message reply) {
+    return reply instanceof Failure failure && failure.getError() == Failure.Error.UNAVAILABLE;
   }
 
   private static void settleByReads(List<Request> open, Checker.Source record) {

@@ -23,6 +23,9 @@ public enum Promise {
   SPACE_RETURNED("5  in the end the stores hold only what is live, and the space is back"),
   CONTROLS_OBEYED("-  a pause, a hold or a longer window keeps what it should"),
   CONTROLS_LAST("-  setting or lifting one of those lasts"),
+  EXPLAINS_TRULY("-  an explanation gives a true fate and a real path"),
+  PREVIEWS_TRULY("-  a preview counts only orphans"),
+  EXPORT_IS_A_SNAPSHOT("-  an export is exactly one fresh snapshot"),
   CLIENT_CARRIES_ON("-  the Java client fails no call while the cluster commits"),
   RECOVERS("-  the cluster is healthy again after each fault");
 

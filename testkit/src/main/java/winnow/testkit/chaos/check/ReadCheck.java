@@ -66,7 +66,7 @@ final class ReadCheck {
         follow(call, reply, object, life, lastLook);
       }
       if (life != null && object.getState() == StoredObject.State.RECLAIMED) {
-        seenReclaimed(life, call);
+        seenReclaimed(life, call.received());
       } else {
         compare(call, reply, object);
       }
@@ -102,24 +102,24 @@ final class ReadCheck {
     }
   }
 
-  /** A read or a refusal has said that the object is reclaimed. */
-  void seenReclaimed(Life life, Entry.Call call) {
+  /** An answer has said that the object is reclaimed. */
+  void seenReclaimed(Life life, long seen) {
     long end = history.earliestEnd(life);
     verdict.test(
         Promise.KEPT_IN_WINDOW,
-        end <= call.received(),
+        end <= seen,
         () ->
             "at %s object %d was reclaimed, but %s"
                 .formatted(
-                    Verdict.time(call.received()),
+                    Verdict.time(seen),
                     life.id,
                     end == Life.NEVER
                         ? "the root reaches it"
                         : "commit %d protects it until %s"
                             .formatted(life.protectedAt, Verdict.time(end))));
-    controls.reclaimed(life.id, end, call.received());
-    life.firstSeenReclaimed = Math.min(life.firstSeenReclaimed, call.received());
-    closestCall = end == Life.NEVER ? closestCall : Math.min(closestCall, call.received() - end);
+    controls.reclaimed(life.id, end, seen);
+    life.firstSeenReclaimed = Math.min(life.firstSeenReclaimed, seen);
+    closestCall = end == Life.NEVER ? closestCall : Math.min(closestCall, seen - end);
   }
 
   /** The page must have each referrer that cannot have been purged, and nothing but referrers. */

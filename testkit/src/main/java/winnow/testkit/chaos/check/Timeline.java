@@ -57,6 +57,12 @@ final class Timeline {
     return count == 0 ? 0 : tids[count - 1];
   }
 
+  /** The greatest TID that had certainly committed before then. */
+  long newestCertainAt(long time) {
+    int count = countThrough(latest, time - 1);
+    return count == 0 ? 0 : tids[count - 1];
+  }
+
   /** How many of the ascending values are at most {@code limit}. */
   static int countThrough(long[] ascending, long limit) {
     return -1 - LongArrays.binarySearch(ascending, limit, (value, key) -> value <= key ? -1 : 1);

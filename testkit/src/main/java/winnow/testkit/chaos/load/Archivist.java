@@ -35,7 +35,7 @@ final class Archivist {
     client.atWindowsEnd(
         () -> {
           if (client.chance(60)) {
-            linkLeaf();
+            linkLeaf(heads);
           }
           heads.forEach(
               head ->
@@ -66,8 +66,23 @@ final class Archivist {
     link(List.of());
   }
 
+  /** Reads a stretch of the subtree that was built last, and asks what keeps one of its objects. */
+  void browse() {
+    if (newestHeads.isEmpty()) {
+      build();
+    }
+    long head = newestHeads.get(client.random.nextInt(newestHeads.size()));
+    long first = head + client.random.nextInt(branchSize);
+    client.read(LongStream.range(first, Math.min(first + 100, head + branchSize)).boxed().toList());
+    client.explain(first);
+  }
+
   void linkLeaf() {
-    link(newestHeads.stream().limit(1).map(head -> head + 1).toList());
+    linkLeaf(newestHeads);
+  }
+
+  private void linkLeaf(List<Long> heads) {
+    link(heads.stream().limit(1).map(head -> head + 1).toList());
   }
 
   private void addBranch(long top, List<Long> heads, boolean parents) {

@@ -33,9 +33,16 @@ final class Bursts {
               if (client.chance(25)) {
                 client.work(archivist::linkLeaf);
               }
-              Time.sleep(client.shared.window().multipliedBy(3));
+              Time.sleep(client.shared.beat().multipliedBy(3));
               build();
             });
+  }
+
+  /** For a long window: starts on the next subtree at once, so that several wait together. */
+  void dropAndGoOn() {
+    awaitBuilt();
+    client.work(archivist::drop);
+    built = Parallel.start(this::build);
   }
 
   private void build() {

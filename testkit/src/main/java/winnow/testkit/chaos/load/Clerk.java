@@ -104,6 +104,9 @@ final class Clerk {
     if (client.chance(5)) {
       askReferrers(document);
     }
+    if (client.chance(1)) {
+      client.explain(document + client.random.nextInt(SPAN));
+    }
   }
 
   private void detach(StoredObject folder) {
@@ -144,6 +147,9 @@ final class Clerk {
       client.atWindowsEnd(() -> present(document));
     } else if (dice < 53) {
       client.atWindowsEnd(() -> followToTheGrave(document, 20));
+    } else if (dice < 54) {
+      client.later(Duration.ZERO, client.shared.beat(), () -> client.explain(document));
+      client.atWindowsEnd(() -> client.explain(document + client.random.nextInt(SPAN)));
     }
   }
 
@@ -196,8 +202,7 @@ final class Clerk {
       request.setId(office.asset(client.random)).setAfter(document);
     }
     client
-        .shared
-        .wire()
+        .anyWire()
         .attempt(WinnowGrpc.getReferrersMethod(), request.build(), Duration.ofMillis(500));
   }
 

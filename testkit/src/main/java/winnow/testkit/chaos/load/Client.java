@@ -1,5 +1,6 @@
 package winnow.testkit.chaos.load;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -12,10 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
+import winnow.testkit.chaos.record.Entry;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.ExplainRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
@@ -34,9 +39,16 @@ final class Client {
   }
 
   /** What all clients share. {@code allocated} gathers the ids for the last look. */
-  record Shared(Wire wire, Duration window, Queue<IdsReply> allocated) {
-    Shared(Wire wire, Duration window) {
-      this(wire, window, new ConcurrentLinkedQueue<>());
+  record Shared(Wire wire, Wire json, Duration window, Queue<IdsReply> allocated) {
+    private static final Duration LONGEST_BEAT = Duration.ofSeconds(20);
+
+    Shared(Wire wire, Wire json, Duration window) {
+      this(wire, json, window, new ConcurrentLinkedQueue<>());
+    }
+
+    /** The pace of occasional work: the window, unless that is so long that little would happen. */
+    Duration beat() {
+      return Comparators.min(window, LONGEST_BEAT);
     }
   }
 
@@ -121,6 +133,30 @@ final class Client {
       }
     }
     return read.getObjectsList();
+  }
+
+  void explain(long id) {
+    anyWire()
+        .attempt(
+            WinnowGrpc.getExplainMethod(),
+            ExplainRequest.newBuilder().setId(id).build(),
+            Duration.ofSeconds(2));
+  }
+
+  /** Of what has waited longest, or else of what was detached in the last seconds. */
+  void preview() {
+    var request = PreviewRequest.newBuilder().setCandidates(5000);
+    if (chance(50)) {
+      shared
+          .wire
+          .status()
+          .ifPresent(status -> request.setSince(status.getTid() - 2 * Entry.SECOND));
+    }
+    anyWire().attempt(OperatorGrpc.getPreviewMethod(), request.build(), Duration.ofSeconds(70));
+  }
+
+  Wire anyWire() {
+    return chance(50) ? shared.wire : shared.json;
   }
 
   Write write(long id, long version, List<Long> refs) {

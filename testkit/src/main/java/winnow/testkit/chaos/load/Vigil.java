@@ -42,8 +42,13 @@ final class Vigil {
         IntStream.range(0, RING)
             .mapToObj(i -> client.write(ring.get(i), 0, List.of(ring.get((i + 1) % RING))))
             .toList())) {
-      Time.sleep(client.shared.window());
-      Parallel.each(READERS, READERS, reader -> watch(reader == 0 ? ring.subList(0, 1) : ring));
+      Duration window = client.shared.window();
+      client.later(
+          window,
+          window,
+          () ->
+              Parallel.each(
+                  READERS, READERS, reader -> watch(reader == 0 ? ring.subList(0, 1) : ring)));
     }
   }
 

@@ -102,6 +102,7 @@ final class Warden {
   }
 
   private Duration aWhile() {
-    return Duration.ofMillis(client.random.nextLong(window.toMillis() / 2, window.toMillis() * 3));
+    long beat = client.shared.beat().toMillis();
+    return Duration.ofMillis(client.random.nextLong(beat / 2, beat * 3));
   }
 }

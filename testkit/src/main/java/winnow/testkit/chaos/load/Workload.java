@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
@@ -25,37 +27,36 @@ public final class Workload {
   /** After a stall, clerks make up for this much of it. */
   private static final Duration BACKLOG = Duration.ofSeconds(10);
 
-  /** One clerk in so many uses the Java client. */
-  private static final int JAVA_CLERKS = 4;
-
   private static final Duration BETWEEN_ARCHIVES = Duration.ofSeconds(40);
+  private static final Duration BETWEEN_LARGEST = Duration.ofSeconds(40);
+  private static final Duration BETWEEN_EXPORTS = Duration.ofSeconds(90);
   private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(90);
 
   /**
    * Rare enough that most orphans are still reclaimed at their window's end, where the races are.
    */
-  private static final int WINDOWS_BETWEEN_CONTROLS = 5;
+  private static final int BEATS_BETWEEN_CONTROLS = 5;
 
   private final Wire wire;
   private final Recorder recorder;
   private final Client.Shared shared;
   private final SplittableRandom random;
   private final Warden warden;
-  private final int burstSize;
+  private final Mix mix;
   private final List<CompletableFuture<Void>> clients = new ArrayList<>();
   private @Nullable Bursts bursts;
   private volatile boolean stopped;
 
   /** The checker must know every commit, so the database has to be new, with no other client. */
-  public Workload(Wire wire, Recorder recorder, long seed, int burstSize) {
+  public Workload(Wire wire, Wire json, Recorder recorder, long seed, Mix mix) {
     var status = wire.call(WinnowGrpc.getStatusMethod(), StatusRequest.getDefaultInstance());
     if (!(status instanceof StatusReply first)) {
       throw new Client.NoAnswer(status);
     }
     this.wire = wire;
     this.recorder = recorder;
-    this.burstSize = burstSize;
-    shared = new Client.Shared(wire, Duration.ofMillis(first.getGraceMs()));
+    this.mix = mix;
+    shared = new Client.Shared(wire, json, Duration.ofMillis(first.getGraceMs()));
     random = new SplittableRandom(seed);
     warden = new Warden(new Client("warden", shared, wire, random.split()));
     if (first.getObjectsReclaimed() > 0) {
@@ -63,17 +64,19 @@ public final class Workload {
     }
   }
 
-  public void start(int rate, WinnowClient javaClient) {
+  public void start(WinnowClient javaClient, Optional<Exporter> exporter) {
+    int rate = mix.rate();
     Client founder = client("founder", wire);
     StoredObject root = founder.read(List.of(0L)).getFirst();
     if (root.getRefsCount() > 0) {
       throw usedDatabase();
     }
     int clerks = Math.ceilDiv(rate, COMMITS_A_CLERK);
-    Office office = Office.open(founder, root, clerks + 3);
+    Office office = Office.open(founder, root, clerks + 5);
     var java = new JavaClient(javaClient, recorder);
+    List<Caller> callers = List.of(java, wire, shared.json(), wire, java, wire, wire, wire);
     for (int i = 0; i < clerks; i++) {
-      Client client = client("clerk-" + i, i % JAVA_CLERKS == 0 ? java : wire);
+      Client client = client("clerk-" + i, callers.get(i % callers.size()));
       var clerk = new Clerk(client, office, office.folder(i));
       launch(() -> pace(client, clerk, 1_000_000_000L * clerks / rate));
     }
@@ -85,10 +88,27 @@ public final class Workload {
         "rescuer",
         Duration.ofSeconds(1),
         client -> new Rescuer(client, office.folder(clerks + 1))::step);
-    repeat("vigil", Duration.ZERO, client -> new Vigil(client)::step);
-    repeat("operator", shared.window().multipliedBy(WINDOWS_BETWEEN_CONTROLS), _ -> this::control);
-    if (burstSize > 0) {
-      bursts = new Bursts(client("bursts", wire), office.folder(clerks + 2), burstSize);
+    Duration beat = shared.beat();
+    repeat("vigil", beat, client -> new Vigil(client)::step);
+    repeat("operator", beat.multipliedBy(BEATS_BETWEEN_CONTROLS), _ -> this::control);
+    repeat("previewer", beat, client -> client::preview);
+    exporter.ifPresent(it -> repeat("exporter", BETWEEN_EXPORTS, _ -> it::step));
+    if (mix.burst() > 0) {
+      bursts = new Bursts(client("bursts", wire), office.folder(clerks + 2), mix.burst());
+    }
+    if (mix.live() > 0) {
+      repeat(
+          "librarian",
+          Duration.ofMillis(200),
+          client -> new Archivist(client, office.folder(clerks + 3), mix.live())::browse);
+    }
+    if (mix.largest()) {
+      var porters =
+          List.of(
+              client("porter-grpc", wire),
+              client("porter-json", shared.json()),
+              client("porter-java", java));
+      repeat("porters", BETWEEN_LARGEST, _ -> new Porter(porters, office.folder(clerks + 4))::step);
     }
     launch(() -> every(Duration.ofMillis(250), wire::status));
     launch(() -> every(BETWEEN_AUDITS, wire::audit));
@@ -109,7 +129,18 @@ public final class Workload {
       first.run();
       ready.drop();
     }
-    recorder.note(Entry.Kind.BURST, Integer.toString(burstSize), "");
+    noteBurst();
+  }
+
+  /** Likewise, but does not wait for a long window. A pause or a hold may then delay the burst. */
+  public void burstInPassing() {
+    if (shared.window().equals(shared.beat())) {
+      burst(() -> {});
+      return;
+    }
+    Objects.requireNonNull(bursts).dropAndGoOn();
+    CompletableFuture.delayedExecutor(shared.window().toMillis(), TimeUnit.MILLISECONDS)
+        .execute(this::noteBurst);
   }
 
   public void stop() {
@@ -123,6 +154,10 @@ public final class Workload {
 
   public void lookLast() {
     new LastLook(shared, recorder, warden).take();
+  }
+
+  private void noteBurst() {
+    recorder.note(Entry.Kind.BURST, Integer.toString(mix.burst()), "");
   }
 
   private void launch(Runnable client) {

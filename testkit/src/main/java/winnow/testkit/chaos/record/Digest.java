@@ -8,9 +8,9 @@ import winnow.v1.CommitRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.StoredObject;
 
-/** Eight bytes that stand for a body in the record: 24 bits of length, then 40 of hash. */
+/** Eight bytes that stand for a body in the record: 26 bits of length, then 38 of hash. */
 public final class Digest {
-  private static final int HASH_BITS = 40;
+  private static final int HASH_BITS = 38;
 
   private Digest() {}
 

@@ -3,6 +3,8 @@ package winnow.testkit.chaos.record;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,10 +22,14 @@ import winnow.v1.AuditRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Done;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.PauseRequest;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -36,9 +42,12 @@ import winnow.v1.StatusRequest;
 
 /** The record on disk: gzip of a format line, then the entries in the order in which they ended. */
 public final class RecordFile {
-  static final String FORMAT = "winnow chaos record 1";
+  static final String FORMAT = "winnow chaos record 2";
   static final int BUFFER = 1 << 16;
   private static final int BATCH = 2000;
+  private static final int NOTE = 0;
+  private static final int CALL = 1;
+  private static final int EXPORT = 2;
 
   /** Stored by position. */
   private static final List<Message> TYPES =
@@ -61,7 +70,11 @@ public final class RecordFile {
           AddHoldRequest.getDefaultInstance(),
           ReleaseHoldRequest.getDefaultInstance(),
           SetGraceRequest.getDefaultInstance(),
-          Done.getDefaultInstance());
+          Done.getDefaultInstance(),
+          ExplainRequest.getDefaultInstance(),
+          ExplainReply.getDefaultInstance(),
+          PreviewRequest.getDefaultInstance(),
+          PreviewReply.getDefaultInstance());
 
   private RecordFile() {}
 
@@ -85,16 +98,26 @@ public final class RecordFile {
   }
 
   static void write(Entry entry, CodedOutputStream out) throws IOException {
-    out.writeBoolNoTag(entry instanceof Entry.Call);
     switch (entry) {
       case Entry.Call call -> {
+        out.writeUInt32NoTag(CALL);
         out.writeUInt32NoTag(call.gateway());
         out.writeUInt64NoTag(call.sent());
         out.writeUInt64NoTag(call.received() - call.sent());
         writeMessage(call.request(), out);
         writeMessage(call.reply(), out);
       }
+      case Entry.Export export -> {
+        out.writeUInt32NoTag(EXPORT);
+        writeNumbers(
+            LongList.of(
+                export.sent(), export.received(), export.tid(), export.nextId(), export.objects()),
+            out);
+        writeNumbers(export.reclaimed(), out);
+        writeNumbers(export.sums(), out);
+      }
       case Entry.Note note -> {
+        out.writeUInt32NoTag(NOTE);
         out.writeUInt64NoTag(note.at());
         out.writeStringNoTag(note.kind().name());
         out.writeStringNoTag(note.subject());
@@ -124,13 +147,34 @@ public final class RecordFile {
   }
 
   private static Entry readEntry(CodedInputStream in) throws IOException {
-    if (!in.readBool()) {
+    int tag = in.readUInt32();
+    if (tag == EXPORT) {
+      long[] head = readNumbers(in).toLongArray();
+      return new Entry.Export(
+          head[0], head[1], head[2], head[3], head[4], readNumbers(in), readNumbers(in));
+    }
+    if (tag == NOTE) {
       return new Entry.Note(
           in.readUInt64(), Entry.Kind.valueOf(in.readString()), in.readString(), in.readString());
     }
     int gateway = in.readUInt32();
     long sent = in.readUInt64();
     return new Entry.Call(gateway, sent, sent + in.readUInt64(), readMessage(in), readMessage(in));
+  }
+
+  private static void writeNumbers(LongList numbers, CodedOutputStream out) throws IOException {
+    out.writeUInt32NoTag(numbers.size());
+    for (long number : numbers.toLongArray()) {
+      out.writeUInt64NoTag(number);
+    }
+  }
+
+  private static LongList readNumbers(CodedInputStream in) throws IOException {
+    var numbers = new LongArrayList();
+    for (int left = in.readUInt32(); left > 0; left--) {
+      numbers.add(in.readUInt64());
+    }
+    return numbers;
   }
 
   private static void writeMessage(Message message, CodedOutputStream out) throws IOException {

@@ -48,17 +48,17 @@ public final class Recorder implements AutoCloseable {
         "%7.1f s  %s %s %s".formatted(now() / 1e6, kind, subject, detail).stripTrailing());
   }
 
-  @Override
-  public void close() {
-    queue.add(Optional.empty());
-    Parallel.join(written);
-  }
-
-  private void add(Entry entry) {
+  public void add(Entry entry) {
     if (written.isCompletedExceptionally()) {
       Parallel.join(written);
     }
     queue.add(Optional.of(entry));
+  }
+
+  @Override
+  public void close() {
+    queue.add(Optional.empty());
+    Parallel.join(written);
   }
 
   private void drainTo(Path file) {

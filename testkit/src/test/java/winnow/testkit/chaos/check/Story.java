@@ -3,18 +3,24 @@ package winnow.testkit.chaos.check;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.testkit.chaos.record.Digest;
 import winnow.testkit.chaos.record.Entry;
+import winnow.testkit.chaos.record.Sums;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Done;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.StatusReply;
@@ -98,6 +104,46 @@ final class Story {
 
   Story statusEachSecond(int seconds, StatusReply.Builder status) {
     IntStream.range(0, seconds).forEach(_ -> after(1).status(status));
+    return this;
+  }
+
+  Story explain(long id, ExplainReply.Fate fate, long... path) {
+    return call(
+        ExplainRequest.newBuilder().setId(id).build(),
+        ExplainReply.newBuilder().setId(id).setFate(fate).addAllPath(Longs.asList(path)).build());
+  }
+
+  /** Makes the last call begin so many calls earlier. */
+  Story begunBefore(int calls) {
+    var last = (Entry.Call) entries.removeLast();
+    entries.add(
+        new Entry.Call(
+            0, last.sent() - 1000L * calls, last.received(), last.request(), last.reply()));
+    return this;
+  }
+
+  Story preview(long top, long objects) {
+    var subtree =
+        PreviewReply.Subtree.newBuilder().setTop(top).setObjects(objects).setCounted(true);
+    return call(
+        PreviewRequest.getDefaultInstance(),
+        PreviewReply.newBuilder().addSubtrees(subtree).build());
+  }
+
+  Story export(long tid, long nextId, StoredObject... objects) {
+    var sums = new Sums();
+    var reclaimed = new LongArrayList();
+    for (StoredObject object : objects) {
+      if (object.hasVersion()) {
+        sums.add(
+            object.getId(), Longs.toArray(object.getRefsList()), Digest.value(object.getData()));
+      } else {
+        reclaimed.addAll(List.of(object.getId(), 1L));
+      }
+    }
+    long present = objects.length - reclaimed.size() / 2;
+    entries.add(
+        new Entry.Export(now + 1, now += 1000, tid, nextId, present, reclaimed, sums.pairs()));
     return this;
   }
 

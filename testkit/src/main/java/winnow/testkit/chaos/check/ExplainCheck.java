@@ -1,0 +1,126 @@
+package winnow.testkit.chaos.check;
+
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import winnow.testkit.chaos.record.Entry;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
+import winnow.v1.PreviewReply;
+
+/**
+ * Compares explanations and previews with the history. They name no TID, so each is judged by the
+ * states that the database can have had during the call.
+ */
+final class ExplainCheck {
+  private static final int LONGEST_PATH = 1000;
+
+  private final History history;
+  private final ReadCheck reads;
+  private final Verdict verdict;
+  private final Map<ExplainReply.Fate, Long> fates = new EnumMap<>(ExplainReply.Fate.class);
+
+  ExplainCheck(History history, ReadCheck reads, Verdict verdict) {
+    this.history = history;
+    this.reads = reads;
+    this.verdict = verdict;
+  }
+
+  void explain(Entry.Call call, ExplainRequest request, ExplainReply reply) {
+    fates.merge(reply.getFate(), 1L, Long::sum);
+    long from = history.timeline.newestCertainAt(call.sent());
+    long through = history.timeline.newestPossibleAt(call.received());
+    Life life = history.life(request.getId());
+    List<Long> path = reply.getPathList();
+    boolean truthful;
+    if (life == null || life.created() > through) {
+      truthful = reply.getFate() == ExplainReply.Fate.ABSENT;
+    } else {
+      boolean there = life.firstSeenReclaimed >= call.sent() && leadsTo(life, path, from, through);
+      truthful =
+          switch (reply.getFate()) {
+            case ABSENT -> life.created() > from;
+            case RECLAIMED -> true;
+            case REACHABLE -> there && (path.getFirst() == 0 || path.size() == LONGEST_PATH);
+            case DETACHED -> there && !Reach.always(life, from, through);
+            case UNDECIDED -> there;
+            case FATE_UNSPECIFIED, UNRECOGNIZED -> false;
+          };
+      if (reply.getFate() == ExplainReply.Fate.RECLAIMED) {
+        reads.seenReclaimed(life, call.received());
+      }
+    }
+    verdict.test(
+        Promise.EXPLAINS_TRULY,
+        truthful,
+        () ->
+            "%s, object %d was explained as {%s}"
+                .formatted(when(call, from, through), request.getId(), reply));
+  }
+
+  /**
+   * A preview may miscount what moves meanwhile, so only paths that stood still count against it.
+   */
+  void preview(Entry.Call call, PreviewReply reply) {
+    long from = history.timeline.newestCertainAt(call.sent());
+    long through = history.timeline.newestPossibleAt(call.received());
+    var reach = new Reach(from, through);
+    for (PreviewReply.Subtree subtree : reply.getSubtreesList()) {
+      Life top = history.life(subtree.getTop());
+      verdict.test(
+          Promise.PREVIEWS_TRULY,
+          top != null
+              && top.firstSeenReclaimed >= call.sent()
+              && (!subtree.getCounted()
+                  || subtree.getObjects() <= orphansBelow(top, reach, from, through)),
+          () -> "%s, a preview listed {%s}".formatted(when(call, from, through), subtree));
+    }
+  }
+
+  void finish() {
+    verdict.figure("explanations: " + fates);
+  }
+
+  private boolean leadsTo(Life life, List<Long> path, long from, long through) {
+    return !path.isEmpty()
+        && path.getLast() == life.id
+        && IntStream.range(1, path.size())
+            .allMatch(
+                i -> {
+                  Life source = history.life(path.get(i - 1));
+                  return source != null
+                      && source.during(from, through).stream()
+                          .anyMatch(version -> version.refersTo(path.get(i)));
+                });
+  }
+
+  /** The top included. */
+  private long orphansBelow(Life top, Reach reach, long from, long through) {
+    Set<Life> seen = new HashSet<>(List.of(top));
+    long orphans = 0;
+    for (var queue = new ArrayDeque<>(seen); !queue.isEmpty(); ) {
+      Life life = queue.remove();
+      if (reach.path(life).isEmpty()) {
+        orphans++;
+        life.during(from, through).stream()
+            .flatMapToLong(version -> LongStream.of(version.refs()))
+            .mapToObj(history::life)
+            .filter(Objects::nonNull)
+            .filter(seen::add)
+            .forEach(queue::add);
+      }
+    }
+    return orphans;
+  }
+
+  private static String when(Entry.Call call, long from, long through) {
+    return "from %s to %s, between TIDs %d and %d"
+        .formatted(Verdict.time(call.sent()), Verdict.time(call.received()), from, through);
+  }
+}

@@ -1,0 +1,66 @@
+package winnow.testkit.chaos.check;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Paths from the root whose references were all in place from one TID through another. */
+final class Reach {
+  private final long from;
+  private final long through;
+  private final Map<Life, List<Life>> paths = new HashMap<>();
+  private final Set<Life> unreached = new HashSet<>();
+
+  Reach(long from, long through) {
+    this.from = from;
+    this.through = through;
+  }
+
+  /** Whether the root reached the object at every TID of the span, by whatever path. */
+  static boolean always(Life life, long from, long through) {
+    for (long tid = from; tid <= through; ) {
+      List<Life> path = new Reach(tid, tid).path(life);
+      if (path.isEmpty()) {
+        return false;
+      }
+      long at = tid;
+      tid = path.stream().mapToLong(step -> step.writtenAfter(at)).min().orElseThrow();
+    }
+    return true;
+  }
+
+  /** From the root down to the object. Empty if there is none. */
+  List<Life> path(Life life) {
+    return unreached.contains(life) ? List.of() : paths.computeIfAbsent(life, this::climb);
+  }
+
+  private List<Life> climb(Life start) {
+    Map<Life, Life> below = new HashMap<>(Map.of(start, start));
+    for (var queue = new ArrayDeque<>(List.of(start)); !queue.isEmpty(); ) {
+      Life life = queue.remove();
+      if (life.id == 0) {
+        return Stream.concat(
+                Stream.iterate(life, step -> step != start, below::get), Stream.of(start))
+            .toList();
+      }
+      for (var link = life.referrers; link != null; link = link.earlier()) {
+        Life source = link.source();
+        if (!below.containsKey(source) && !unreached.contains(source) && holds(source, life)) {
+          below.put(source, life);
+          queue.add(source);
+        }
+      }
+    }
+    unreached.addAll(below.keySet());
+    return List.of();
+  }
+
+  private boolean holds(Life source, Life target) {
+    return source.created() <= from
+        && source.during(from, through).stream().allMatch(version -> version.refersTo(target.id));
+  }
+}
