@@ -2,9 +2,7 @@ package winnow.collector.bootstrap;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.bootstrap.GraphSender.Receiver;
@@ -19,7 +17,6 @@ import winnow.replica.RefillCalls;
 import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -83,14 +80,16 @@ public final class Bootstrap {
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE)) {
       loop.spawn(this::keepSessions);
       fanout.forEach(
-          partitions().toList(),
+          partitions(),
           partition ->
-              awaitAll(
-                  topology.copies(Role.COLLECTOR, partition).stream().filter(Topology.Node::up),
+              fanout.forAllAtOnce(
+                  topology.copies(Role.COLLECTOR, partition).stream()
+                      .filter(Topology.Node::up)
+                      .toList(),
                   node -> begin(partition, node.member().address())));
       requireEveryPartition();
-      awaitAll(partitions(), this::sendAll);
-      awaitAll(List.copyOf(receivers).stream(), this::finish);
+      fanout.forAllAtOnce(partitions(), this::sendAll);
+      fanout.forAllAtOnce(List.copyOf(receivers), this::finish);
       requireEveryPartition();
     } finally {
       over = true;
@@ -169,20 +168,7 @@ public final class Bootstrap {
     }
   }
 
-  private Stream<Integer> partitions() {
-    return IntStream.range(0, cluster.topology().partitions()).boxed();
-  }
-
-  private <T> void awaitAll(Stream<T> items, Consumer<T> work) {
-    Promise.awaitAll(
-        items
-            .map(
-                item ->
-                    loop.fork(
-                        () -> {
-                          work.accept(item);
-                          return true;
-                        }))
-            .toList());
+  private List<Integer> partitions() {
+    return IntStream.range(0, cluster.topology().partitions()).boxed().toList();
   }
 }

@@ -8,7 +8,7 @@ import winnow.model.message.Request;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
+import winnow.runtime.Retries;
 
 /**
  * How a build calls the index copies. It is the one job in which every store talks to every
@@ -17,31 +17,29 @@ import winnow.runtime.Unavailable;
  */
 record Fanout(Loop loop, Network network) {
   private static final int AT_ONCE = 64;
-  private static final int ATTEMPTS = 6;
-  private static final long TIMEOUT_MS = 10_000;
-  private static final long RETRY_MS = 500;
+  private static final Retries RETRIES = new Retries(6, _ -> 10_000, attempt -> attempt * 500L);
 
-  /** In a fiber: works through the items in order, and returns when all are done. */
+  /** In a fiber: works through the items in order, a few at a time. */
   <T> void forEach(List<T> items, Consumer<T> work) {
+    forEach(items, AT_ONCE, work);
+  }
+
+  /** In a fiber: works on all the items together. */
+  <T> void forAllAtOnce(List<T> items, Consumer<T> work) {
+    forEach(items, items.size(), work);
+  }
+
+  /** In a fiber. The request must be harmless to repeat. */
+  <R> R ask(String address, Request<R> request) {
+    return RETRIES.ask(network, address, request);
+  }
+
+  private <T> void forEach(List<T> items, int atOnce, Consumer<T> work) {
     Iterator<T> next = items.iterator();
     Promise.awaitAll(
         Stream.generate(() -> loop.fork(() -> drain(next, work)))
-            .limit(Math.min(AT_ONCE, items.size()))
+            .limit(Math.min(atOnce, items.size()))
             .toList());
-  }
-
-  /** In a fiber. The request must be harmless to repeat. Throws the last attempt's Unavailable. */
-  <R> R ask(String address, Request<R> request) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return network.call(address, request, TIMEOUT_MS).await();
-      } catch (Unavailable e) {
-        if (attempt == ATTEMPTS) {
-          throw e;
-        }
-        loop.sleep(RETRY_MS * attempt);
-      }
-    }
   }
 
   private static <T> boolean drain(Iterator<T> items, Consumer<T> work) {

@@ -9,6 +9,7 @@ import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
+import winnow.runtime.Retries;
 import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
@@ -18,8 +19,8 @@ import winnow.runtime.Unavailable;
  */
 final class CopyFetch {
   private static final long CALL_TIMEOUT_MS = 3_000;
-  private static final int TRIES = 3;
-  private static final long RETRY_PAUSE_MS = 100;
+  private static final Retries RETRIES =
+      new Retries(3, attempt -> attempt * CALL_TIMEOUT_MS, _ -> 100);
   private static final long SYNC_BYTES = 8 << 20;
 
   private final Lane<?> lane;
@@ -123,16 +124,6 @@ final class CopyFetch {
   }
 
   private <R> R ask(Request<R> request) {
-    for (int tries = 1; ; tries++) {
-
-      try {
-        return lane.network().call(peer, request, CALL_TIMEOUT_MS * tries).await();
-      } catch (Unavailable e) {
-        if (tries == TRIES) {
-          throw e;
-        }
-        loop.sleep(RETRY_PAUSE_MS);
-      }
-    }
+    return RETRIES.ask(lane.network(), peer, request);
   }
 }
