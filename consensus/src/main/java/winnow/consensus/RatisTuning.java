@@ -11,11 +11,14 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import winnow.runtime.Heap;
 
 /** Where Ratis's defaults do not suit. */
 final class RatisTuning {
   /** The most that one message to a follower carries. */
   static final SizeInBytes APPEND_BYTES = SizeInBytes.valueOf(2L * Pieces.MAX_BYTES);
+
+  static final int CACHED_SEGMENTS = 16;
 
   private static final int ELECTION_MIN_MS = 500;
   private static final int ELECTION_MAX_MS = 900;
@@ -58,9 +61,8 @@ final class RatisTuning {
 
   private static void log(RaftProperties properties) {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
-    Log.setSegmentCacheNumMax(properties, 16);
-    long cacheBytes = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
-    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cacheBytes));
+    Log.setSegmentCacheNumMax(properties, CACHED_SEGMENTS);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(Heap.ofThisJvm().scaled(64 << 20)));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf("256MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("4MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));

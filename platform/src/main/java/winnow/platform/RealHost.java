@@ -18,6 +18,7 @@ import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
+import winnow.runtime.Heap;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -73,8 +74,8 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
-  public long heapBytes() {
-    return Runtime.getRuntime().maxMemory();
+  public Heap heap() {
+    return Heap.ofThisJvm();
   }
 
   @Override

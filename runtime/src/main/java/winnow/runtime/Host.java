@@ -5,12 +5,7 @@ public interface Host {
   /** How many loops are worth running side by side for partitions or client requests. */
   int lanes();
 
-  long heapBytes();
-
-  /** The bound for a buffer that is {@code usualBytes} with a gibibyte of heap or more. */
-  default long bufferBytes(long usualBytes) {
-    return (usualBytes * Math.min(heapBytes(), 1L << 30)) >> 30;
-  }
+  Heap heap();
 
   /** Starts a loop. Code that uses it must itself start with {@link Loop#execute} or spawn. */
   Loop newLoop(String name);

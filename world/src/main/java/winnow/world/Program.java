@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.message.Request;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
+import winnow.runtime.Heap;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -48,8 +49,8 @@ final class Program implements Host {
   }
 
   @Override
-  public long heapBytes() {
-    return machine.heapBytes();
+  public Heap heap() {
+    return new Heap(machine.heapBytes());
   }
 
   @Override

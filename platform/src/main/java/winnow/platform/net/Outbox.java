@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import winnow.runtime.Heap;
 
 /**
  * What waits to go out on one connection. Any thread adds; the connection's thread packs all that
@@ -18,8 +19,7 @@ final class Outbox {
   /** A message is taken while less than this waits, so even the largest gets its turn. */
   private static final long SMALL_BACKLOG_BYTES = 32 << 20;
 
-  private static final long LARGE_BACKLOG_BYTES =
-      Math.min(192 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long LARGE_BACKLOG_BYTES = Math.min(192 << 20, Heap.ofThisJvm().part(8));
   private static final int WRITE_BYTES = 128 << 10;
 
   /** The receiver sets memory aside for the whole of each large message that has begun. */

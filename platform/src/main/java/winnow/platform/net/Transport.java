@@ -28,6 +28,7 @@ import winnow.platform.SetupFailure;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.runtime.Counters;
+import winnow.runtime.Heap;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -81,7 +82,7 @@ public final class Transport implements AutoCloseable {
     Address address = settings.address;
     self = Objects.toString(address, "a visitor");
     // A request takes several times its size once it is decoded and applied.
-    handlers = new Handlers(self, Runtime.getRuntime().maxMemory() / 16);
+    handlers = new Handlers(self, Heap.ofThisJvm().part(16));
     encryption = settings.identity.map(Encryption::new);
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);

@@ -96,11 +96,11 @@ public final class Lane<S> {
 
   long unsavedLimit() {
     long each = NODE_UNSAVED_BYTES / host.lanes() / Math.max(1, keepers.size());
-    return host.bufferBytes(Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES));
+    return host.heap().scaled(Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES));
   }
 
   long cacheLimit() {
-    return host.bufferBytes(NODE_CACHE_BYTES) / host.lanes() / Math.max(1, keepers.size());
+    return host.heap().scaled(NODE_CACHE_BYTES) / host.lanes() / Math.max(1, keepers.size());
   }
 
   private Follower<S> follower(Consumer<LocalReplica<S>> afterApply) {

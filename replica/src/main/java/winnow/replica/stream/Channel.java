@@ -16,6 +16,7 @@ import winnow.model.message.Request;
 import winnow.replica.stream.StreamCalls.Answer;
 import winnow.replica.stream.StreamCalls.Piece;
 import winnow.replica.stream.StreamCalls.Pull;
+import winnow.runtime.Heap;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -50,7 +51,7 @@ final class Channel {
     }
   }
 
-  private final Host host;
+  private final Heap heap;
   private final Loop loop;
   private final Function<Batch, List<Piece>> splitter;
   private final OldStretches oldStretches;
@@ -62,7 +63,7 @@ final class Channel {
   private boolean leading;
 
   Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
-    this.host = host;
+    this.heap = host.heap();
     this.loop = host.newLoop("feed-" + audience.word());
     this.splitter = splitter;
     this.oldStretches =
@@ -70,7 +71,7 @@ final class Channel {
             loop,
             history,
             audience != Role.COLLECTOR,
-            host.heapBytes(),
+            heap,
             batch -> new SplitBatch(batch, splitter));
     this.pulls = host.counters().get("feed_pulls");
     loop.execute(
@@ -90,7 +91,7 @@ final class Channel {
   void restart(long position) {
     post(
         () -> {
-          tail = new Tail(host, position);
+          tail = new Tail(heap, position);
           held.forEach(each -> each.woken.complete(true));
         });
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import winnow.model.log.Batch;
+import winnow.runtime.Heap;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -23,7 +24,6 @@ final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final long KEEP_MS = 5_000;
-  private static final long SMALL_HEAP_BYTES = 1L << 30;
   private static final int SPLITTING_THREADS = 4;
 
   private final Loop loop;
@@ -31,20 +31,16 @@ final class OldStretches {
   private final boolean bodies;
   private final Function<Batch, SplitBatch> splitter;
   private final Map<Long, Promise<Optional<List<SplitBatch>>>> stretches = new LinkedHashMap<>();
-  private final long heapBytes;
+  private final Heap heap;
   private Promise<Boolean> lastTurn = Promise.of(true);
   private boolean heavy;
 
   OldStretches(
-      Loop loop,
-      History history,
-      boolean bodies,
-      long heapBytes,
-      Function<Batch, SplitBatch> splitter) {
+      Loop loop, History history, boolean bodies, Heap heap, Function<Batch, SplitBatch> splitter) {
     this.loop = loop;
     this.history = history;
     this.bodies = bodies;
-    this.heapBytes = heapBytes;
+    this.heap = heap;
     this.splitter = splitter;
   }
 
@@ -75,11 +71,7 @@ final class OldStretches {
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
     Promise<Optional<List<SplitBatch>>> stretch =
-        loop.fork(
-            () ->
-                heavy || heapBytes < SMALL_HEAP_BYTES
-                    ? readInTurn(position)
-                    : readAndSplit(position));
+        loop.fork(() -> heavy || heap.isSmall() ? readInTurn(position) : readAndSplit(position));
     stretches.put(position, stretch);
     loop.after(KEEP_MS, () -> stretches.remove(position));
     if (stretches.size() > STRETCHES_KEPT) {
@@ -104,10 +96,10 @@ final class OldStretches {
     Optional<List<SplitBatch>> batches =
         loop.offload(() -> read(position)).await().map(this::splitAll);
     long bytes = weigh(batches.orElse(List.of()));
-    heavy = bytes > heapBytes / 64;
+    heavy = bytes > heap.part(64);
     for (Promise<Optional<List<SplitBatch>>> stretch : List.copyOf(stretches.values()).reversed()) {
       bytes += weigh(batchesOf(stretch));
-      if (bytes > heapBytes / 16 && stretch.isDone()) {
+      if (bytes > heap.part(16) && stretch.isDone()) {
         stretches.values().remove(stretch);
       }
     }
@@ -124,7 +116,7 @@ final class OldStretches {
 
   private Optional<List<Batch>> read(long position) {
     // Decoded and split, references take tens of times their size in the log.
-    int bytes = heapBytes < SMALL_HEAP_BYTES ? STRETCH_BYTES / 8 : STRETCH_BYTES;
+    int bytes = heap.isSmall() ? STRETCH_BYTES / 8 : STRETCH_BYTES;
     List<Batch> batches = history.after(position, bodies, bytes);
     if (batches == null) {
       return Optional.empty();

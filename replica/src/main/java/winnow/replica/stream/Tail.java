@@ -3,7 +3,7 @@ package winnow.replica.stream;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import winnow.runtime.Host;
+import winnow.runtime.Heap;
 
 /** The newest batches, without a gap, within a bound on bytes and on age. */
 final class Tail {
@@ -16,9 +16,9 @@ final class Tail {
   private long head;
   private long bytes;
 
-  Tail(Host host, long position) {
+  Tail(Heap heap, long position) {
     // A feed has a tail for each of three roles, and a small heap needs the room for large commits.
-    maxBytes = host.bufferBytes(USUAL_BYTES) / (host.heapBytes() < 1L << 30 ? 2 : 1);
+    maxBytes = heap.scaled(USUAL_BYTES) / (heap.isSmall() ? 2 : 1);
     start = position;
     head = position;
   }

@@ -21,7 +21,7 @@ final class Usage {
     Loop loop = host.newLoop("usage");
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Runtime heap = Runtime.getRuntime();
-    set(host.counters().get(CommitMemory.HEAP_COUNTER), host.heapBytes());
+    set(host.counters().get(CommitMemory.HEAP_COUNTER), host.heap().bytes());
     loop.repeat(
         500,
         () -> {
