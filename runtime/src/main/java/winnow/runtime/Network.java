@@ -1,5 +1,8 @@
 package winnow.runtime;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import winnow.model.message.Request;
 
@@ -19,6 +22,23 @@ public interface Network {
    * throws that.
    */
   <R> Promise<R> call(String address, Request<R> request, long timeoutMillis);
+
+  /** In a fiber: asks all at once, and returns the answers that came, by address and in order. */
+  default <R> Map<String, R> canvass(
+      List<String> addresses, Request<R> request, long timeoutMillis) {
+    Map<String, Promise<R>> calls = new LinkedHashMap<>();
+    addresses.forEach(address -> calls.put(address, call(address, request, timeoutMillis)));
+    Map<String, R> answers = new LinkedHashMap<>();
+    calls.forEach(
+        (address, call) -> {
+          try {
+            answers.put(address, call.await());
+          } catch (Unavailable e) {
+            // The caller sees that this one is missing.
+          }
+        });
+    return answers;
+  }
 
   /** Answers requests of one type for one partition, each in a fiber of its own on this loop. */
   <Q extends Request<R>, R> Binding serve(Class<Q> type, int partition, Function<Q, R> handler);

@@ -1,7 +1,6 @@
 package winnow.consensus.restart;
 
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,8 +8,6 @@ import java.util.function.Predicate;
 import winnow.database.ledger.Consensus.Place;
 import winnow.model.message.Request;
 import winnow.runtime.Network;
-import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /**
  * The answers of those members that answered one round of questions.
@@ -23,18 +20,7 @@ record Survey(int members, Map<String, Standing> answers) {
 
   /** In a fiber. */
   static Survey take(Network network, List<String> members, Request<Standing> question) {
-    Map<String, Promise<Standing>> calls = new LinkedHashMap<>();
-    members.forEach(member -> calls.put(member, network.call(member, question, TIMEOUT_MS)));
-    Map<String, Standing> answers = new LinkedHashMap<>();
-    calls.forEach(
-        (member, call) -> {
-          try {
-            answers.put(member, call.await());
-          } catch (Unavailable e) {
-            // Silence is an answer too: that member does not count.
-          }
-        });
-    return new Survey(members.size(), answers);
+    return new Survey(members.size(), network.canvass(members, question, TIMEOUT_MS));
   }
 
   int majority() {

@@ -1,14 +1,10 @@
 package winnow.replica.partition;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import winnow.model.Topology;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.routing.RoutingCalls.Standing;
-import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /** The other copies of one partition. */
 final class Siblings {
@@ -70,21 +66,11 @@ final class Siblings {
   }
 
   private List<Sibling> probe(List<Topology.Node> nodes) {
-    Map<String, Promise<Standing>> probes = new LinkedHashMap<>();
-    for (Topology.Node node : nodes) {
-      String address = node.member().address();
-      probes.put(
-          address,
-          lane.network().call(address, new RoutingCalls.Probe(partition), PROBE_TIMEOUT_MS));
-    }
+    List<String> addresses = nodes.stream().map(node -> node.member().address()).toList();
     List<Sibling> serving = new ArrayList<>();
-    for (Map.Entry<String, Promise<Standing>> probe : probes.entrySet()) {
-      try {
-        serving.add(new Sibling(probe.getKey(), probe.getValue().await()));
-      } catch (Unavailable e) {
-        // Not serving, as far as this node can tell.
-      }
-    }
+    lane.network()
+        .canvass(addresses, new RoutingCalls.Probe(partition), PROBE_TIMEOUT_MS)
+        .forEach((address, standing) -> serving.add(new Sibling(address, standing)));
     return serving;
   }
 
