@@ -8,11 +8,8 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
-import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
-import winnow.model.message.LedgerCalls;
-import winnow.model.message.Outcome;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -43,7 +40,7 @@ final class Audit {
 
   /** Like {@link #check}, for an index that has just been built, and so misses the old orphans. */
   AuditCalls.Findings seed() {
-    return run(submit(new Notice.Marker()), true);
+    return run(cluster.submit(new Notice.Marker()), true);
   }
 
   private AuditCalls.Findings run(long marker, boolean newIndex) {
@@ -97,19 +94,15 @@ final class Audit {
                 + " store copies that differ";
     if (findings.danglingReferences() + findings.indexMismatches() + findings.replicaMismatches()
         > 0) {
-      submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
+      cluster.submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
     }
     while (!suspects.isEmpty()) {
-      submit(new CollectorRecord.Suspect(suspects.take(SUSPECTS_IN_A_RECORD)));
+      cluster.submit(new CollectorRecord.Suspect(suspects.take(SUSPECTS_IN_A_RECORD)));
     }
-    submit(new LedgerRecord.Audited(summary));
+    cluster.submit(new LedgerRecord.Audited(summary));
   }
 
   private static List<String> describe(String what, IdSet ids) {
     return ids.isEmpty() ? List.of() : List.of(what + ids.copy().take(MAX_EXAMPLES));
-  }
-
-  private long submit(LogRecord record) {
-    return ((Outcome.Accepted) cluster.askLedger(new LedgerCalls.Submit(record))).tid();
   }
 }

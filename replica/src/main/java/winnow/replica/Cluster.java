@@ -2,7 +2,11 @@ package winnow.replica;
 
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.LogRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
 import winnow.model.message.Request;
+import winnow.runtime.Unavailable;
 
 /**
  * One loop's way to the other roles. Each call waits, so only a fiber may make it, and throws
@@ -26,5 +30,18 @@ public interface Cluster {
 
   default <R> R askCopy(Role role, Request<R> request) {
     return askCopy(role, request, DEFAULT_TIMEOUT_MS);
+  }
+
+  /** Puts a record in the log, perhaps more than once, and returns its TID. */
+  default long submit(LogRecord record) {
+    return switch (askLedger(new LedgerCalls.Submit(record))) {
+      case Outcome.Accepted accepted -> accepted.tid();
+      case Outcome.Refused refused ->
+          throw new Unavailable(
+              "the ledger refused a "
+                  + record.getClass().getSimpleName()
+                  + ": "
+                  + refused.reason());
+    };
   }
 }

@@ -68,7 +68,7 @@ public final class Bootstrap {
     try {
       build();
       seedOnceCaughtUp(seed);
-      cluster.askLedger(new LedgerCalls.Submit(new LedgerRecord.Rebuilt(marker)));
+      cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
     } catch (Unavailable e) {
       LOG.warn("building the index starts again: {}", e.getMessage());

@@ -1,10 +1,7 @@
 package winnow.collector.reading;
 
 import winnow.model.log.CollectorRecord;
-import winnow.model.message.LedgerCalls;
-import winnow.model.message.Outcome;
 import winnow.replica.Replica;
-import winnow.runtime.Unavailable;
 
 /** Puts the collector's own records in the log. */
 public final class Records {
@@ -21,12 +18,8 @@ public final class Records {
     return Math.clamp(replica.partitions() * 5L / 2, LEAST_GATHER_MS, MOST_GATHER_MS);
   }
 
-  /** In a fiber: returns the record's TID, or throws {@link Unavailable}. */
+  /** In a fiber: returns the record's TID. */
   public static long submit(Replica replica, CollectorRecord record) {
-    return switch (replica.cluster().askLedger(new LedgerCalls.Submit(record))) {
-      case Outcome.Accepted accepted -> accepted.tid();
-      case Outcome.Refused refused ->
-          throw new Unavailable("the ledger refused a collector's record: " + refused.reason());
-    };
+    return replica.cluster().submit(record);
   }
 }
