@@ -59,14 +59,18 @@ public interface Loop extends Executor {
     return result;
   }
 
+  /** Like {@link #offload}, for work that has no result. */
+  default Promise<Boolean> startOffloaded(Runnable work) {
+    return offload(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
   /** In a fiber: waits for blocking work that has no result. */
   default void awaitOffloaded(Runnable work) {
-    offload(
-            () -> {
-              work.run();
-              return true;
-            })
-        .await();
+    startOffloaded(work).await();
   }
 
   /** In a fiber: waits. */

@@ -143,14 +143,7 @@ final class Segments {
 
   /** In a fiber: waits for blocking work on the files. */
   void offload(Consumer<SegmentFiles> work) {
-    Promise<Boolean> done =
-        replica
-            .loop()
-            .offload(
-                () -> {
-                  withOwnFiles(work);
-                  return true;
-                });
+    Promise<Boolean> done = replica.loop().startOffloaded(() -> withOwnFiles(work));
     running.add(done);
     done.whenDone(() -> running.remove(done));
     done.await();

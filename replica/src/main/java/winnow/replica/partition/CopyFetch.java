@@ -29,7 +29,6 @@ final class CopyFetch {
   private final int partition;
   private final String peer;
   private final long copy;
-
   private final LongAdder bytesCopied;
 
   CopyFetch(Lane<?> lane, int partition, String peer) {
@@ -39,7 +38,6 @@ final class CopyFetch {
     this.partition = partition;
     this.peer = peer;
     this.copy = loop.random().nextLong();
-
     this.bytesCopied = lane.host().counters().get("replica_bytes_copied");
   }
 
@@ -67,11 +65,7 @@ final class CopyFetch {
       offer.files().forEach(file -> copyFile(folder, file));
       return loop.offload(() -> folder.finish(table, bookmark)).await();
     } catch (Unavailable | Damaged e) {
-      loop.awaitOffloaded(
-          () -> {
-            table.close();
-            folder.delete();
-          });
+      loop.awaitOffloaded(() -> folder.abandon(table));
       throw e;
     }
   }

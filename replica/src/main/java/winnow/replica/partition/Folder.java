@@ -72,6 +72,12 @@ record Folder(Disk disk, int partition, long generation) {
     return new Opened(this, table, bookmark);
   }
 
+  /** Removes a generation that will not be finished. */
+  void abandon(KeyValues table) {
+    table.close();
+    delete();
+  }
+
   void deleteOthers() {
     all(disk, partition).stream()
         .filter(other -> other.generation() != generation)

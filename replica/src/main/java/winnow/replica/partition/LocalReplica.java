@@ -309,7 +309,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private record Frozen(KeyValueReader rows) implements Checkpoint {
     @Override
     public Reclaimed reclaimed() {
-      return new ReclaimedIds(rows, new CondemnedSets(rows));
+      return new ReclaimedIds(rows);
     }
   }
 }

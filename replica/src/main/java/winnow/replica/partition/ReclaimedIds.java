@@ -23,6 +23,11 @@ final class ReclaimedIds implements Reclaimed {
   private final CondemnedSets sweeps;
   private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** With the open sweeps that the rows hold now. */
+  ReclaimedIds(KeyValueReader rows) {
+    this(rows, new CondemnedSets(rows));
+  }
+
   ReclaimedIds(KeyValueReader rows, CondemnedSets sweeps) {
     this.rows = rows;
     this.sweeps = sweeps;

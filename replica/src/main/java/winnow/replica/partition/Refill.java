@@ -125,11 +125,7 @@ final class Refill {
       abandon();
       scope.close();
       scope.awaitQuiet();
-      loop.awaitOffloaded(
-          () -> {
-            table.close();
-            folder.delete();
-          });
+      loop.awaitOffloaded(() -> folder.abandon(table));
       return null;
     } finally {
       scope.close();
@@ -138,18 +134,13 @@ final class Refill {
 
   private Bookmark fill(KeyValues table) {
     Overlay rows = new Overlay(scope, table, () -> 0);
-    ReclaimedIds reclaimed = new ReclaimedIds(rows, new CondemnedSets(rows));
+    ReclaimedIds reclaimed = new ReclaimedIds(rows);
     ReplicaKind.Builder builder = lane.kind().builder(rows, marker);
     Runnable write =
         () -> {
           builder.flush();
           Overlay.Layer layer = rows.freeze();
-          writing =
-              scope.offload(
-                  () -> {
-                    table.write(layer.changes());
-                    return true;
-                  });
+          writing = scope.startOffloaded(() -> table.write(layer.changes()));
           writing.whenDone(rows::dropOldest);
           writing.await();
         };

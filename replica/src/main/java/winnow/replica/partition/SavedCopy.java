@@ -37,7 +37,7 @@ public record SavedCopy(
         opened.bookmark().time().oldestSnapshot(),
         opened.bookmark().position(),
         opened.table(),
-        new ReclaimedIds(opened.table(), new CondemnedSets(opened.table())),
+        new ReclaimedIds(opened.table()),
         folder.disk(),
         folder.files());
   }
