@@ -33,8 +33,8 @@ final class Handlers implements Link {
     return () -> handlers.remove(route, handler);
   }
 
-  /** Counts a request that has begun to arrive, unless there is no memory for it. */
-  boolean reserve(int bytes) {
+  /** Counts a request that is arriving or being answered, unless there is no memory for it. */
+  boolean reserve(long bytes) {
     if (largeBytes.getAndAdd(bytes) >= mostLargeBytes && bytes >= LARGE_BYTES) {
       release(bytes);
       return false;
@@ -42,7 +42,7 @@ final class Handlers implements Link {
     return true;
   }
 
-  void release(int bytes) {
+  void release(long bytes) {
     largeBytes.addAndGet(-bytes);
   }
 
@@ -53,23 +53,22 @@ final class Handlers implements Link {
   @Override
   public void send(Message request, Consumer<Message> onAnswer) {
     Link handler = handlers.get(new Route(request.type(), request.partition()));
+    long weight = request.weight();
     if (handler == null) {
       String scope =
           request.partition() == Request.NODE ? "" : " for partition " + request.partition();
       onAnswer.accept(Message.refusal(request.call(), self + " does not serve that now" + scope));
-    } else if (request.weight() < LARGE_BYTES) {
+    } else if (weight < LARGE_BYTES) {
       handler.send(request, onAnswer);
-    } else if (largeBytes.get() >= mostLargeBytes) {
-      onAnswer.accept(noMemory(request.call()));
-    } else {
-      long weight = request.weight();
-      largeBytes.addAndGet(weight);
+    } else if (reserve(weight)) {
       handler.send(
           request,
           answer -> {
-            largeBytes.addAndGet(-weight);
+            release(weight);
             onAnswer.accept(answer);
           });
+    } else {
+      onAnswer.accept(noMemory(request.call()));
     }
   }
 }
