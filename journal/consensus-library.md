@@ -28,6 +28,7 @@ trials. The rest come from reading the source; not all were reproduced.
 | Refuses to start after a torn write, and takes unsynced bytes for synced after a kill | `LogFolder` trims and fsyncs each file first |
 | Keeps an old log that reaches past an installed snapshot, even where it is wrong | Its installation is not used. The server is closed, the state copied, and the log opened as at a start |
 | Sizes its write buffer and messages by the largest entry | Entries go in as 1 MiB pieces, so a 96 MiB commit needs no 96 MiB buffers |
+| While a follower is down, drops too little of its cache, which grows with each large entry | `Eviction` trims it by reflection. `EvictionTest` fails if that stops working |
 | A leader that lost touch sits out for 10 s; a 60 s freeze closes the server; a channel backs off for up to 2 min | 1 s; never; a refused vote request reconnects |
 | Serves its admin and client calls on the Raft port | Refused |
 

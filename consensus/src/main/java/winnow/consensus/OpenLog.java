@@ -79,7 +79,7 @@ final class OpenLog implements Closeable {
     gate.fence(saved.term());
   }
 
-  private RaftServer.Division division() {
+  RaftServer.Division division() {
     return division;
   }
 

@@ -271,7 +271,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     closeLog();
   }
 
-  private OpenLog log() {
+  OpenLog log() {
     OpenLog open = log;
     if (open == null) {
       throw new Unavailable("this ledger member's log is not open");

@@ -1,0 +1,43 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
+import winnow.database.ledger.Consensus;
+
+class EvictionTest {
+  @TempDir Path root;
+
+  @Test
+  void largeEntriesDoNotPileUpInTheLeadersCacheWhileAFollowerIsDown() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stop(members.follower());
+
+      for (int i = 0; i < 3; i++) {
+        members.commit(ByteBuffer.allocate(Consensus.MAX_ENTRY_BYTES).putInt(i).array());
+      }
+
+      int leader = members.leader();
+      assertThat(members.segments(leader)).hasSizeGreaterThan(4 * RatisTuning.CACHED_SEGMENTS);
+      members.await(
+          "the leader's cache to shrink to its bound",
+          () -> cachedSegments(members.node(leader)) <= RatisTuning.CACHED_SEGMENTS);
+    }
+  }
+
+  /** Ratis's own count, and not the test of fullness that the trim goes by. */
+  private static long cachedSegments(Node node) {
+    Object cache = invoke(node.consensus.log().division().getRaftLog(), "getRaftLogCache");
+    return (long) invoke(cache, "getCachedSegmentNum");
+  }
+
+  private static Object invoke(Object target, String name) {
+    return ReflectionSupport.invokeMethod(
+        ReflectionSupport.findMethod(target.getClass(), name).orElseThrow(), target);
+  }
+}
