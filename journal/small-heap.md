@@ -55,4 +55,33 @@ gateways could each have four half-sent. The old log's cache kept 32 stretches w
 writes grew with their rate. Ratis's cache, a connection's backlog and the gateway's budget were fixed.
 
 **Not shown.** The factors are measured, not derived, so a shape of commit that we did not try may still be too much for the
-smallest heaps. Reads have no such bound on stores.
+smallest heaps.
+
+## Reads that are large for the heap
+
+**Problem.** A read could be 128 MiB whatever the heaps were, and a gateway counted it only once it had the reply. Floods on a
+local cluster, one run each:
+
+| `memory-mib` | reads | before | after |
+| --- | --- | --- | --- |
+| 1433 | 16 at once, of 128 MiB in one partition | all three stores stopped | every node lived |
+| 256 | one of 100 MiB | all three stores stopped, as the gateway tried each in turn | `TOO_LARGE` |
+| 256 | 16 at once, of 16 MiB, through four gateways | all three stores stopped | every node lived |
+| 256 | 200 at once, of 4 MiB | a gateway stopped | every node lived |
+
+| option | verdict |
+| --- | --- |
+| Stores refuse what their heap cannot hold | The largest read would depend on how its ids fall into partitions |
+| Stores report sizes first | A round trip for every read, or a new message |
+| The gateway asks in pieces, halving until one fits | Chosen for stores: `Pieces`. A refusal costs a store no body |
+| Try within a small allowance, then wait for one eight times as large | Chosen for gateways: `ReadMemory`. A large read may fetch some objects twice |
+
+A fixed first allowance would not do: 16,384 calls of 256 KiB are 4 GiB. Each first try takes a 128th of what is left of a pool instead, so
+it never waits. A turn lasts until the reply is encoded, since a reference is 3 bytes to the `Budget` and 8 or more in the message.
+
+With that in place a gateway still stopped at 256, after reading 40,000 objects of 1,024 references: `Sightings` could keep 128 MiB of
+them. It now keeps the latest 2,048 wide ones. Two more came from reading: a store's turn counted no references, and a JSON reply was charged as
+its protobuf.
+
+**Not shown.** A store's turns are for each lane and its backlog is for each connection, so neither is bounded for the node as a whole. We tried up to four
+gateways, with one lane in each store.

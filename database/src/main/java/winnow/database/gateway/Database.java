@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import java.util.Optional;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
@@ -18,7 +19,13 @@ public interface Database {
   long allocate(long count);
 
   /** Reads the snapshot {@code at}, or the newest if that is 0. */
-  Api.Snapshot read(long[] ids, long at);
+  default Api.Snapshot read(long[] ids, long at) {
+    return readWithin(ids, at, Api.MAX_READ_BYTES)
+        .orElseThrow(() -> Refusal.readOver(Api.MAX_READ_BYTES));
+  }
+
+  /** The same, or nothing if the bodies, with 8 bytes for a reference, exceed {@code maxBytes}. */
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes);
 
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);

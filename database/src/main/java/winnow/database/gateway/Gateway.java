@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.message.AuditCalls;
@@ -42,8 +43,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public Api.Snapshot read(long[] ids, long at) {
-    return refusing(() -> reads.read(ids, at));
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+    return refusing(() -> reads.readWithin(ids, at, maxBytes));
   }
 
   @Override

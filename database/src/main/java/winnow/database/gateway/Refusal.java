@@ -24,6 +24,16 @@ public final class Refusal extends RuntimeException {
     this.ids = ids;
   }
 
+  /** For a read past its limit, which a gateway with a small heap lowers. */
+  public static Refusal readOver(long maxBytes) {
+    return new Refusal(
+        Code.TOO_LARGE,
+        "these objects are over %d MiB together; read fewer at a time, with the same \"at\"%s"
+            .formatted(
+                maxBytes >> 20,
+                maxBytes < Api.MAX_READ_BYTES ? ", or raise this gateway's memory-mib" : ""));
+  }
+
   public Code code() {
     return code;
   }

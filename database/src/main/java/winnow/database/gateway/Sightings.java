@@ -1,6 +1,7 @@
 package winnow.database.gateway;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import winnow.model.message.StoreCalls;
@@ -17,6 +18,11 @@ public final class Sightings {
   private static final int SLOTS = 1 << 14;
   private static final int MAX_REFS = 1_024;
 
+  /** Only the latest few sightings with more references are kept: in all slots they are 128 MiB. */
+  private static final int NARROW_REFS = 128;
+
+  private static final int WIDE_SIGHTINGS = 1 << 11;
+
   /** Well inside the leader's memory. TIDs are near wall time, and only speed depends on it. */
   private static final long MAX_AGE_MICROS = 3_000_000;
 
@@ -24,11 +30,20 @@ public final class Sightings {
   record Sighting(long id, long position, Head head, boolean withRefs) {}
 
   private final AtomicReferenceArray<Sighting> slots = new AtomicReferenceArray<>(SLOTS);
+  private final AtomicReferenceArray<Sighting> wide = new AtomicReferenceArray<>(WIDE_SIGHTINGS);
+  private final AtomicInteger wideNoted = new AtomicInteger();
 
   void note(Sighting sighting) {
     Head head = sighting.head();
     if (head.state() == StoreCalls.State.PRESENT && head.refs().length <= MAX_REFS) {
       slots.setRelease(slot(sighting.id()), sighting);
+      if (head.refs().length > NARROW_REFS) {
+        Sighting oldest =
+            wide.getAndSet(wideNoted.getAndIncrement() & (WIDE_SIGHTINGS - 1), sighting);
+        if (oldest != null) {
+          slots.compareAndSet(slot(oldest.id()), oldest, null);
+        }
+      }
     }
   }
 

@@ -2,16 +2,17 @@ package winnow.database.gateway;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.Role;
-import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Reads objects from one snapshot, across partitions. */
@@ -28,8 +29,19 @@ final class SnapshotReads {
     this.sightings = sightings;
   }
 
-  Api.Snapshot read(long[] ids, long at) {
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
     RequestChecks.checkRead(ids, at);
+    try {
+      return Optional.of(read(ids, at, maxBytes));
+    } catch (Refusal refusal) {
+      if (refusal.code() == Refusal.Code.TOO_LARGE) {
+        return Optional.empty();
+      }
+      throw refusal;
+    }
+  }
+
+  private Api.Snapshot read(long[] ids, long at, long maxBytes) {
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
     if (at > newest.position()) {
@@ -41,10 +53,10 @@ final class SnapshotReads {
       if (at < newest.oldestSnapshot()) {
         throw tooOld(at, newest.oldestSnapshot());
       }
-      return read(ids, at, located);
+      return read(ids, at, located, maxBytes);
     }
     try {
-      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located);
+      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes);
       for (Stored object : snapshot.objects()) {
         var head =
             new StoreCalls.Head(
@@ -64,8 +76,8 @@ final class SnapshotReads {
    * Each copy says what is reclaimed at its own position, so they may be on either side of an
    * Execute. If one shows a reclaimed object, the leader says which of the others have gone too.
    */
-  private Api.Snapshot read(long[] ids, long at, NewestPosition.Located located) {
-    List<Stored> objects = askStores(ids, at, located.settled());
+  private Api.Snapshot read(long[] ids, long at, NewestPosition.Located located, long maxBytes) {
+    List<Stored> objects = askStores(ids, at, located.settled(), maxBytes);
     long gone = objects.stream().filter(object -> object.state() == State.RECLAIMED).count();
     if (gone > 0 && gone < ids.length) {
       CommitCalls.Reclaimed since =
@@ -84,47 +96,45 @@ final class SnapshotReads {
   }
 
   /** A copy that has each object's last change can answer, however far it is from {@code at}. */
-  private List<Stored> askStores(long[] ids, long at, IntToLongFunction settled) {
+  private List<Stored> askStores(long[] ids, long at, IntToLongFunction settled, long maxBytes) {
     int partitions = cluster.topology().partitions();
     Allowance bytes =
         new Allowance(
-            Api.MAX_READ_BYTES, Math.clamp(ids.length, 1, partitions), SnapshotReads::tooLarge);
-    return Scatter.ask(
-        loop,
-        partitions,
-        ids,
-        (partition, own, positions) -> {
-          long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
-          StoreCalls.ReadResult result =
-              bytes.fetch(
-                  maxBytes ->
-                      cluster.askCopy(
-                          Role.STORE, new StoreCalls.Read(partition, need, at, own, maxBytes)),
-                  SnapshotReads::sizeOf);
-          if (result instanceof StoreCalls.TooOld old) {
-            throw tooOld(at, old.oldestSnapshot());
-          }
-          return ((StoreCalls.Found) result).objects();
-        });
+            maxBytes, Math.clamp(ids.length, 1, partitions), () -> Refusal.readOver(maxBytes));
+    Promise<Boolean> ended = new Promise<>();
+    try {
+      return Scatter.ask(
+          loop,
+          partitions,
+          ids,
+          (partition, own, positions) -> {
+            long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
+            Pieces.Store store =
+                (piece, most) -> {
+                  if (ended.isDone()) {
+                    throw new Unavailable("another partition has failed this read");
+                  }
+                  return cluster.askCopy(
+                      Role.STORE, new StoreCalls.Read(partition, need, at, piece, most));
+                };
+            StoreCalls.ReadResult result =
+                bytes.fetch(most -> Pieces.read(store, own, most), SnapshotReads::sizeOf);
+            if (result instanceof StoreCalls.TooOld old) {
+              throw tooOld(at, old.oldestSnapshot());
+            }
+            return ((StoreCalls.Found) result).objects();
+          });
+    } finally {
+      ended.complete(true);
+    }
   }
 
   private static long sizeOf(StoreCalls.ReadResult result) {
     return switch (result) {
-      case StoreCalls.Found found ->
-          found.objects().stream()
-              .mapToLong(object -> Write.bytes(object.refs(), object.body().length))
-              .sum();
+      case StoreCalls.Found found -> Pieces.bytesIn(found);
       case StoreCalls.TooOld _ -> 0;
       case StoreCalls.TooLarge _ -> Allowance.EXCEEDED;
     };
-  }
-
-  private static Refusal tooLarge() {
-    return new Refusal(
-        Refusal.Code.TOO_LARGE,
-        "these objects are over "
-            + (Api.MAX_READ_BYTES >> 20)
-            + " MiB together; read fewer at a time, with the same \"at\"");
   }
 
   private static Refusal tooOld(long at, long oldest) {

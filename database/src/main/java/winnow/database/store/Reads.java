@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
@@ -13,6 +14,9 @@ import winnow.replica.Replica;
 final class Reads {
   /** A larger answer waits its turn for memory. */
   private static final long SMALL_BYTES = 256 << 10;
+
+  /** An answer is held as it was read, in the encoder's growing buffer, and as it is sent. */
+  private static final int COPIES = 4;
 
   private static final long[] NO_REFS = {};
   private static final byte[] NO_BODY = {};
@@ -32,20 +36,27 @@ final class Reads {
     long allowed = Math.min(request.maxBytes(), SMALL_BYTES);
     StoreCalls.ReadResult result = read(request, allowed);
     if (result instanceof StoreCalls.TooLarge && allowed < request.maxBytes()) {
-      // A body may be freed during the wait for memory, so the headers are looked up after it.
-      long bytes = Math.min(bodyBytes(request) + allowed, request.maxBytes());
-      return replica.withMemory(bytes, () -> read(request, request.maxBytes()));
+      long bytes = answerBytes(request);
+      if (bytes <= request.maxBytes()) {
+        // A body may be freed during the wait for memory, so the headers are looked up after it.
+        return replica.withMemory(COPIES * bytes, () -> read(request, request.maxBytes()));
+      }
     }
     return result;
   }
 
-  private long bodyBytes(StoreCalls.Read request) {
+  /** It stops counting once the request's limit is passed. */
+  private long answerBytes(StoreCalls.Read request) {
     long bytes = 0;
-    for (long id : request.ids()) {
-      Header header = contents.at(id, request.at());
-      bytes += header == null ? 0 : header.body().size();
+    for (int i = 0; i < request.ids().length && bytes <= request.maxBytes(); i++) {
+      Header header = visible(request.ids()[i], request.at());
+      bytes += header == null ? 0 : Write.bytes(header.refs(replica.rows()), header.body().size());
     }
     return bytes;
+  }
+
+  private @Nullable Header visible(long id, long at) {
+    return replica.reclaimed().contains(id) ? null : contents.at(id, at);
   }
 
   private StoreCalls.ReadResult read(StoreCalls.Read request, long maxBytes) {
@@ -57,10 +68,9 @@ final class Reads {
     List<Header> present = new ArrayList<>(request.ids().length);
     long size = 0;
     for (long id : request.ids()) {
-      boolean reclaimed = replica.reclaimed().contains(id);
-      Header header = reclaimed ? null : contents.at(id, request.at());
+      Header header = visible(id, request.at());
       if (header == null) {
-        objects.add(StoreCalls.Stored.missing(id, missing(reclaimed)));
+        objects.add(StoreCalls.Stored.missing(id, missing(replica.reclaimed().contains(id))));
         continue;
       }
       long[] refs = header.refs(replica.rows());

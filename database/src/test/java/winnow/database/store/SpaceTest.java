@@ -83,7 +83,19 @@ class SpaceTest {
     assertThat(stores.replica().memoryAsked).isZero();
 
     stores.assertReadsAllBelow(10);
-    assertThat(stores.replica().memoryAsked).isBetween(1_000_000L, 1_500_000L);
+    assertThat(stores.replica().memoryAsked).isEqualTo(4 * 10 * 100_000);
+  }
+
+  @Test
+  void referencesCountTowardMemoryAndAReadPastItsLimitWaitsForNone() {
+    long at = log.write(1, stores.body(0), new long[100_000]).commit();
+
+    assertThat(stores.ask(new StoreCalls.Read(0, at, at, new long[] {1}, 799_999)))
+        .isInstanceOf(StoreCalls.TooLarge.class);
+    assertThat(stores.replica().memoryAsked).isZero();
+
+    assertThat(stores.read(at, 1)).isInstanceOf(StoreCalls.Found.class);
+    assertThat(stores.replica().memoryAsked).isEqualTo(4 * 800_000);
   }
 
   @Test

@@ -4,7 +4,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
@@ -33,6 +35,8 @@ final class ApplicationCalls {
   private final Lanes lanes;
   private final Bulk bulk;
   private final LargeCommits largeCommits = new LargeCommits(Runtime.getRuntime().maxMemory());
+  private final ReadMemory readMemory =
+      new ReadMemory(Runtime.getRuntime().maxMemory(), System::nanoTime);
 
   ApplicationCalls(Lanes lanes, Bulk bulk) {
     this.lanes = lanes;
@@ -42,7 +46,7 @@ final class ApplicationCalls {
   List<Call> calls() {
     return List.of(
         Call.of(WinnowGrpc.getIdsMethod(), this::ids),
-        Call.of(WinnowGrpc.getReadMethod(), this::read),
+        Call.holding(WinnowGrpc.getReadMethod(), this::read),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.of(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
@@ -73,12 +77,23 @@ final class ApplicationCalls {
             first -> IdsReply.newBuilder().setFirst(first).setCount(request.getCount()).build());
   }
 
-  CompletableFuture<ReadReply> read(ReadRequest request) {
+  /** The read counts against the gateway's memory until {@code encode} is done. */
+  <T> CompletableFuture<T> read(
+      ReadRequest request, Function<? super ReadReply, CompletableFuture<T>> encode) {
     long[] ids = array(request.getIdsCount(), request::getIds);
     long at = request.getAt();
-    return lanes
-        .run(database -> database.read(ids, at))
-        .thenCompose(snapshot -> bulk.convert(workToConvert(snapshot), () -> reply(snapshot)));
+    return readMemory.read(
+        ids.length,
+        maxBytes ->
+            lanes
+                .run(database -> database.readWithin(ids, at, maxBytes))
+                .thenCompose(
+                    found ->
+                        found.isEmpty()
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : bulk.convert(workToConvert(found.get()), () -> reply(found.get()))
+                                .thenCompose(encode)
+                                .thenApply(Optional::of)));
   }
 
   CompletableFuture<CommitReply> commit(CommitRequest request) {

@@ -11,6 +11,8 @@ final class Budget {
   /** Past this, a message is bulky: it stays off the event loops and out of the reserve. */
   static final int BULKY_BYTES = 64 << 10;
 
+  static final int MAX_CALLS = 16_384;
+
   /** Two for each connection: a client opens the next before the last has ended. */
   private static final int MAX_PIPES = 40_000;
 
@@ -28,7 +30,7 @@ final class Budget {
   /** A message takes a few times its size while it is decoded. The largest fits in 768 MiB. */
   static Budget forThisHeap() {
     long heap = Runtime.getRuntime().maxMemory();
-    return new Budget(16_384, Math.clamp(192L << 20, heap / 8, heap / 4));
+    return new Budget(MAX_CALLS, Math.clamp(192L << 20, heap / 8, heap / 4));
   }
 
   /** Admits a call, which must close its share. */

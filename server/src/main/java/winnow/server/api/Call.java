@@ -3,6 +3,7 @@ package winnow.server.api;
 import com.google.common.base.CaseFormat;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
 import io.grpc.MethodDescriptor;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +23,21 @@ record Call(
     boolean needsOperator,
     boolean slow,
     Message prototype,
-    Function<Message, CompletableFuture<? extends Message>> handler) {
+    Handler<Message> handler) {
+
+  /** Answers a request, and passes the reply through {@code encode}. */
+  interface Handler<Q> {
+    CompletableFuture<HttpResponse> answer(
+        Q request, Function<Message, CompletableFuture<HttpResponse>> encode);
+  }
 
   static <Q extends Message, R extends Message> Call of(
       MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    return holding(method, (request, encode) -> handler.apply(request).thenCompose(encode));
+  }
+
+  /** For a handler that holds something until its reply is encoded. */
+  static <Q extends Message> Call holding(MethodDescriptor<Q, ?> method, Handler<Q> handler) {
     var requests = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
     return new Call(
         CaseFormat.UPPER_CAMEL.to(
@@ -34,7 +46,7 @@ record Call(
         OperatorGrpc.SERVICE_NAME.equals(method.getServiceName()),
         false,
         Objects.requireNonNull(requests.getMessagePrototype()),
-        request -> handler.apply(requests.getMessageClass().cast(request)));
+        (request, encode) -> handler.answer(requests.getMessageClass().cast(request), encode));
   }
 
   Call withoutTimeout() {

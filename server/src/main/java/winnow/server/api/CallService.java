@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import com.google.protobuf.Message;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
@@ -119,13 +120,22 @@ final class CallService implements HttpService {
               }
               return bulk.begin(
                   length,
-                  () -> call.handler().apply(encoding.decode(upload.take(), call.prototype())));
-            })
+                  () ->
+                      call.handler()
+                          .answer(
+                              encoding.decode(upload.take(), call.prototype()),
+                              reply -> encode(context, reply, encoding, share)));
+            });
+  }
+
+  private CompletableFuture<HttpResponse> encode(
+      ServiceRequestContext context, Message message, Encoding encoding, Budget.Share share) {
+    return CompletableFuture.completedFuture(message)
         .thenComposeAsync(
             reply -> {
               share.giveBack();
               share.take(reply.getSerializedSize());
-              return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply));
+              return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply, share));
             },
             context.eventLoop().withoutContext());
   }

@@ -18,7 +18,8 @@ sealed interface Encoding permits JsonEncoding, GrpcEncoding {
   /** Fails with a {@link Rejection} and nothing else. */
   Message decode(byte[] body, Message prototype);
 
-  HttpResponse reply(Message reply);
+  /** {@code share} holds the reply's size in protobuf, and is charged if it takes much more. */
+  HttpResponse reply(Message reply, Budget.Share share);
 
   HttpResponse refuse(Rejection rejection);
 

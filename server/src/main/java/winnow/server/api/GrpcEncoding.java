@@ -69,7 +69,7 @@ record GrpcEncoding() implements Encoding {
   }
 
   @Override
-  public HttpResponse reply(Message reply) {
+  public HttpResponse reply(Message reply, Budget.Share share) {
     return HttpResponse.of(HEADERS, HttpData.wrap(frame(reply)), SUCCESS);
   }
 

@@ -22,8 +22,23 @@ record JsonEncoding() implements Encoding {
   }
 
   @Override
-  public HttpResponse reply(Message reply) {
-    return HttpResponse.of(HttpStatus.OK, MediaType.JSON, JsonWriter.write(reply));
+  public HttpResponse reply(Message reply, Budget.Share share) {
+    byte[] text;
+    if (reply.getSerializedSize() > Budget.BULKY_BYTES) {
+      long length = JsonWriter.length(reply);
+      charge(share, length);
+      text = JsonWriter.write(reply, Math.toIntExact(length));
+    } else {
+      text = JsonWriter.write(reply);
+      charge(share, text.length);
+    }
+    return HttpResponse.of(HttpStatus.OK, MediaType.JSON, text);
+  }
+
+  /** The budget has room for base64's extra third, so the same bodies fit in either encoding. */
+  private static void charge(Budget.Share share, long length) {
+    share.giveBack();
+    share.take(length * 3 / 4);
   }
 
   @Override

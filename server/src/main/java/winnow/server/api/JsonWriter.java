@@ -3,12 +3,16 @@ package winnow.server.api;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 
@@ -24,12 +28,29 @@ public final class JsonWriter {
   /** The message as UTF-8 text on one line. */
   public static byte[] write(Message message) {
     ByteArrayBuilder text = new ByteArrayBuilder();
-    try (JsonGenerator json = JSON.createGenerator(text)) {
+    write(message, text);
+    return text.toByteArray();
+  }
+
+  /** The same, with no second copy, for a message whose {@link #length} is known. */
+  static byte[] write(Message message, int length) {
+    byte[] text = new byte[length];
+    write(message, new ByteBufferBackedOutputStream(ByteBuffer.wrap(text)));
+    return text;
+  }
+
+  static long length(Message message) {
+    CountingOutputStream counted = new CountingOutputStream(OutputStream.nullOutputStream());
+    write(message, counted);
+    return counted.getCount();
+  }
+
+  private static void write(Message message, OutputStream out) {
+    try (JsonGenerator json = JSON.createGenerator(out)) {
       value(json, message);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toByteArray();
   }
 
   private static void fields(JsonGenerator json, Message message) throws IOException {

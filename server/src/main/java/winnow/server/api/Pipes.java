@@ -73,7 +73,10 @@ record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics
 
   private CompletableFuture<PipedReply.Builder> answer(PipedCall call) {
     return switch (call.getCallCase()) {
-      case READ -> application.read(call.getRead()).thenApply(PipedReply.newBuilder()::setRead);
+      case READ ->
+          application.read(
+              call.getRead(),
+              reply -> CompletableFuture.completedFuture(PipedReply.newBuilder().setRead(reply)));
       case COMMIT ->
           application.commit(call.getCommit()).thenApply(PipedReply.newBuilder()::setCommit);
       case CALL_NOT_SET -> throw Rejection.invalid("a piped call must hold a read or a commit");

@@ -65,6 +65,18 @@ class LimitsTest {
   }
 
   @Test
+  void aJsonReplyIsChargedForItsText() throws IOException {
+    Write wide = write().addAllRefs(Collections.nCopies(100_000, LONGEST_ID)).build();
+    try (TestGateway small = new TestGateway(0, new Budget(4, 2 << 20));
+        WinnowClient grpc = small.client()) {
+      grpc.commit(CommitRequest.newBuilder().addWrites(wide).build());
+
+      assertThat(grpc.read(LONGEST_ID).getRefsCount()).isEqualTo(100_000);
+      assertThat(small.post("/v1/read", "{'ids': ['" + LONGEST_ID + "']}").status()).isEqualTo(413);
+    }
+  }
+
+  @Test
   void countlessEmptyWritesAreRefusedBeforeTheyAreBuilt() throws IOException {
     int writes = Encoding.MAX_MESSAGES + 1;
     var commit =

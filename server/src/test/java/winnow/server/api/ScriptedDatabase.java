@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,6 +18,7 @@ import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.log.Write;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.Heartbeat;
@@ -99,13 +101,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public Api.Snapshot read(long[] ids, long at) {
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
     enter();
     LongFunction<StoreCalls.Stored> absent =
         id -> new StoreCalls.Stored(id, StoreCalls.State.ABSENT, 0, new long[0], new byte[0]);
-    return new Api.Snapshot(
-        at == 0 ? tid : at,
-        Arrays.stream(ids).mapToObj(id -> objects.getOrDefault(id, absent.apply(id))).toList());
+    List<StoreCalls.Stored> found =
+        Arrays.stream(ids).mapToObj(id -> objects.getOrDefault(id, absent.apply(id))).toList();
+    long bytes = found.stream().mapToLong(it -> Write.bytes(it.refs(), it.body().length)).sum();
+    return bytes > maxBytes
+        ? Optional.empty()
+        : Optional.of(new Api.Snapshot(at == 0 ? tid : at, found));
   }
 
   @Override
