@@ -1,6 +1,9 @@
 package winnow.database.ledger;
 
+import java.util.function.Supplier;
 import winnow.database.gateway.Api;
+import winnow.model.log.Commit;
+import winnow.model.log.Write;
 
 /**
  * The commits that a gateway or the ledger's leader works on, bounded by a heap. A node holds a
@@ -21,15 +24,49 @@ public final class CommitMemory {
   private long small;
   private long large;
 
-  /** Roughly what one copy of a commit takes. {@code bytes} counts 8 for a reference. */
-  public static long weigh(long bytes, int writes) {
-    return bytes + (long) BYTES_PER_WRITE * writes;
+  /**
+   * What a commit's weights come from. Bytes count 8 for a reference.
+   *
+   * @param replaced the references that it takes out of its objects, which only validation finds
+   */
+  public record Size(long written, long replaced, int writes) {
+    public static Size of(Commit commit) {
+      long written = 0;
+      long replaced = 0;
+      for (Write write : commit.writes()) {
+        written += Write.bytes(write.refs(), write.size());
+        replaced += Write.bytes(write.undo().middle(), 0);
+      }
+      return new Size(written, replaced, commit.writes().size());
+    }
+
+    /** Roughly what one copy takes. */
+    public long weight() {
+      return weigh(Math.max(written, replaced), writes);
+    }
   }
 
-  /** Why a node with this heap can never take a commit of this weight, or nothing. */
-  public static String excess(long weight, String node, long heapBytes) {
+  /** What the leader holds while it decides: the record, and the ids that it must watch. */
+  public static long weigh(CommitCalls.Propose proposal) {
+    long bytes = proposal.commit().bytes() + (long) Long.BYTES * proposal.linked().length;
+    return weigh(bytes, proposal.expected().length);
+  }
+
+  private static long weigh(long bytes, int objects) {
+    return bytes + (long) BYTES_PER_WRITE * objects;
+  }
+
+  /**
+   * Why a node with this heap can never take the commit, or nothing. The commit is not measured if
+   * the heap takes all that the API allows.
+   */
+  public static String excess(Supplier<Size> size, String node, long heapBytes) {
     long most = Math.max(LARGE_BYTES, (heapBytes - IDLE_HEAP_BYTES) / COPIES);
-    if (weight <= most || most >= Api.MAX_COMMIT_BYTES) {
+    if (most >= Api.MAX_COMMIT_BYTES) {
+      return "";
+    }
+    long weight = size.get().weight();
+    if (weight <= most) {
       return "";
     }
     return ("%d bytes in one commit, counting %d for a write; %s has memory for %d. Split the"

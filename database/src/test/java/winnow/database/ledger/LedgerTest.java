@@ -10,9 +10,13 @@ import winnow.database.ledger.CommitCalls.NotCommitted;
 import winnow.database.ledger.CommitCalls.Propose;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Member;
+import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.Outcome.Reason;
@@ -183,13 +187,34 @@ class LedgerTest {
     assertThat(ledger.newest().oldestSnapshot()).isEqualTo(tid);
   }
 
+  @Test
+  void theSmallestHeapBoundsWhatACommitWritesAndWhatItReplaces() {
+    Member store = new Member("store-1", Role.STORE, "store", "");
+    var heap = new Heartbeat.Counter(CommitMemory.HEAP_COUNTER, (80 + 18 * 2) << 20);
+    ledger.ask(
+        new LedgerCalls.Heartbeats(
+            List.of(new Heartbeat(store, 1, 1, false, 0, List.of(), List.of(heap)))));
+    ledger.world.runFor(2 * Heartbeat.INTERVAL_MS);
+    int most = (2 << 20) - 200;
+    long[] none = {};
+
+    assertThat(ledger.ask(propose(Write.creating(x, none, new byte[most + 1]))))
+        .isInstanceOfSatisfying(
+            CommitCalls.TooLarge.class, it -> assertThat(it.reason()).contains("store-1"));
+    assertThat(ledger.ask(propose(Write.replacing(x, new long[most / 8 + 1], none, new byte[0]))))
+        .isInstanceOf(CommitCalls.TooLarge.class);
+    assertThat(ledger.ask(propose(Write.replacing(x, new long[most / 8], none, new byte[most]))))
+        .isInstanceOf(Committed.class);
+  }
+
   private Propose write(long id, long... refs) {
-    Commit commit =
-        new Commit(
-            new RequestKey(++requests, requests, 0),
-            List.of(Write.creating(id, refs, new byte[0])));
-    return new Propose(
-        commit, ledger.newest().position(), new long[] {id}, new long[] {0}, refs, true);
+    return propose(Write.creating(id, refs, new byte[0]));
+  }
+
+  private Propose propose(Write write) {
+    Commit commit = new Commit(new RequestKey(++requests, requests, 0), List.of(write));
+    long[] ids = {write.id()};
+    return new Propose(commit, ledger.newest().position(), ids, new long[] {0}, write.refs(), true);
   }
 
   private long commit(long id) {

@@ -27,11 +27,12 @@ final class LargeCommits {
     for (Write write : request.getWritesList()) {
       bytes += write.getData().size() + (long) Long.BYTES * write.getRefsCount();
     }
-    long weight = CommitMemory.weigh(bytes, request.getWritesCount());
+    CommitMemory.Size size = new CommitMemory.Size(bytes, 0, request.getWritesCount());
+    long weight = size.weight();
     if (weight < COUNTED_BYTES) {
       return work.get();
     }
-    String excess = CommitMemory.excess(weight, "this gateway", heapBytes);
+    String excess = CommitMemory.excess(() -> size, "this gateway", heapBytes);
     if (!excess.isEmpty()) {
       throw Rejection.tooLarge(excess);
     }

@@ -11,7 +11,6 @@ import winnow.database.placement.Roster;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
-import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Loop;
@@ -53,8 +52,7 @@ final class Backpressure {
 
   /** In a fiber: decides on the commit, unless those being decided or logged take too much. */
   Verdict withinMemory(Propose proposal, Supplier<Verdict> decision) {
-    long bytes = proposal.commit().bytes() + 8L * proposal.linked().length;
-    long weight = CommitMemory.weigh(bytes, proposal.expected().length);
+    long weight = CommitMemory.weigh(proposal);
     if (!memory.take(weight, heap.bytes())) {
       return new CommitCalls.Overloaded("the ledger has no memory for more commits of this size");
     }
@@ -67,15 +65,8 @@ final class Backpressure {
 
   /** Why some node could never take the commit, or nothing. */
   String excess(Propose proposal) {
-    long written = 0;
-    long replaced = 0;
-    for (Write write : proposal.commit().writes()) {
-      written += Write.bytes(write.refs(), write.size());
-      replaced += Write.bytes(write.undo().middle(), 0);
-    }
-    long weight =
-        CommitMemory.weigh(Math.max(written, replaced), proposal.commit().writes().size());
-    return CommitMemory.excess(weight, heap.node(), heap.bytes());
+    return CommitMemory.excess(
+        () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
   }
 
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
