@@ -84,4 +84,4 @@ them. It now keeps the latest 2,048 wide ones. Two more came from reading: a sto
 its protobuf.
 
 **Not shown.** A store's turns are for each lane and its backlog is for each connection, so neither is bounded for the node as a whole. We tried up to four
-gateways, with one lane in each store.
+gateways, with one or two lanes in each store.
