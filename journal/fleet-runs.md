@@ -54,4 +54,4 @@ simulator has no cost for those.
   background work a tenth of a crowded core, and commit p99 stayed within 1.3×. That is the trade that [one machine](burst-latency.md) makes the other way.
 - **Overload starves the collector, not the commits.** At 18,000/s on 16 machines it reclaimed 2,700 objects a second of the 30,000 that died,
   since it runs under `nice` beside a busy store. Nothing slows commits for its sake, and the status showed the lag.
-- **An import can leave a slow third copy short.** Two of 192 then copied a peer, as designed, but their log calls that damage.
+- **An import can leave a slow third copy short.** Two of 192 then copied a peer, as designed, but their log called that damage. It no longer does.

@@ -17,7 +17,7 @@ Only the last was built; the others were ruled out by reasoning.
 
 Two log records bracket the load. `Loading` closes a new database to commits. `Base` opens it, and says how many objects each
 partition got. That count is the whole defence against a copy that was down, wiped, or replaying the log from its start: it
-reaches `Base` with another count, declares itself damaged, and is copied from a peer. The first plan was a new rule in the
+reaches `Base` with another count, stops there, and is copied from a peer. (At first it declared itself damaged, which sent operators to look at a sound disk.) The first plan was a new rule in the
 replica, "never replay past a base"; the count made it unnecessary.
 
 Reclaimed ids are restored as ordinary `Condemn` and `Execute` records, so stores and index learn them by the code that they

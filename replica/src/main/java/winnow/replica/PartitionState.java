@@ -17,6 +17,11 @@ public interface PartitionState<S> {
    */
   void notice(long tid, Notice notice);
 
+  /** Whether this copy lacks something that the notice builds on, and so must come from a peer. */
+  default boolean fallsShortOf(Notice notice) {
+    return false;
+  }
+
   /**
    * An Execute reclaimed these ids of the partition. {@link Replica#reclaimed} already shows it.
    */

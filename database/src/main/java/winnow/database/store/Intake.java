@@ -4,7 +4,6 @@ import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
-import winnow.runtime.Damaged;
 import winnow.runtime.Unavailable;
 
 /**
@@ -45,13 +44,11 @@ final class Intake {
     return new BulkCalls.Loaded(objects);
   }
 
-  void end(Notice.Base base) {
-    long expected = base.objects()[replica.partition()];
-    long held = loaded();
-    if (held != expected) {
-      throw new Damaged(
-          "this copy lacks imported objects: it holds %d of %d".formatted(held, expected));
-    }
+  boolean holdsAll(Notice.Base base) {
+    return loaded() == base.objects()[replica.partition()];
+  }
+
+  void end() {
     contents.totals().loading = 0;
   }
 

@@ -60,9 +60,14 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public void notice(long tid, Notice notice) {
     if (notice instanceof Notice.Loading) {
       intake.begin(tid);
-    } else if (notice instanceof Notice.Base base) {
-      intake.end(base);
+    } else if (notice instanceof Notice.Base) {
+      intake.end();
     }
+  }
+
+  @Override
+  public boolean fallsShortOf(Notice notice) {
+    return notice instanceof Notice.Base base && !intake.holdsAll(base);
   }
 
   @Override

@@ -105,7 +105,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   @Override
   public void notice(long tid, Notice notice) {
-    if (outdated || outdates.test(notice)) {
+    if (outdated || outdates.test(notice) || state().fallsShortOf(notice)) {
       skipTo(tid - 1);
       outdated = true;
       return;

@@ -83,6 +83,22 @@ class TransferStoriesTest {
   }
 
   @Test
+  void aCopyThatAnImportLeftShortIsReplacedWithNoWordOfDamage() {
+    Node slow = story.fleet.node("store-1");
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    slow.machine().crash();
+    send(loading, items.subList(20, 40));
+    slow.start();
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), false));
+
+    story.settle();
+
+    assertThat(slow.counter("replicas_copied")).isPositive();
+    assertThat(slow.counter("replicas_damaged")).isZero();
+  }
+
+  @Test
   void anImportWithObjectsMissingIsNotFinishedAndTakesNoCommits() {
     Loading loading = begin();
     send(loading, items.subList(0, 39));
