@@ -181,6 +181,7 @@ pending when their fault struck; in the others it hit only the purge and the reb
 
 These runs found no fault in the system. They showed two limits, now in the manual: a drained node that restarts is filled again, and the
 five minutes before a dead node is replaced are counted by the leader, so an election starts them afresh (seen in the code, not in a run).
+Every member now notes from the log when a node went down, and a new leader counts from there. The note is not saved, since that would change the ledger's format.
 
 ## Tests that were changed after they failed
 

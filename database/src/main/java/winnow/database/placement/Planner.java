@@ -169,11 +169,11 @@ public final class Planner {
   private boolean hasLeft(Node node) {
     Heartbeat last = roster.last(node.member().name());
     boolean drained = node.draining() && last != null && last.replicas().isEmpty();
-    return !node.up() && (drained || roster.silentMs(node.member().name()) >= DEAD_MS);
+    return !node.up() && (drained || roster.absentMs(node.member().name()) >= DEAD_MS);
   }
 
   private boolean unwanted(Node node) {
-    return node.draining() || roster.silentMs(node.member().name()) >= DEAD_MS;
+    return node.draining() || roster.absentMs(node.member().name()) >= DEAD_MS;
   }
 
   private static List<int[]> positions(

@@ -32,6 +32,7 @@ public final class Roster {
   private final Loop loop;
   private final long startMs;
   private final Map<String, Heard> nodes = new LinkedHashMap<>();
+  private Map<String, Long> downBeforeMs = Map.of();
 
   public Roster(Loop loop) {
     this.loop = loop;
@@ -61,6 +62,16 @@ public final class Roster {
   public long silentMs(String name) {
     Heard heard = nodes.get(name);
     return loop.millis() - (heard == null ? startMs : heard.atMs());
+  }
+
+  /** Takes over how long nodes had been down when the term began. */
+  public void inherit(Map<String, Long> downForMs) {
+    downBeforeMs = downForMs;
+  }
+
+  /** Like {@link #silentMs}, but it counts earlier terms too. */
+  public long absentMs(String name) {
+    return silentMs(name) + (nodes.containsKey(name) ? 0 : downBeforeMs.getOrDefault(name, 0L));
   }
 
   public boolean isUp(String name) {

@@ -22,6 +22,26 @@ class HealthStoriesTest {
   }
 
   @Test
+  void aDeadStoreIsReplacedAfterFiveMinutesHoweverOftenTheLeaderChanges() {
+    Node dead = story.fleet.node("store-1");
+    story.fleet.add(Role.STORE);
+    story.world.runFor(30_000);
+    dead.retire();
+
+    for (int minute = 0; minute < 4; minute++) {
+      story.world.runFor(60_000);
+      story.fleet.quorum().depose(0);
+    }
+    story.world.runFor(50_000);
+    assertThat(story.status().healthy()).isFalse();
+    assertThat(story.status().nodes()).anyMatch(node -> node.member().name().equals(dead.name()));
+
+    story.world.runFor(60_000);
+    assertThat(story.status().nodes()).noneMatch(node -> node.member().name().equals(dead.name()));
+    assertThat(story.status().healthy()).isTrue();
+  }
+
+  @Test
   void aLedgerMemberThatIsUpButBehindIsNotHealthy() {
     story.world.runFor(3_000);
     assertThat(story.status().healthy()).isTrue();

@@ -62,7 +62,7 @@ final class LostIndexWatch {
                 name ->
                     roster.isUp(name)
                         ? !roster.serves(name, partition) && !isBeingBuilt(name, partition)
-                        : roster.silentMs(name) >= Planner.DEAD_MS);
+                        : roster.absentMs(name) >= Planner.DEAD_MS);
   }
 
   /** Such a copy pins the log at the marker, which it has not reached. */

@@ -25,6 +25,7 @@ final class Steward {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
+    roster.inherit(state.downForMs());
     planner = new Planner(roster, founding);
   }
 

@@ -1,8 +1,10 @@
 package winnow.database.ledger.state;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import winnow.model.Ids;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -77,6 +79,10 @@ public final class LedgerState {
   private final RecentRequests requests;
   private final GraceClock clock;
   private final Map<String, Hold> holds = new TreeMap<>();
+
+  /** The log's clock when each node went down. It is not saved: a restart counts from the save. */
+  private Map<String, Long> downSinceMs = Map.of();
+
   private long position;
   private long lastCommit;
   private long nextId;
@@ -105,6 +111,7 @@ public final class LedgerState {
     lastImport = saved.lastImport();
     rebuild = saved.rebuild();
     topology = saved.topology();
+    noteWhoIsDown();
     cut = saved.cut();
     analysed = saved.analysed();
     lastAudit = saved.lastAudit();
@@ -192,7 +199,10 @@ public final class LedgerState {
         epochAbove = epoch.aboveTid();
         nextId = epoch.nextId();
       }
-      case LedgerRecord.Placement placement -> topology = placement.topology();
+      case LedgerRecord.Placement placement -> {
+        topology = placement.topology();
+        noteWhoIsDown();
+      }
       case Cut next -> cut = next;
       case Hold hold -> holds.put(hold.name(), hold);
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
@@ -209,6 +219,21 @@ public final class LedgerState {
           rebuild = built.marker() == rebuild.marker() ? Rebuild.NONE : rebuild;
       case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
     }
+  }
+
+  private void noteWhoIsDown() {
+    downSinceMs =
+        topology.nodes().stream()
+            .filter(node -> !node.up())
+            .map(node -> node.member().name())
+            .collect(
+                Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
+  }
+
+  /** For each node that is down, the least time that it has been so. */
+  public Map<String, Long> downForMs() {
+    long now = clockMs();
+    return Map.copyOf(Maps.transformValues(downSinceMs, since -> now - since));
   }
 
   public LedgerCalls.Newest newest() {
