@@ -68,10 +68,10 @@ final class Channel {
     this.splitter = splitter;
     this.oldStretches =
         new OldStretches(
+            host,
             loop,
             history,
             audience != Role.COLLECTOR,
-            heap,
             batch -> new SplitBatch(batch, splitter));
     this.pulls = host.counters().get("feed_pulls");
     loop.execute(

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import winnow.model.log.Batch;
 import winnow.runtime.Heap;
+import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -24,7 +25,6 @@ final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final long KEEP_MS = 5_000;
-  private static final int SPLITTING_THREADS = 4;
 
   private final Loop loop;
   private final History history;
@@ -32,15 +32,17 @@ final class OldStretches {
   private final Function<Batch, SplitBatch> splitter;
   private final Map<Long, Promise<Optional<List<SplitBatch>>>> stretches = new LinkedHashMap<>();
   private final Heap heap;
+  private final int splittingThreads;
   private Promise<Boolean> lastTurn = Promise.of(true);
   private boolean heavy;
 
   OldStretches(
-      Loop loop, History history, boolean bodies, Heap heap, Function<Batch, SplitBatch> splitter) {
+      Host host, Loop loop, History history, boolean bodies, Function<Batch, SplitBatch> splitter) {
     this.loop = loop;
     this.history = history;
     this.bodies = bodies;
-    this.heap = heap;
+    this.heap = host.heap();
+    this.splittingThreads = 2 * host.lanes();
     this.splitter = splitter;
   }
 
@@ -138,7 +140,7 @@ final class OldStretches {
   /** In a fiber. Splitting takes three times as long as reading, and every puller waits for it. */
   private List<SplitBatch> splitAll(List<Batch> batches) {
     List<Promise<List<SplitBatch>>> parts = new ArrayList<>();
-    int each = Math.ceilDiv(batches.size(), SPLITTING_THREADS);
+    int each = Math.ceilDiv(batches.size(), splittingThreads);
     for (int from = 0; from < batches.size(); from += each) {
       List<Batch> part = batches.subList(from, Math.min(from + each, batches.size()));
       parts.add(loop.offload(() -> part.stream().map(this::split).toList()));
