@@ -38,7 +38,7 @@ public final class Purger {
 
   private static final int REMOVALS_A_SLICE = 4_096;
 
-  /** Removal frees little, so at first it leaves most of each slice to commits. */
+  /** Removal frees little, so at first a large sweep's leaves most of each slice to commits. */
   private static final int UNHURRIED_REMOVALS_A_SLICE = 512;
 
   private static final long UNHURRIED_MS = 120_000;
@@ -122,7 +122,8 @@ public final class Purger {
     private void payForRemoval() {
       int rows = batches.stream().mapToInt(DeadRows.Batch::size).sum();
       boolean late = replica.time().clockMs() - view.dueMs() > UNHURRIED_MS;
-      int each = late ? REMOVALS_A_SLICE : UNHURRIED_REMOVALS_A_SLICE;
+      boolean small = batches.getFirst().size() < batchSize;
+      int each = late || small ? REMOVALS_A_SLICE : UNHURRIED_REMOVALS_A_SLICE;
       for (int slice = 0; slice < rows * COPIES / each; slice++) {
         replica.pace(replica.time().clockMs() - view.dueMs());
       }
@@ -157,7 +158,7 @@ public final class Purger {
         if (to > from || finished.length > 0) {
           var record =
               new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished);
-          tid = Records.submit(replica, record);
+          tid = replica.cluster().submit(record);
         }
         from = to;
       } while (from < released.size());

@@ -1,9 +1,8 @@
 package winnow.collector.reading;
 
-import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;
 
-/** Puts the collector's own records in the log. */
+/** How often the collector's own records go to the log. */
 public final class Records {
   private static final long LEAST_GATHER_MS = 200;
   private static final long MOST_GATHER_MS = 1_200;
@@ -16,10 +15,5 @@ public final class Records {
    */
   public static long gatherMs(Replica replica) {
     return Math.clamp(replica.partitions() * 5L / 2, LEAST_GATHER_MS, MOST_GATHER_MS);
-  }
-
-  /** In a fiber: returns the record's TID. */
-  public static long submit(Replica replica, CollectorRecord record) {
-    return replica.cluster().submit(record);
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.collector.reading.Records;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
@@ -91,7 +90,7 @@ final class Sweep {
   private void suspect(IdSet suspects) {
     while (!suspects.isEmpty()) {
       var record = new CollectorRecord.Suspect(suspects.take(SUSPECTS_A_RECORD));
-      Records.submit(scout.replica(), record);
+      scout.replica().cluster().submit(record);
     }
   }
 

@@ -124,7 +124,7 @@ public final class Sweeper {
     long position = backlog.settledThrough();
     if (queue.hasDueThrough(position)) {
       var cursor = new CollectorRecord.Cursor(replica.partition(), position);
-      replica.awaitPosition(Records.submit(replica, cursor));
+      replica.awaitPosition(replica.cluster().submit(cursor));
     }
   }
 }
