@@ -69,7 +69,8 @@ class RandomHistoryTest {
     }
 
     private Limits tinyLimits() {
-      return new Limits(upTo(4), upTo(4), upTo(8), upTo(8), upTo(16), upTo(4), upTo(8), upTo(4));
+      return new Limits(
+          upTo(4), upTo(4), upTo(8), upTo(8), upTo(16), upTo(4), upTo(8), upTo(4), 1_000);
     }
 
     /** A tree with some parent pointers, cross links and missing edges. */

@@ -17,7 +17,7 @@ class ShapeCostTest {
 
   /** The standard limits, scaled down as the shapes are. */
   private final Scene scene =
-      new Scene(1, new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048));
+      new Scene(1, new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048, 100_000));
 
   @Test
   void aTreeGoesInOneSweepAndReleasesNothing() {

@@ -70,6 +70,7 @@ record Recipe(
         1 + dice.below(8),
         1 + dice.below(4),
         1 + dice.below(4),
-        1 + dice.below(4));
+        1 + dice.below(4),
+        1_000);
   }
 }

@@ -58,7 +58,7 @@ public final class Index {
     this.beforeUse = beforeUse;
     Rows stored = replica.rows();
     census = new Census(stored);
-    rows = new RowTable(stored);
+    rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     queue = new CandidateQueue(replica);

@@ -34,7 +34,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   public IndexBuilder(Rows stored, long marker, Limits limits) {
     this.marker = marker;
     census = new Census(stored);
-    rows = new RowTable(stored);
+    rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
   }

@@ -12,6 +12,7 @@ package winnow.collector.index;
  * @param followRows rows that a partition visits for one request
  * @param condemnIds ids in one Condemn or Spare record
  * @param purgeIds dead rows that are released and removed together
+ * @param cacheBytes memory for the pages of rows that were used last
  */
 public record Limits(
     int inlineLinks,
@@ -21,8 +22,9 @@ public record Limits(
     int quickRows,
     int followRows,
     int condemnIds,
-    int purgeIds) {
+    int purgeIds,
+    int cacheBytes) {
 
   public static final Limits STANDARD =
-      new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384);
+      new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20);
 }

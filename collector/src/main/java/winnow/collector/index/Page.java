@@ -1,13 +1,14 @@
 package winnow.collector.index;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
- * The rows of consecutive ids, open for reading and changing. Each costs the same however many of
- * the others are used, so work on a whole page copies it once.
+ * The rows of consecutive ids, open for reading and changing. A changed row stays decoded until the
+ * page is {@link #save saved}, so a row that every commit touches is encoded once for each save.
  *
  * <p>It is stored as a base TID, then for each id its row's length and bytes. An absent row has
  * length 0.
@@ -19,31 +20,28 @@ final class Page {
   /** Stands for a page that is not stored. */
   static final byte[] EMPTY = new byte[Long.BYTES + SLOTS];
 
+  private static final int OWN_BYTES = 256;
+  private static final int ROW_BYTES = 160;
   private static final byte[] ABSENT = {0};
 
   private final long number;
-  private final byte[] stored;
+  private byte[] stored;
 
-  /** Where each slot starts in {@code stored}, and where the last one ends. */
+  /** Where the first {@code found} slots start in {@code stored}. */
   private final int[] starts = new int[SLOTS + 1];
 
-  /** The slots that have been set, each with its length in front; null for the others. */
-  private final byte[][] replaced = new byte[SLOTS][];
+  private int found = 1;
 
-  private long baseTid;
-  private boolean changed;
+  /** A bit for each slot whose row is in {@code changedRows}, or is removed if that has null. */
+  private int changed;
+
+  private @Nullable Row @Nullable [] changedRows;
+  private int changedBytes;
 
   Page(long number, byte[] stored) {
     this.number = number;
     this.stored = stored;
-    baseTid = ByteBuffer.wrap(stored).getLong();
-    Decoder in = new Decoder(stored);
-    in.skip(Long.BYTES);
     starts[0] = Long.BYTES;
-    for (int slot = 1; slot <= SLOTS; slot++) {
-      in.skip(in.count());
-      starts[slot] = stored.length - in.remaining();
-    }
   }
 
   static long numberOf(long id) {
@@ -59,51 +57,110 @@ final class Page {
   }
 
   boolean isChanged() {
-    return changed;
+    return changed != 0;
+  }
+
+  /** About how much memory it takes. */
+  int weight() {
+    return OWN_BYTES + stored.length + changedBytes;
   }
 
   @Nullable Row row(long id) {
-    byte[] slot = replaced[slotOf(id)];
-    Decoder in = new Decoder(slot == null ? stored : slot);
-    in.skip(slot == null ? starts[slotOf(id)] : 0);
-    return in.count() == 0 ? null : Row.decode(id, in, baseTid);
-  }
-
-  void put(Row row) {
-    if (!changed && isEmpty(stored)) {
-      baseTid = row.used();
+    int slot = slotOf(id);
+    if (isChanged(slot)) {
+      return changedRow(slot);
     }
-    byte[] bytes = row.encode(baseTid);
-    replace(row.id(), new Encoder(bytes.length + Long.BYTES + 2).bytes(bytes).toArray());
+    Decoder in = new Decoder(stored);
+    in.skip(start(slot));
+    return in.count() == 0 ? null : Row.decode(id, in, storedBaseTid());
   }
 
-  void remove(long id) {
-    replace(id, ABSENT);
+  /** Null removes the row. */
+  void set(long id, @Nullable Row row) {
+    if (changedRows == null) {
+      changedRows = new Row[SLOTS];
+      changedBytes = ROW_BYTES;
+    }
+    int slot = slotOf(id);
+    changedBytes += weight(row) - weight(changedRows[slot]);
+    changedRows[slot] = row;
+    changed |= 1 << slot;
   }
 
-  byte[] encode() {
+  /** Merges the changes in, and returns the page as it is to be stored. */
+  byte[] save() {
+    long baseTid = isEmpty(stored) ? firstUse() : storedBaseTid();
+    byte[][] slots = new byte[SLOTS][];
     int length = stored.length;
     for (int slot = 0; slot < SLOTS; slot++) {
-      length += replaced[slot] == null ? 0 : replaced[slot].length - storedLength(slot);
+      if (isChanged(slot)) {
+        slots[slot] = encode(changedRow(slot), baseTid);
+        length += slots[slot].length - (start(slot + 1) - start(slot));
+      }
     }
     ByteBuffer out = ByteBuffer.allocate(length).putLong(baseTid);
     int copied = Long.BYTES;
     for (int slot = 0; slot < SLOTS; slot++) {
-      if (replaced[slot] != null) {
-        out.put(stored, copied, starts[slot] - copied).put(replaced[slot]);
-        copied = starts[slot + 1];
+      if (isChanged(slot)) {
+        out.put(stored, copied, start(slot) - copied).put(slots[slot]);
+        copied = start(slot + 1);
       }
     }
-    return out.put(stored, copied, stored.length - copied).array();
+    stored = out.put(stored, copied, stored.length - copied).array();
+    found = 1;
+    changed = 0;
+    changedRows = null;
+    changedBytes = 0;
+    return stored;
   }
 
-  private void replace(long id, byte[] slot) {
-    replaced[slotOf(id)] = slot;
-    changed = true;
+  private int start(int slot) {
+    if (slot >= found) {
+      Decoder in = new Decoder(stored);
+      in.skip(starts[found - 1]);
+      while (found <= slot) {
+        in.skip(in.count());
+        starts[found++] = stored.length - in.remaining();
+      }
+    }
+    return starts[slot];
   }
 
-  private int storedLength(int slot) {
-    return starts[slot + 1] - starts[slot];
+  private long storedBaseTid() {
+    return ByteBuffer.wrap(stored).getLong();
+  }
+
+  private long firstUse() {
+    for (int slot = 0; slot < SLOTS; slot++) {
+      Row row = changedRow(slot);
+      if (row != null) {
+        return row.used();
+      }
+    }
+    return 0;
+  }
+
+  private boolean isChanged(int slot) {
+    return (changed & 1 << slot) != 0;
+  }
+
+  private @Nullable Row changedRow(int slot) {
+    return Objects.requireNonNull(changedRows)[slot];
+  }
+
+  private static byte[] encode(@Nullable Row row, long baseTid) {
+    if (row == null) {
+      return ABSENT;
+    }
+    byte[] bytes = row.encode(baseTid);
+    return new Encoder(bytes.length + Long.BYTES + 2).bytes(bytes).toArray();
+  }
+
+  private static int weight(@Nullable Row row) {
+    return row == null
+        ? 0
+        : ROW_BYTES
+            + Long.BYTES * (row.referents().inline().length + row.referrers().inline().length);
   }
 
   private static int slotOf(long id) {

@@ -8,7 +8,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /**
- * The rows of one partition, stored as {@link Page pages}. The page that was last used stays open.
+ * The rows of one partition, stored as {@link Page pages}.
  *
  * <p>Objects made together tend to die together, so a sweep or a purge pays for one lookup or one
  * deletion for each page. A stored value for each object writes less for a lone update, but costs a
@@ -20,8 +20,8 @@ final class RowTable {
   private final PageStore pages;
   private Page open = NO_PAGE;
 
-  RowTable(Rows stored) {
-    pages = new PageStore(stored);
+  RowTable(Rows stored, Limits limits) {
+    pages = new PageStore(stored, limits.cacheBytes());
   }
 
   /** Up to {@code limit} flushed rows, ascending from {@code from}. */
@@ -50,25 +50,21 @@ final class RowTable {
   }
 
   void put(Row row) {
-    pageOf(row.id()).put(row);
+    pages.set(pageOf(row.id()), row.id(), row);
   }
 
   void remove(long id) {
-    pageOf(id).remove(id);
+    pages.set(pageOf(id), id, null);
   }
 
   void flush() {
-    if (open.isChanged()) {
-      pages.put(open.number(), open.encode());
-    }
-    open = NO_PAGE;
+    pages.flush();
   }
 
   private Page pageOf(long id) {
     long number = Page.numberOf(id);
     if (number != open.number()) {
-      flush();
-      open = new Page(number, pages.get(number));
+      open = pages.get(number);
     }
     return open;
   }

@@ -76,7 +76,7 @@ class HoldStoriesTest {
                 2,
                 Story.PARTITIONS,
                 Story.GRACE_MS,
-                new Limits(64, 256, 4, 64, 64, 64, 32, 32)));
+                new Limits(64, 256, 4, 64, 64, 64, 32, 32, 100_000)));
     long document = small.child(ROOT);
     small.order(new Order.Hold("long", 3_600_000));
     for (int i = 0; i < 100; i++) {
