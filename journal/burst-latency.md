@@ -54,6 +54,24 @@ at low priority, ran in the best row. The disk is worth 2 to 5 ms.
 Neither cure meets the target by itself, and each is paid for in time to space, which matters more. The index's purge returns little
 space, so that one was slowed (`0b06ced`).
 
+## Would the scheduler cure it?
+
+The next idea was to run the purge on threads of idle priority. Before building that, we asked what any use of priorities could gain. During one
+50M burst with parent pointers (`4cb1b8e` with the index's new page cache), a script switched the running processes between four settings, in
+random order, 1.5 s each. Light work ran on six of the cores.
+
+| commit p50, p90, p99 in ms | paused, about 9 s each | reclaiming, 5 to 8 s | purging, 20 s |
+| --- | --- | --- | --- |
+| as it is | 8.2, 10.4, 14.1 | 10.3, 15.2, 22.0 | 10.8, 18.2, 31.1 |
+| collectors at `SCHED_IDLE`, their sessions at nice 19 | 8.8, 12.2, 18.5 | 10.8, 15.7, 23.3 | 10.9, 16.7, 26.7 |
+| collectors on eight cores of their own | 8.7, 11.5, 20.6 | 9.8, 14.4, 29.5 | 10.8, 18.4, 30.9 |
+| ledger, gateways, stores and the generator at `SCHED_RR` | 8.1, 10.0, 13.7 | 8.2, 10.6, 14.5 | 9.2, 12.4, 20.5 |
+
+**The idea was wrong.** Collectors at the lowest priority gave nothing while reclaiming, and little while purging. Real-time priority for all that a commit
+crosses did cure reclaiming, so there the cost is the wait for a core. Why the first does not have the effect of the second was not found; under
+`SCHED_RR` the kernel also moves a waiting thread to an idle core at once. It was not adopted: it needs privileges, and a busy store could then starve its
+collector and the machine. Even so purging stayed at 1.5 times, presumably because the stores purge on the lanes that answer reads, and share one disk.
+
 **Where the limit is.** Three copies of 50M headers cost about a microsecond each to remove, and on one machine that CPU is the
-ledger's and the gateways' too. Where they have machines of their own, a 10M burst on 28 one-core nodes left p99 at 1.0 to 1.1 times.
-The next thing to try is a dense purge on a thread of idle priority, as compactions have.
+ledger's and the gateways' too. No priority that we tried brings purging under 1.5 times. Where those roles have machines of their own, a 10M burst on 28 one-core
+nodes left p99 at 1.0 to 1.1 times.
