@@ -20,7 +20,7 @@ import winnow.testkit.measure.Report;
  * so that the sweeps which a load causes count against it and not against the next.
  */
 final class Alternation {
-  private static final Duration TURN = Duration.ofSeconds(5);
+  private static final Duration TURN = Duration.ofSeconds(2);
 
   /** All the turns of one load. */
   private record Turns(Pace pace, List<Load> loads) {

@@ -19,7 +19,7 @@ public final class Scenario {
           new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
           new Scenario("burst", Bursts::burst, 1_000_000, 20, 30),
           new Scenario("hold", Bursts::hold, 10_000_000, 60, 30),
-          new Scenario("hub", Contention::hub, 3_000_000, 60, 3),
+          new Scenario("hub", Contention::hub, 3_000_000, 80, 1),
           new Scenario("race", Contention::race, 0, 300, 30),
           new Scenario("rescue", Contention::rescue, 50_000_000, 0, 30),
           new Scenario("failover", Failures::failover, 0, 20, 30),
