@@ -123,13 +123,16 @@ public final class Roster {
     return reports;
   }
 
-  /** The least, over partitions, of the best copy's figure. A partition with no report gives 0. */
-  public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure) {
+  /**
+   * The least, over partitions, of the best copy's figure. One with no report gives {@code
+   * unknown}.
+   */
+  public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure, long unknown) {
     return IntStream.range(0, topology.partitions())
         .mapToLong(
             partition ->
-                serving(topology, role, partition).stream().mapToLong(figure).max().orElse(0))
+                serving(topology, role, partition).stream().mapToLong(figure).max().orElse(unknown))
         .min()
-        .orElse(0);
+        .orElse(unknown);
   }
 }

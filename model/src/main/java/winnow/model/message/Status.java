@@ -12,6 +12,7 @@ import winnow.model.Member;
  * @param purgeLagMs how long the oldest reclaimed object has waited for a store to free its space
  * @param healthy every ledger member and every copy of every partition is up and caught up
  * @param pauseReason empty unless reclaiming is paused
+ * @param windowsRestarted the index is being built, or was built less than a window ago
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life
  * @param auditFindings empty unless the last audit found a fault
@@ -27,6 +28,7 @@ public record Status(
     long bytesReclaimed,
     boolean healthy,
     String pauseReason,
+    boolean windowsRestarted,
     List<String> blockers,
     long commits,
     int partitions,

@@ -67,6 +67,8 @@ final class StatusReplies {
       verdict = "is suspended: reclaiming is paused";
     } else if (!status.holds().isEmpty()) {
       verdict = "is suspended: a hold keeps all that was detached since it began";
+    } else if (status.windowsRestarted()) {
+      verdict = "is suspended: a new index starts every orphan's window again";
     } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
       verdict = "is suspended for a sweep that awaits approval";
     } else {

@@ -58,6 +58,15 @@ class MonitoringTest {
     assertThat(verdict(0, true, "", List.of(), sweep)).startsWith("false").contains("approval");
   }
 
+  @Test
+  void aNewIndexSuspendsThePromise() {
+    StatusReply status =
+        StatusReplies.of(ScriptedDatabase.status(0, true, "", true, List.of(), List.of()));
+
+    assertThat(status.getPromiseKept()).isFalse();
+    assertThat(status.getSummary()).contains("suspended", "new index");
+  }
+
   private static String verdict(
       long lagMs,
       boolean healthy,

@@ -49,6 +49,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       String pause,
       List<Status.Hold> holds,
       List<Status.Sweep> sweeps) {
+    return status(lagMs, healthy, pause, false, holds, sweeps);
+  }
+
+  static Status status(
+      long lagMs,
+      boolean healthy,
+      String pause,
+      boolean windowsRestarted,
+      List<Status.Hold> holds,
+      List<Status.Sweep> sweeps) {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
     var counters = List.of(new Heartbeat.Counter("rows", 9));
     var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters));
@@ -63,6 +73,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         0,
         healthy,
         pause,
+        windowsRestarted,
         List.of(),
         3,
         4,

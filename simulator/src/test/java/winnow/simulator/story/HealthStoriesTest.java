@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.cluster.Node;
 
@@ -39,6 +41,42 @@ class HealthStoriesTest {
     story.world.runFor(60_000);
     assertThat(story.status().nodes()).noneMatch(node -> node.member().name().equals(dead.name()));
     assertThat(story.status().healthy()).isTrue();
+  }
+
+  @Test
+  void theStatusSaysThatOrphansWaitUntilAWindowAfterARebuild() {
+    story.order(new Order.SetGrace(600_000));
+    long orphan = story.child(Story.ROOT);
+    story.unlink(Story.ROOT, orphan);
+    story.world.runFor(500_000);
+    assertThat(story.status().windowsRestarted()).isFalse();
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.world.runFor(300_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(250_000);
+
+    assertThat(story.present(orphan)).containsExactly(orphan);
+    assertThat(story.status().healthy()).isTrue();
+    assertThat(story.status().windowsRestarted()).isTrue();
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
+
+    story.world.runFor(70_000);
+    assertThat(story.present(orphan)).isEmpty();
+    assertThat(story.status().windowsRestarted()).isFalse();
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void thePurgeLagCountsFromWhenTheStoresFellSilentAndNotFromTheDatabasesBirth() {
+    story.world.runFor(700_000);
+    story.fleet.nodes(Role.STORE).forEach(Node::retire);
+    story.world.runFor(30_000);
+    assertThat(story.status().purgeLagMs()).isBetween(29_000L, 35_000L);
+
+    story.fleet.quorum().depose(0);
+    story.world.runFor(30_000);
+    assertThat(story.status().purgeLagMs()).isBetween(25_000L, 65_000L);
   }
 
   @Test

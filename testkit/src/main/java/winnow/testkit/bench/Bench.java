@@ -113,7 +113,7 @@ final class Bench {
     Time.await(
         Time.PROMISE,
         () -> "the bootstrap has not ended: " + cluster.client().status().getBlockersList(),
-        () -> cluster.client().status().getBlockersCount() == 0);
+        () -> cluster.client().status().getHealthy());
     report.add("bootstrap", Time.since(start));
   }
 

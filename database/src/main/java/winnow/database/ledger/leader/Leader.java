@@ -206,6 +206,6 @@ public final class Leader {
 
   private Status status() {
     steward.recordAnalysis();
-    return new StatusReport(state, roster, peers, sweeps.describe()).build();
+    return new StatusReport(state, roster, peers, sweeps.describe()).build(steward.notePurging());
   }
 }

@@ -68,7 +68,7 @@ final class LostIndexWatch {
   /** Such a copy pins the log at the marker, which it has not reached. */
   private boolean isBeingBuilt(String name, int partition) {
     Progress progress = roster.progress(name, partition);
-    long marker = state.rebuild().marker();
+    long marker = state.rebuild().attempt();
     return progress != null && progress.durable() == marker && progress.position() < marker;
   }
 }

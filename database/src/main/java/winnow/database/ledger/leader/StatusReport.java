@@ -42,7 +42,8 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  Status build() {
+  /** The stores have freed all that was reclaimed before {@code purgedMs}. */
+  Status build(long purgedMs) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
@@ -51,10 +52,7 @@ final class StatusReport {
     long tid = state.newest().lastCommit();
     LedgerRecord.Analysed analysed = state.analysed();
     LedgerState.Totals totals = state.totals();
-    long purgeLag =
-        lag(
-            roster.slowest(topology, Role.STORE, Progress::clockMs),
-            roster.slowest(topology, Role.STORE, Progress::settledMs));
+    long purgeLag = lag(roster.slowest(topology, Role.STORE, Progress::clockMs, 0), purgedMs);
     List<Status.Hold> holds =
         state.holds().stream()
             .map(hold -> new Status.Hold(hold.name(), hold.floor(), hold.untilMs() - now))
@@ -70,6 +68,7 @@ final class StatusReport {
         totals.bytesReclaimed(),
         healthy,
         state.pauseReason(),
+        state.windowsRestarted(),
         blockers,
         totals.commits(),
         topology.partitions(),
@@ -136,6 +135,9 @@ final class StatusReport {
   private void findWhatHoldsBackReclaiming() {
     if (!state.pauseReason().isEmpty()) {
       blockers.add("reclaiming is paused: " + state.pauseReason());
+    }
+    if (state.windowsRestarted() && !state.rebuild().wanted()) {
+      blockers.add("the index was built anew, which started every orphan's window again");
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
     note(

@@ -32,12 +32,19 @@ public final class LedgerState {
   /** The import that began at {@code tid}, which is 0 if none ever did. */
   public record Import(long load, long tid, boolean open) {}
 
-  /** Why the index must be built from the stores, or nothing; and the marker of the attempt. */
+  /**
+   * Why the index must be built from the stores, or nothing; and the marker of the last attempt.
+   */
   public record Rebuild(String reason, long marker) {
     static final Rebuild NONE = new Rebuild("", 0);
 
     public boolean wanted() {
       return !reason.isEmpty();
+    }
+
+    /** The marker of the attempt that is under way, or 0. */
+    public long attempt() {
+      return wanted() ? marker : 0;
     }
   }
 
@@ -216,7 +223,7 @@ public final class LedgerState {
                   Math.max(analysed.settledMs(), next.settledMs()));
       case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
       case LedgerRecord.Rebuilt built ->
-          rebuild = built.marker() == rebuild.marker() ? Rebuild.NONE : rebuild;
+          rebuild = built.marker() == rebuild.marker() ? new Rebuild("", built.marker()) : rebuild;
       case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
     }
   }
@@ -228,6 +235,11 @@ public final class LedgerState {
             .map(node -> node.member().name())
             .collect(
                 Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
+  }
+
+  /** Whether orphans wait because a new index counts every object as used when it was built. */
+  public boolean windowsRestarted() {
+    return rebuild.wanted() || clock.time().floor() < rebuild.marker();
   }
 
   /** For each node that is down, the least time that it has been so. */
@@ -245,7 +257,7 @@ public final class LedgerState {
         analysed.position(),
         clockMs() - lastAudit.clockMs(),
         rebuild.wanted(),
-        rebuild.marker());
+        rebuild.attempt());
   }
 
   public long position() {
