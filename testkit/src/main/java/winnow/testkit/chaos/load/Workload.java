@@ -29,7 +29,7 @@ public final class Workload {
 
   private static final Duration BETWEEN_ARCHIVES = Duration.ofSeconds(40);
   private static final Duration BETWEEN_LARGEST = Duration.ofSeconds(40);
-  private static final Duration BETWEEN_EXPORTS = Duration.ofSeconds(90);
+  private static final Duration BETWEEN_EXPORTS = Duration.ofSeconds(30);
   private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(90);
 
   /**
