@@ -21,12 +21,14 @@ final class Lateness {
   private final BitSet working = new BitSet();
   private final BitSet promised = new BitSet();
   private final BitSet silent = new BitSet();
+  private final List<Entry.Call> statuses;
   private final History history;
   private final Verdict verdict;
   private long longest;
 
   /** {@code committing} has the seconds in which a commit was acknowledged. */
   Lateness(BitSet committing, List<Entry.Call> statuses, History history, Verdict verdict) {
+    this.statuses = statuses;
     this.history = history;
     this.verdict = verdict;
     working.or(committing);
@@ -64,8 +66,34 @@ final class Lateness {
   }
 
   void finish() {
+    requireCounts();
     verdict.figure(
         "latest sight of an orphan: %s after its window".formatted(Verdict.time(longest)));
+  }
+
+  /** Judges orphans that no client looked at: the count must include all that are overdue. */
+  private void requireCounts() {
+    long[] orphanedAt =
+        history.lives().stream()
+            .filter(life -> life.protectedAt != Life.NEVER)
+            .mapToLong(life -> second(history.timeline.latestAfter(life.protectedAt - 1)))
+            .sorted()
+            .toArray();
+    int[] seconds = working.stream().toArray();
+    int allowed = (int) Time.PROMISE.toSeconds() + second(history.window) + 1;
+    for (Entry.Call call : statuses) {
+      var status = (StatusReply) call.reply();
+      int worked = working.get(0, second(call.sent())).cardinality();
+      if (status.getPromiseKept() && worked >= allowed) {
+        int overdue = Timeline.countThrough(orphanedAt, seconds[worked - allowed] - 1);
+        verdict.test(
+            Promise.TIMELY,
+            status.getObjectsReclaimed() >= overdue,
+            () ->
+                "at %s %d objects were 10 minutes past their window, and %d reclaimed; the status said: %s"
+                    .formatted(Verdict.time(call.received()), overdue, status.getObjectsReclaimed(), status.getSummary()));
+      }
+    }
   }
 
   static int second(long micros) {

@@ -40,7 +40,10 @@ final class LastLook {
   }
 
   void take() {
-    Time.sleep(shared.window());
+    for (long end = System.nanoTime() + shared.window().toNanos(); System.nanoTime() - end < 0; ) {
+      wire.status();
+      Time.sleep(Duration.ofMillis(500));
+    }
     long start = System.nanoTime();
     await(start, this::noOrphanIsLeft);
     recorder.note(Entry.Kind.LAST_LOOK, "", "");
