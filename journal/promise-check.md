@@ -27,11 +27,16 @@ The five promises, the interface and the manual come to these. Each is a line of
 | 4 | `objectsReclaimed` and `bytesReclaimed` are exact | never ahead of what is due, and equal in the end |
 | 4 | They never go back, nor does `analysedTid` except for a rebuild | four statuses a second |
 | 4 | Audits find nothing | one every 90 s, and one in the end |
-| 5 | Orphans go in 10 minutes, or the status says so | each sight of an overdue orphan. It may not outlast one more window and 30 s of statuses that show no lag |
+| 5 | Orphans go in 10 minutes, or the status says so | each sight of an overdue orphan. It may not outlast one more window and 30 s of statuses that show no lag. Also each status that claims the promise: its count must include all that are 10 minutes overdue |
 | 5 | Space goes back to the file system | in the end the stores count exactly three copies of the live objects and bytes, and their disks hold at most that, a tenth of the reclaimed bytes, and 2 MiB a copy |
 | manual | A pause, a hold and a longer window keep what they should | each sight of a reclaimed object or an expired snapshot while one was certainly in force; the count stands still in a pause |
 | manual | Setting or lifting one of those is durable | each status |
 | manual | `relink` appends a reference and leaves the body alone | recorded as the commit that it must equal |
+| interface | The JSON mapping, and each error's HTTP status | an eighth of the clerks, and half of the other questions, go through a codec of the tool's own, and are judged like the rest |
+| interface | A commit may have 100,000 writes and 32 MiB, and an object 1,000,000 references | with `--largest`, commits at exactly those limits, in gRPC, JSON and the Java client |
+| manual | `explain` gives the true fate and a real path | each answer, against every state that the call can have met. `DETACHED` is wrong if some path existed at each of them |
+| manual | `preview` counts only what is detached | no listed subtree is larger than the orphans below its top |
+| manual | An export is one snapshot | its objects hash to the graph at its TID; that TID is fresh; its reclaimed ids were due, and nothing in it refers to one |
 | manual | The Java client fails no call while the cluster commits | a quarter of the clerks use it |
 | manual | The cluster heals by itself, and a drain ends | healthy, with the drained nodes empty, within 5 minutes of each repair. Only where chaos makes the faults itself |
 
@@ -39,27 +44,30 @@ Promised, and left to other tests:
 
 | promise | test |
 | --- | --- |
-| The limits, and refusals past them | `LimitsTest`, `BadInputStoriesTest`, `PipeTest` |
-| The JSON mapping, tokens and roles | `JsonApiTest` |
+| Refusals past the limits | `LimitsTest`, `StatedLimitsTest`, `BadInputStoriesTest`, `PipeTest` |
+| JSON's other spellings, tokens and roles | `JsonApiTest` |
 | A node without the secret gets nothing; traffic is encrypted | `MembersOnlyTest` |
 | A request id is recognised for all of 10 minutes (chaos repeats for 4) | `RecentRequestsTest` for the table; the simulator's oracle for the outcome |
 | `up`, `down`, `cluster.json`; a node refuses a foreign folder | `LocalClusterTest`, `NodeProcessTest`, `FormatsTest` |
-| `explain`, `preview`, the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
-| Export is one snapshot; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
+| The commit and due time that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
+| The binary export; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
 | Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
 | The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
 | `healthy` is false while a member is behind | `HealthStoriesTest`, the simulator's oracle |
 | Overload is refused, and a full disk still reclaims | `OverloadStoriesTest`, `SpaceStoriesTest` |
+| `demo` checks its result; the release runs without a checkout; the examples work | `DemoTest`, `ReleaseTest`, `ExamplesTest` |
+| Large commits and reads fit small heaps | `LargeCommitsTest`, `LargeReadsTest`, `SmallHeapTest` |
 | Three copies on different racks | `PlannerTest` |
 | Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
 
 Promised, and not checked under real faults:
 
-- The default window of 10 minutes. Every chaos run had 5 s or less, so old versions and candidates never piled up.
-- `explain`, `preview`, export and the JSON encoding while real processes fail. Chaos speaks gRPC and calls none of the three.
-- Moving a ledger member to another address. Members were replaced at the same address.
 - A disk that tears a page or gives I/O errors. Only the simulator has those. A machine's power loss here drops unsynced writes whole.
-- Faults in a large database. The live graph had under a million objects, so a wiped disk was refilled in seconds.
+- Races at the very end of a 10-minute window. Outages stretched that run's windows by 20 s or more, so the clients came too early.
+- That an export *finishes* while one copy of each partition runs. The checker judges those that did, and lists those that gave up.
+- That a lag is never overstated (finding 10), and that `explain` answers within a second.
+- Moving one of five ledger members. Three were tried.
+- Faults with more than 14 million objects in the database.
 
 ## Decisions
 
@@ -143,7 +151,7 @@ That round of checks found four faults, all fixed:
 9. **A drain was forgotten when its node crashed,** so the node was refilled when it came back (5862754). Seed 205 found it, with five
    members and `--burst`.
 
-## The final runs
+## The third runs
 
 All had a 5 s window, two relays and bursts of 500,000 objects. The rate held includes the outages. Runs on one machine had
 `--cut-links --jump-clocks`, and shared its 32 cores with light work.
@@ -168,7 +176,7 @@ finished 31 s later. These faults followed a timetable, so the checker does not 
 cluster became healthy again. Some faults came before it had.
 
 **The 30-minute runs are not of the last code.** The fixes after 6883484 bound the memory of large commits, and make an index build
-more patient. They came from other tests, and have had the two shorter runs. Chaos sends no commit near the size limit.
+more patient. They came from other tests, and have had the two shorter runs. Chaos then sent no commit near the size limit.
 
 **Seed 205** repeats the run that found the forgotten drain. Only its seed, its five members and its use of `--burst` were known; the
 other flags were lost, so the order of faults may differ. Its first try waited five minutes for a drain. The record's statuses show why:
@@ -182,6 +190,43 @@ pending when their fault struck; in the others it hit only the purge and the reb
 These runs found no fault in the system. They showed two limits, now in the manual: a drained node that restarts is filled again, and the
 five minutes before a dead node is replaced are counted by the leader, so an election starts them afresh (seen in the code, not in a run).
 Every member now notes from the log when a node went down, and a new leader counts from there. The note is not saved, since that would change the ledger's format.
+
+## The fourth runs: the default window, a large graph, and the calls that were left out
+
+A model that had written none of the system extended the tool and made these runs. Each had 15 virtual machines: ledger members of 2 cores, storage
+machines and two gateways of 4, two relays of 1, and 8 for the clients. There were three ledger members, five or six storage machines and 16 partitions.
+The flags were `--rate 4000 --live 4000000 --burst 1000000 --largest --export-from …`. The rate held includes the outages.
+
+| production code | seed | window | under load | commits | rate held | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5ba1fd3 | 427796 | 10 min | 26 min | 5,436,472 | 3,481/s | 5.0M | 18.0M | 33 | 11, of up to 13.8M objects | clean, but see finding 11 |
+| 5ba1fd3 | 507436 | 5 s | 20 min | 4,622,260 | 3,847/s | 5.1M | 14.0M | 27 | 10 | clean |
+| 05e1726 | 517676780 | 2 min | 15 min | 3,071,879 | 3,407/s | 5.2M | 10.2M | 19 | 17 | clean |
+
+Together they had 4.8M answers in JSON, 114,925 explanations and 148,715 previewed subtrees. 306,906 requests had an unanswered attempt, and none had two outcomes.
+The soonest sight of a reclaimed object was 21.8, 0.23 and 0.26 s after its window. No node stopped by itself.
+
+**Faults,** on a timetable, in each run: power losses (of a storage machine, a gateway, a relay, all storage, the whole ledger, every server); a killed, a frozen and
+a wiped leader; every collector killed; a wiped storage machine; a frozen gateway; a one-way and a two-way partition; clock jumps of up to three hours; a rebuild; and
+two drains, each with a killed leader and, but for the first at the 10-minute window, a burst that was due. In the 5 s run the loss of every server came just after the load. A log of the status showed
+health return, though some faults came before it had. Refilling a wiped storage machine took about a minute with 10 to 13 million objects in the database.
+
+**A ledger member was moved to a new address** in each run, by the manual's four steps. Commits stopped twice, for 9.6 to 12.8 s, as the other two members
+restarted. The new member later led in two of the runs.
+
+**Exports** finished across a wiped store, a drain with a killed leader, the loss of the ledger's power, and the move. Two gave up after 60 s. Every store had
+lost power during or just before each, which the manual excludes.
+
+### Findings
+
+10. **A false alarm while stores restart.** With no serving copy of some partition, `purgeLagMs` is about the database's whole age: 25 s, then 863 s, then 29 s, within
+    4 s. All three runs showed it. By the code, the status then says that the promise is not being kept, and `WinnowPromiseBroken` has no delay. `Roster.slowest` gives 0 for a
+    partition with no report. It was seen in the log of the status; the checker has no rule against it.
+11. **After a rebuild the status does not say that orphans wait.** Every window starts again, as the manual says. With the default window nothing was reclaimed for 635 s, though
+    orphans kept reaching the end of their first window. For the last 570 s the status was healthy, with no reclaim lag and no blocker. Promise 5 asks that it say so.
+    **The checker missed this:** it judged only orphans that a client read, and recorded nothing in the window after the load. It now also judges the count, and records
+    statuses then. `CheckerTest` shows that rule failing. This run's record still passes, since it lacks those statuses; the evidence is the separate log.
+12. **A cancelled call fills a gateway's log.** While clients give up on calls, Armeria logs a warning with a stack trace every 10 s.
 
 ## Tests that were changed after they failed
 
