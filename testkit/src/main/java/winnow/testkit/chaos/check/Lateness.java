@@ -91,7 +91,11 @@ final class Lateness {
             status.getObjectsReclaimed() >= overdue,
             () ->
                 "at %s %d objects were 10 minutes past their window, and %d reclaimed; the status said: %s"
-                    .formatted(Verdict.time(call.received()), overdue, status.getObjectsReclaimed(), status.getSummary()));
+                    .formatted(
+                        Verdict.time(call.received()),
+                        overdue,
+                        status.getObjectsReclaimed(),
+                        status.getSummary()));
       }
     }
   }

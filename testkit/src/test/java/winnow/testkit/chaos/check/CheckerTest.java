@@ -423,10 +423,14 @@ class CheckerTest {
   @Test
   void orphansThatNobodyReadsOutlastThePromise() {
     catches(Promise.TIMELY, lie -> new Story().statusEachSecond(lie ? 610 : 600, healthy(20)));
-    catches(Promise.TIMELY, lie -> new Story().statusEachSecond(610, healthy(20).setPromiseKept(lie)));
+    catches(
+        Promise.TIMELY, lie -> new Story().statusEachSecond(610, healthy(20).setPromiseKept(lie)));
     catches(
         Promise.TIMELY,
-        lie -> new Story().after(6).statusEachSecond(610, healthy(20).setObjectsReclaimed(lie ? 1 : 2)));
+        lie ->
+            new Story()
+                .after(6)
+                .statusEachSecond(610, healthy(20).setObjectsReclaimed(lie ? 1 : 2)));
   }
 
   @Test
