@@ -228,6 +228,10 @@ lost power during or just before each, which the manual excludes.
     statuses then. `CheckerTest` shows that rule failing. This run's record still passes, since it lacks those statuses; the evidence is the separate log.
 12. **A cancelled call fills a gateway's log.** While clients give up on calls, Armeria logs a warning with a stack trace every 10 s.
 
+All three are fixed: 10 and 11 in 9cc30b2, each with a story in `HealthStoriesTest`. The ledger now keeps the marker of the last build, so it knows through any restart
+that windows began again there. Counting that wait as reclaim lag was rejected: an operator would be paged for a wait that nothing can shorten. For 12, Armeria's
+report is off, since the gateway's own handler already logs what is unexpected.
+
 ## Tests that were changed after they failed
 
 | test | verdict |

@@ -86,6 +86,8 @@ public final class ApiServer implements AutoCloseable {
                 tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
             .workerGroup(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))
             .errorHandler(new ErrorPages())
+            // ErrorPages logs what is unexpected. This report would add every cancelled call.
+            .unloggedExceptionsReportInterval(Duration.ZERO)
             // Upload enforces the limit, and keeps reading so that the refusal gets through.
             .maxRequestLength(0)
             .requestAutoAbortDelay(Duration.ofSeconds(30))

@@ -57,7 +57,7 @@ final class JsonGateway implements Gateway {
             .build();
     var answer = http.sendAsync(post, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      var response = Uninterruptibles.getUninterruptibly(answer, deadline);
+      var response = Objects.requireNonNull(Uninterruptibles.getUninterruptibly(answer, deadline));
       var replies = (MethodDescriptor.PrototypeMarshaller<?>) method.getResponseMarshaller();
       return decode(
           response.statusCode(),
