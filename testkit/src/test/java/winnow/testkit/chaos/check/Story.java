@@ -141,7 +141,7 @@ final class Story {
         reclaimed.addAll(List.of(object.getId(), 1L));
       }
     }
-    long present = objects.length - reclaimed.size() / 2;
+    long present = (long) objects.length - reclaimed.size() / 2;
     entries.add(
         new Entry.Export(now + 1, now += 1000, tid, nextId, present, reclaimed, sums.pairs()));
     return this;
