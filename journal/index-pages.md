@@ -31,4 +31,5 @@ hundred scattered referrers would pay a key for each. Chunks are cut by count (2
 seek finds the chunk for an id. New references gather in the row and move out 65 at a time, so most links to a hub touch no chunk.
 
 **What was left.** In a profile of a 15M burst, a fifth of the collectors' CPU was RocksDB lookups of pages (about 5 µs each),
-and a tenth was skipping to a row inside its page. Both are dealt with in [cheap-bursts.md](cheap-bursts.md).
+and a tenth was skipping to a row inside its page. Both are dealt with in [cheap-bursts.md](cheap-bursts.md), and the cost of
+writing a page for each change in [catching-up.md](catching-up.md#a-backlog-that-can-be-replayed).

@@ -45,11 +45,23 @@ Case 4 allows a hub 10% of a p99 that is under 20 ms. `hub` therefore ends by re
 | second run | 13.5 | 15.1 | 15.0 | 15.5 |
 | third, on the code of `cbfb801` | 9.7 | 11.7 | 11.6 | 13.5 |
 
-In the second and third runs the drift alone is over the target. In the first, the folder's 26 ms is beyond it, and its cause was not found.
-The medians rose by 7 and 8% with the folder, and by 3 and 4% without. One run at `2109709` gave 0.90× and 0.95×. We report the
-folder as missed, since the three newest runs are over. What was done for hubs is in [index-pages.md](index-pages.md) and
-[read-path.md](read-path.md); nothing was tried for this last millisecond. Short phases that alternate many times would take the
-drift out, as in [burst-latency.md](burst-latency.md), and are the next thing to build.
+In the second and third runs the drift alone is over the target, so phases in a row could not settle it. We had reported the folder as missed.
+
+The loads now take turns (`27f60ba`), with the plain load entered twice as a control. Each cell is the p99 against the first plain load's: over all turns, and then in the median round.
+
+| turns for each load | machine | hub | folder | control |
+| --- | --- | --- | --- | --- |
+| 12 of 5 s, with a 3 s window | builds on six cores | 1.12, 1.10 | 1.09, 1.07 | 1.14, 1.04 |
+| the same | the host withheld 0.6 cores | 1.00, 0.93 | **1.39, 1.27** | 1.11, 1.04 |
+| 40 of 2 s, with a 1 s window (`4b6762c`) | the host withheld 0.3 cores | 0.65, 0.96 | 0.63, 1.00 | 0.58, 0.96 |
+| the same | it withheld 0.9; builds on eight cores for a part | 1.05, 0.97 | 1.08, 1.02 | 1.01, 0.97 |
+
+**A wrong suspicion.** After the second row the folder looked guilty again. But a commit's path cannot tell it from the hub: both are objects with at most eight references, and only the
+index knows their referrers. Twelve turns were too few, as the control shows, so we made forty. That change came after a bad figure, and every run is listed here or in the manual.
+
+Even with forty, the p99 over all turns is ruled by a few stalls, which fall on one load or another by chance: in the third row they fell on the first plain load, and flatter all the others.
+The median round is steady, though it would hide a stall that a hub caused less often than every other turn; the pooled figure is kept for that. Index rows read and CPU, which are far less noisy, differ by at most 3%.
+What was done for hubs is in [index-pages.md](index-pages.md) and [read-path.md](read-path.md).
 
 ## An exact model under concurrency
 

@@ -39,3 +39,6 @@ repair still to spare. It now repairs until a round no longer halves them (`b65c
 took 9,290 re-links in time, spared 29,107 objects, and was sealed for at most 85 ms; all re-links had a p99 of 145 ms, and the editors beside them 99 ms.
 The old rule's seal was never timed. A 30M burst with nothing to spare was sealed for 74 ms on a machine with one idle core: the least is two
 records and a round of reports, so on a saturated machine the target has little room.
+
+**The waits themselves.** A client cannot tell which of its commits met a seal, and the sweep's own figure is only an upper bound. So the leader counts them, by length (`27f60ba`). At 50M, in the first run, 75 of
+18,656 re-links met one. They waited 42 ms on average, and none over 100 ms, while the slowest of all re-links took 231 ms. With so few, the p99 is the worst. [The manual](../docs/performance.md) has every run.
