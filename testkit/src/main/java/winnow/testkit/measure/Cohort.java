@@ -40,6 +40,9 @@ public final class Cohort {
   private static final byte[] HOLE = new byte[PAGE];
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** A store keeps new bodies in memory until its next save. */
+  private static final Duration SAVED_WITHIN = Duration.ofSeconds(30);
+
   /** The cohort's bytes in a page, and how the page began and ended when they were found. */
   private record Held(int bytes, long first, long last) {
     static Held in(byte[] page, int bytes) {
@@ -63,11 +66,14 @@ public final class Cohort {
   public Cohort(long mark, List<Path> stores, List<Path> folders) {
     this.folders = folders;
     this.mark = latin(ByteBuffer.allocate(Long.BYTES).putLong(mark).array(), Long.BYTES);
-    search(stores);
+    Time.await(
+        SAVED_WITHIN,
+        () -> "no marked body was found in " + stores,
+        () -> {
+          search(stores);
+          return held() > 0;
+        });
     total = held();
-    if (total == 0) {
-      throw new IllegalStateException("no marked body was found in " + stores);
-    }
   }
 
   /**

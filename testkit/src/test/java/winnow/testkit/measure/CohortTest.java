@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.testkit.Time;
 import winnow.testkit.graph.Bodies;
 
 class CohortTest {
@@ -33,6 +35,17 @@ class CohortTest {
 
     Files.delete(folder.resolve("marked"));
     assertThat(cohort.searchAndCount()).isOne();
+  }
+
+  @Test
+  void aBodyThatIsNotSavedYetIsAwaited(@TempDir Path elsewhere) throws IOException {
+    Path unsaved = Files.write(elsewhere.resolve("marked"), BODIES.of(1, 0, MARK));
+    CompletableFuture<Cohort> cohort = CompletableFuture.supplyAsync(this::cohort);
+    Time.sleep(Duration.ofMillis(300));
+    assertThat(cohort).isNotDone();
+
+    Files.move(unsaved, folder.resolve("marked"));
+    assertThat(cohort.join().searchAndCount()).isZero();
   }
 
   @Test
