@@ -5,6 +5,7 @@ import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
@@ -20,7 +21,8 @@ class DanglingReferenceTest {
 
   @Test
   void droppingItAndRebuildingLeavesACleanAudit(@TempDir Path folder) {
-    try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
+    var options = TestCluster.smallest().grace(Duration.ofSeconds(1));
+    try (TestCluster cluster = TestCluster.throwaway(folder, options);
         Visit visit = cluster.visit()) {
       WinnowClient client = cluster.client();
       Path dir = cluster.local().dir();
@@ -35,7 +37,7 @@ class DanglingReferenceTest {
       cluster.awaitHealthy();
       assertThat(command("audit", "--dir", dir).out()).contains("do not exist: [8]");
       assertThat(command("resume", "--dir", dir).exitCode()).isZero();
-      assertThat(client.status().getSummary()).contains("at risk: the last audit found a fault");
+      assertThat(summaryAfterTheBuild(client)).contains("at risk: the last audit found a fault");
 
       long referrer =
           client.referrers(ReferrersRequest.newBuilder().setId(MISSING).build()).getReferrers(0);
@@ -44,7 +46,13 @@ class DanglingReferenceTest {
       cluster.awaitHealthy();
 
       assertThat(command("audit", "--dir", dir).out()).contains("is clean");
-      assertThat(client.status().getSummary()).endsWith("is being kept.");
+      assertThat(summaryAfterTheBuild(client)).endsWith("is being kept.");
     }
+  }
+
+  /** The promise is suspended for a window after each build of the index. */
+  private static String summaryAfterTheBuild(WinnowClient client) {
+    await("that window is over", () -> !client.status().getSummary().contains("a new index"));
+    return client.status().getSummary();
   }
 }
