@@ -40,6 +40,12 @@ The five promises, the interface and the manual come to these. Each is a line of
 | manual | The Java client fails no call while the cluster commits | a quarter of the clerks use it |
 | manual | The cluster heals by itself, and a drain ends | healthy, with the drained nodes empty, within 5 minutes of each repair. Only where chaos makes the faults itself |
 
+Promised, and read from a separate log of the status, since the checker has no rule for them:
+
+- The promise shows as suspended from a rebuild until a window later, through any restart.
+- The lags keep growing while the collectors are down, and commits go on.
+- The purge lag does not leap when stores restart.
+
 Promised, and left to other tests:
 
 | promise | test |
@@ -57,17 +63,19 @@ Promised, and left to other tests:
 | Overload is refused, and a full disk still reclaims | `OverloadStoriesTest`, `SpaceStoriesTest` |
 | `demo` checks its result; the release runs without a checkout; the examples work | `DemoTest`, `ReleaseTest`, `ExamplesTest` |
 | Large commits and reads fit small heaps | `LargeCommitsTest`, `LargeReadsTest`, `SmallHeapTest` |
+| Many candidates in one set cost a few rows each | `ShapeCostTest`; but see finding 13 |
+| A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
 | Three copies on different racks | `PlannerTest` |
 | Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
 
 Promised, and not checked under real faults:
 
 - A disk that tears a page or gives I/O errors. Only the simulator has those. A machine's power loss here drops unsynced writes whole.
-- Races at the very end of a 10-minute window. Outages stretched that run's windows by 20 s or more, so the clients came too early.
+- Races at the very end of a 10-minute window. Outages stretch the windows, so the clients mostly come too early. The soonest sight was 1.2 s after one.
 - That an export *finishes* while one copy of each partition runs. The checker judges those that did, and lists those that gave up.
-- That a lag is never overstated (finding 10), and that `explain` answers within a second.
+- That a lag is never overstated (findings 10 and 13), and that `explain` answers within a second.
 - Moving one of five ledger members. Three were tried.
-- Faults with more than 14 million objects in the database.
+- Faults with more than 15 million objects in the database.
 
 ## Decisions
 
@@ -232,6 +240,60 @@ All three are fixed: 10 and 11 in 9cc30b2, each with a story in `HealthStoriesTe
 that windows began again there. Counting that wait as reclaim lag was rejected: an operator would be paged for a wait that nothing can shorten. For 12, Armeria's
 report is off, since the gateway's own handler already logs what is unexpected.
 
+## The fifth runs: after those fixes
+
+Another model that had written none of the system made these runs on fea35eb, whose production code is b71b9e9's. Machines and partitions were as in the
+fourth runs. The flags were `--rate 4400 --live 4000000 --burst 1000000 --largest --export-from …`. Each run was made once. The records were not kept.
+
+| seed | window | machines | ledger members | under load | commits | rate held | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 849650 | 5 s | 14 | 3 | 15 min | 3,944,086 | 4,377/s | 5.0M | 11.1M | 21 | 15 | clean |
+| 295553 | 10 min | 16 | 5 | 25 min | 6,589,037 | 4,390/s | 5.0M | 19.1M | 35 | 24, of up to 15.0M objects | clean, but see finding 13 |
+
+71,389 requests had an unanswered attempt, and none had two outcomes. 141,258 commits named a reclaimed or uncreated id, and all were refused. The soonest
+sight of a reclaimed object was 0.18 and 1.2 s after its window, and the latest of an orphan 98 and 240 s. Commits stopped for at most 7.3 s. No node stopped by itself.
+
+**Faults,** on a timetable, in each run: power losses of one storage machine, both relays, the whole ledger and every server; a killed, a frozen and a wiped leader;
+a frozen gateway; three one-way partitions and a two-way one; clock jumps of up to a day; a wiped storage machine; a rebuild; every collector killed for 90 s with a
+burst due; and a node added and one drained, with a killed leader, as a burst waited. Every collector lost power at once seven times under load, twice within 6 s,
+and in the longer run three more times afterwards. The status showed health after each fault or group of faults.
+
+**Not covered.** The longer run had no fault in its last 450 s of load, so that finding 13 could be watched; its collectors lost power while reclaiming only after the load.
+Four of the shorter run's seven bursts were over in 1.3 s, so faults met only their purge. Three exports in each run gave up, each after every store had lost
+power. No ledger member was moved.
+
+| finding | what the log of the status, taken twice a second, showed |
+| --- | --- |
+| 10 | Fixed. The purge lag was at most 55 and 62 s, and never rose by more than 17 s between two statuses. None said that the promise was not being kept |
+| 11 | Fixed. All 1,206 statuses in the 619 s after the rebuild named it and called the promise suspended, through the loss of every server's power. Reclaiming began 1 s later |
+| 12 | Fixed. The four gateways' logs have one warning in all, about a connection during a partition |
+
+### Findings
+
+13. **After a rebuild, relinking a detached subtree with parent pointers sets off a search for each of its objects.** In the longer run the reclaim lag rose steadily to 458 s,
+    for most of that time with every node healthy, while the collectors read up to 10 million rows a second. Other orphans still went. The status showed the lag, so no promise broke.
+
+    It repeats on one 8-core machine with `up --grace 60s --partitions 16`. Create 66,000 lone orphans, and then a tree with parent pointers. Detach the tree, and rebuild. After 50 s link
+    one leaf and drop it again. The larger trials also detach a bystander of 90,000 objects, due at 80 s. Each row is one trial.
+
+    | tree | `memory-mib` | rebuild | result |
+    | --- | --- | --- | --- |
+    | 44,001 | 1024 | no | 0.2M rows read, and no lag |
+    | 44,001 | 1024 | yes | 162M rows, and a lag that grew until the leaf's window ended. The same if the leaf stays linked |
+    | 44,001, with no lone orphans | 1024 | yes | 0.1M rows, and no lag |
+    | 1,000,001 | 1024 | no | 2.3M rows, and no lag |
+    | 1,000,001 | 1024 | yes | the bystander went 50 to 60 s late; the tree, due at 110 s, was still there at 140 s |
+    | 1,000,001 | 1024 | yes | **all three collectors ran out of heap.** Restarted after the leaf's window, they reclaimed everything |
+    | 1,000,001 | 2339, the default there | yes | **two of three ran out of heap.** The bystander went 100 to 110 s late |
+
+    The likely cause, from the code: `Mark.cover` doubles its batch of seeds, so after many small orphans it queues every object of a large one. A climb from each floods the
+    component until it meets the leaf. It then halts as `KEPT`, which leaves no stamp and repairs no hint, so the next climb starts afresh. In a further trial a collector's live heap
+    grew from 350 to 600 MB in about 15 s, mostly in `long[]`, with 10,800 parked stacks and 26,600 `Flood.Lane`s.
+14. **After a clock goes back, `preview` overstates the time that is left.** With the leader's clock 21 hours behind the TIDs, it gave a subtree 7 min 13 s. That was rightly reclaimed
+    within 3 minutes. The manual calls due times estimates, but this one errs on the side that costs an operator the chance to relink.
+15. **The purge lag counts more than reclaimed objects.** It reached 62 s while nothing had ever been reclaimed, once replaced versions began to leave the window. The API's description names only
+    reclaimed objects.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
@@ -243,3 +305,7 @@ report is off, since the gateway's own handler already logs what is unexpected.
 | `Cohort` (60da919) | Right, and as strict, by reading. It counts a page as returned once both its ends have changed. That would flatter a store that overwrote pages in place, but this one writes only to pages that it has punched, and punches only whole pages. A cohort's body that moves into such a page is found by the second search. As before, the pages that moved neighbours take are not subtracted |
 | `Stage` again (1c430d3) | As strict, judged by a model that did not write it. Only a node that the status showed empty within 3 s of being silenced is drained again. The planted faults were not run on it |
 | `PunchStoriesTest` (11b115e) | Stricter, judged likewise. It has one partition, so that the punch follows a move, and asserts that no read is damaged. The mutant now fails it |
+| `SpaceTest.onlyALargeReadWaitsForMemory` (ae35309) | Right, and stricter, judged likewise. A read now reserves four times its answer on purpose. A range became an exact figure, and a small read must still reserve nothing |
+| The mutant `check_after_wait` (27f60ba) | As strict, judged likewise. It follows a refactoring, and still skips the check for exactly the commits that met a seal. Applied to fea35eb it fails 11 of 30 seeds, the lowest being 5 as before; the real code passes seeds 0 to 59 |
+| The chaos tool (7e75535 to 361f1cf) | Stricter, judged likewise, by reading. It gains rules, and loses or widens none. A body's hash has 38 bits and not 40, and `Vigil` may start reading 50 ms later; neither matters. Its limits: the rule on counts cannot tell which orphans went, and an export that gives up is listed and not judged |
+| `Bench`'s wait for a bootstrap (9cc30b2) | As strict, judged likewise. It waits for health, which is false until the index is built, since a blocker now stays for a window |
