@@ -6,6 +6,8 @@ import static winnow.model.Ids.ROOT;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
@@ -14,6 +16,13 @@ import winnow.model.log.Notice;
 /** The work for each hard shape stays near the garbage freed, counted in index rows read. */
 class ShapeCostTest {
   private static final int SIZE = 20_000;
+
+  /** What happened to the object that keeps a detached set. */
+  private enum Keeper {
+    WRITTEN,
+    LINKED,
+    DROPPED_AGAIN
+  }
 
   /** The standard limits, scaled down as the shapes are. */
   private final Scene scene =
@@ -123,6 +132,38 @@ class ShapeCostTest {
     assertCost(SIZE, 10 * SIZE);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aQueuedComponentThatOneLeafKeepsIsNotClimbedByEach(Keeper keeper) {
+    long folder = scene.plant(ROOT, 2, 1, false)[1];
+    long[] tree = scene.plant(ROOT, SIZE, 10, true);
+    long leaf = tree[SIZE - 1];
+    detachAndSuspectAll(
+        tree,
+        () -> {
+          switch (keeper) {
+            case WRITTEN -> scene.edit().link(leaf).commit();
+            case LINKED -> scene.edit().link(folder, leaf).commit();
+            case DROPPED_AGAIN -> {
+              scene.edit().link(folder, leaf).commit();
+              scene.edit().unlink(folder, leaf).commit();
+            }
+          }
+        });
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    assertThat(scene.counter("candidates_kept")).isGreaterThanOrEqualTo(SIZE);
+    assertCost(keeper == Keeper.LINKED ? 0 : SIZE, 12 * SIZE);
+  }
+
+  @Test
+  void partitionsShareTheirWalksUpAChainWhoseTopIsInUse() {
+    long[] chain = scene.plant(ROOT, SIZE, 1, false);
+    detachAndSuspectAll(chain, () -> scene.edit().link(chain[0]).commit());
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    assertThat(scene.counter("candidates_kept")).isGreaterThanOrEqualTo(SIZE);
+    assertCost(SIZE, 12 * SIZE);
+  }
+
   @Test
   void aTreeThatIsMadeBeforeItIsLinkedIsKeptByItsTop() {
     long top = scene.farId();
@@ -160,10 +201,15 @@ class ShapeCostTest {
   }
 
   private void detachAndSuspectAll(long[] tree) {
+    detachAndSuspectAll(tree, () -> {});
+  }
+
+  private void detachAndSuspectAll(long[] tree, Runnable onceDue) {
     scene.ledger.append(new Notice.Pause("so that all falls due at once"));
     detach(tree[0]);
     scene.ledger.append(new CollectorRecord.Suspect(IdSet.of(tree)));
     scene.world.runFor(2 * SmallLedger.GRACE_MS);
+    onceDue.run();
     scene.ledger.append(new Notice.Resume());
   }
 

@@ -2,6 +2,7 @@ package winnow.collector.search;
 
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Row;
+import winnow.collector.reading.Viewpoint;
 import winnow.model.Ids;
 
 /** Why a walk toward the root stops at an object, and keeps all that it came through. */
@@ -29,5 +30,17 @@ enum Anchor {
       return ROOT;
     }
     return row.used() > horizon ? USED : NONE;
+  }
+
+  /** What holds for all that an object with this anchor reaches. */
+  Stamp stamp(@Nullable Row row, Viewpoint view) {
+    if (this == ROOT) {
+      return Stamp.ofTheRoot(view);
+    }
+    if (row == null) {
+      // The release may come at any moment.
+      return new Stamp(view.position(), view.horizon() + 1);
+    }
+    return new Stamp(view.position(), this == QUEUED ? row.lost() : row.used());
   }
 }

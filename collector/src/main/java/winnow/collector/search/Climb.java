@@ -3,10 +3,12 @@ package winnow.collector.search;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
 
 /**
  * Confirms one object however much lies above it: first up its chain of hints, then over all its
- * referrers, hints first.
+ * referrers, hints first. If the object is kept, so is much of what the climb came through, and
+ * stamps there spare the next candidate the same climb.
  */
 final class Climb {
   enum Verdict {
@@ -19,12 +21,15 @@ final class Climb {
     UNKNOWN
   }
 
+  /** The way back down takes a round trip for each level, so a long chain is cut short. */
+  private static final int MOST_LEVELS_DOWN = 64;
+
   private final Scout scout;
   private final Findings findings;
   private Halt halt = Halt.NONE;
-
-  /** If the climb came to the root or to a stamp: when that was reachable. */
-  private long reliedOn = Stamps.NONE;
+  private long keeper;
+  private Stamp reliedOn = Stamp.NONE;
+  private IdSet suspects = new IdSet();
 
   private Climb(Scout scout, Findings findings) {
     this.scout = scout;
@@ -35,7 +40,7 @@ final class Climb {
     if (findings.members.contains(id)) {
       return Verdict.DEAD;
     }
-    if (scout.stamp(id) != Stamps.NONE) {
+    if (!scout.stamp(id).isNone()) {
       return Verdict.KEPT;
     }
     Climb climb = new Climb(scout, findings);
@@ -46,7 +51,7 @@ final class Climb {
       case NONE -> Verdict.DEAD;
       case CLAIMED -> Verdict.PARKED;
       case ROW_MISSING -> Verdict.UNKNOWN;
-      case ROOT, STAMPED, KEPT -> Verdict.KEPT;
+      case ROOT, KEPT -> Verdict.KEPT;
     };
   }
 
@@ -54,8 +59,8 @@ final class Climb {
   private boolean hintsRunOut(long id) {
     Flood flood = new Flood(scout, SearchCalls.Along.HINTS);
     boolean ranOut = run(flood, id, this::onward);
-    if (reliedOn != Stamps.NONE) {
-      scout.stamp(flood.visited(), reliedOn);
+    if (!reliedOn.isNone()) {
+      stamp(flood.visited());
     }
     return ranOut;
   }
@@ -71,9 +76,28 @@ final class Climb {
     if (run(flood, id, course)) {
       findings.members.addAll(flood.visited());
       findings.edge.addAll(referents);
-    } else if (halt == Halt.ROOT) {
-      HintRepairs.fromTheRoot(scout, flood.visited());
+    } else if (!reliedOn.isNone()) {
+      if (halt == Halt.ROOT) {
+        HintRepairs.fromTheRoot(scout, flood.visited());
+      }
+      stamp(reachedFrom(IdSet.of(keeper, id), flood));
     }
+  }
+
+  /** The part of a flood that these objects reach. The rest of it may be dead. */
+  private IdSet reachedFrom(IdSet kept, Flood up) {
+    Flood down = new Flood(scout, SearchCalls.Along.CONDEMNED);
+    long mostDepth = up.depth() + MOST_LEVELS_DOWN;
+    down.run(kept, reply -> down.depth() > mostDepth ? null : reply.next().and(up.visited()));
+    return down.visited();
+  }
+
+  /** Whoever relies on the stamp will not meet a used keeper, so that gets its turn first. */
+  private void stamp(IdSet kept) {
+    if (!suspects.isEmpty()) {
+      scout.replica().cluster().submit(new CollectorRecord.Suspect(suspects));
+    }
+    scout.stamp(kept, reliedOn);
   }
 
   private boolean run(Flood flood, long from, Flood.Course course) {
@@ -85,8 +109,9 @@ final class Climb {
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
-    findings.suspects.addAll(reply.suspects());
+    suspects = reply.suspects();
     halt = reply.halt();
+    keeper = reply.keeper();
     reliedOn = reply.stamp();
     return halt == Halt.NONE ? reply.next().without(findings.members) : null;
   }

@@ -32,8 +32,8 @@ final class Confirm {
     boolean kept;
     boolean inDoubt;
 
-    /** If it is kept because of a path to the root: when that path was whole. */
-    long stamp = Stamps.NONE;
+    /** Set if it is kept because of a path to the root, or to a stamp. */
+    Stamp stamp = Stamp.NONE;
 
     Node(long id) {
       this.id = id;
@@ -128,11 +128,11 @@ final class Confirm {
         node.row = row;
         switch (row.anchor()) {
           case NONE -> tryReferrers(node, 1);
-          case ROOT -> keep(node, view.position());
-          case QUEUED, RECLAIMED -> keep(node, Stamps.NONE);
+          case ROOT -> keep(node, Stamp.ofTheRoot(view));
+          case QUEUED, RECLAIMED -> keep(node, Stamp.NONE);
           case USED -> {
             findings.suspects.add(node.id);
-            keep(node, Stamps.NONE);
+            keep(node, Stamp.NONE);
           }
         }
       }
@@ -165,19 +165,19 @@ final class Confirm {
     if (node == null) {
       node = new Node(id);
       node.stamp = scout.stamp(id);
-      node.kept = node.stamp != Stamps.NONE;
+      node.kept = !node.stamp.isNone();
       nodes.put(id, node);
     }
     return node;
   }
 
-  private void keep(Node top, long stamp) {
+  private void keep(Node top, Stamp stamp) {
     top.kept = true;
     ArrayDeque<Node> front = new ArrayDeque<>(List.of(top));
     while (!front.isEmpty()) {
       Node node = front.remove();
       node.stamp = stamp;
-      if (stamp != Stamps.NONE) {
+      if (!stamp.isNone()) {
         scout.stamp(node.id, stamp);
       }
       for (Node referent : node.below) {
@@ -191,7 +191,7 @@ final class Confirm {
   }
 
   private void noteWayUp(Node from, Node to) {
-    if (to.stamp != Stamps.NONE && from.row != null && from.row.referrers()[0] != to.id) {
+    if (to.stamp.isOfTheRoot() && from.row != null && from.row.referrers()[0] != to.id) {
       repairs.add(from.id, to.id);
     }
   }

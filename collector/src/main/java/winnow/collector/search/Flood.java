@@ -105,12 +105,12 @@ final class Flood {
         return true;
       }
       if (arrivals.isEmpty()) {
-        arrived = new Promise<>();
-        arrived.await();
+        awaitArrival();
       } else {
         scout.replica().loop().giveWay();
       }
       if (!absorb(arrivals.remove(), course)) {
+        awaitStragglers();
         return false;
       }
     }
@@ -119,6 +119,18 @@ final class Flood {
   /** Leaves out those of the ids that are waiting to be visited. */
   void skip(IdSet ids) {
     lanes.values().forEach(lane -> lane.pending.removeAll(ids));
+  }
+
+  /** Otherwise floods that end early could send requests faster than they are answered. */
+  private void awaitStragglers() {
+    while (arrivals.size() < inFlight) {
+      awaitArrival();
+    }
+  }
+
+  private void awaitArrival() {
+    arrived = new Promise<>();
+    arrived.await();
   }
 
   private boolean absorb(Arrival arrival, Course course) {

@@ -30,7 +30,8 @@ final class LocalWalk {
   private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
 
   private Halt halt = Halt.NONE;
-  private long stamp = Stamps.NONE;
+  private long keeper;
+  private Stamp stamp = Stamp.NONE;
   private int budget;
 
   LocalWalk(
@@ -64,7 +65,8 @@ final class LocalWalk {
     return new SearchCalls.Followed(
         trail.name(),
         halt,
-        halt == Halt.ROOT ? request.view().position() : stamp,
+        keeper,
+        halt == Halt.ROOT ? Stamp.ofTheRoot(request.view()) : stamp,
         visited.toSet(),
         next.without(known),
         leads.without(known),
@@ -98,9 +100,10 @@ final class LocalWalk {
   }
 
   private void climb(long id) {
-    stamp = stamps.since(id, request.walker().queuedAt());
-    if (stamp != Stamps.NONE) {
-      halt = Halt.STAMPED;
+    keeper = id;
+    stamp = stamps.settling(id, request.walker().queuedAt(), request.view().horizon());
+    if (!stamp.isNone()) {
+      halt = Halt.KEPT;
       return;
     }
     Row row = reading.findIfAnalysed(id);
@@ -111,6 +114,7 @@ final class LocalWalk {
     Anchor anchor = Anchor.of(row, request.view().horizon());
     if (row == null || anchor != Anchor.NONE) {
       halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
+      stamp = anchor.stamp(row, request.view());
       if (anchor == Anchor.USED) {
         suspects.add(id);
       } else if (anchor == Anchor.ROOT) {

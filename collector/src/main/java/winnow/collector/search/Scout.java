@@ -40,19 +40,19 @@ public record Scout(
     }
   }
 
-  /** When the object was reachable from the root, if that is recent enough to rely on. */
-  long stamp(long id) {
-    return id == Ids.ROOT ? view.position() : stamps.since(id, queuedAt);
+  /** The object's stamp, if this copy has one that this sweep may rely on. */
+  Stamp stamp(long id) {
+    return id == Ids.ROOT ? Stamp.ofTheRoot(view) : stamps.settling(id, queuedAt, view.horizon());
   }
 
-  /** Tells the partitions of a path to an object whose stamp is {@code reliedOn}. */
-  void stamp(IdSet path, long reliedOn) {
-    long stamp = Math.min(view.position(), reliedOn);
-    copies.askEach(path, view, (partition, ids) -> new SearchCalls.Vouch(partition, ids, stamp));
+  /** Tells the partitions of objects that are reached from one whose stamp is {@code reliedOn}. */
+  void stamp(IdSet reached, Stamp reliedOn) {
+    Stamp stamp = reliedOn.noLaterThan(view.position());
+    copies.askEach(reached, view, (partition, ids) -> new SearchCalls.Vouch(partition, ids, stamp));
   }
 
-  /** Notes, for this copy alone, one object on such a path. */
-  void stamp(long id, long reliedOn) {
-    stamps.put(id, Math.min(view.position(), reliedOn));
+  /** Notes, for this copy alone, one such object. */
+  void stamp(long id, Stamp reliedOn) {
+    stamps.put(id, reliedOn.noLaterThan(view.position()));
   }
 }

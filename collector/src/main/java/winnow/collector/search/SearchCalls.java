@@ -32,8 +32,8 @@ final class SearchCalls {
   /** Walks have found that each {@code hints[i]} leads from {@code ids[i]} to the root. */
   record RepairHints(int partition, long[] ids, long[] hints) implements Request<Request.Done> {}
 
-  /** The ids were reachable from the root at {@code stamp}. */
-  record Vouch(int partition, IdSet ids, long stamp) implements Request<Request.Done> {}
+  /** Leaves a stamp on the ids. */
+  record Vouch(int partition, IdSet ids, Stamp stamp) implements Request<Request.Done> {}
 
   /** Which edges a flood follows. */
   enum Along {
@@ -84,8 +84,7 @@ final class SearchCalls {
   enum Halt {
     NONE,
     ROOT,
-    STAMPED,
-    /** Any other anchor. */
+    /** Any other anchor, or a stamp. */
     KEPT,
     /** An older sweep is walking the same objects. */
     CLAIMED,
@@ -96,7 +95,8 @@ final class SearchCalls {
   /**
    * What a partition found.
    *
-   * @param stamp if it came to the root or to a stamp: when that was reachable
+   * @param keeper if it came to an anchor or a stamp: that object
+   * @param stamp what holds for all that the keeper reaches
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the referents of {@code visited}. Along orphans: the referrers
@@ -106,7 +106,8 @@ final class SearchCalls {
   record Followed(
       long trail,
       Halt halt,
-      long stamp,
+      long keeper,
+      Stamp stamp,
       IdSet visited,
       IdSet next,
       IdSet leads,

@@ -1,18 +1,11 @@
 package winnow.collector.search;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import winnow.model.IdSet;
 
-/**
- * When walks last saw objects reachable from the root. Bounded, soft state of one copy.
- *
- * <p>A stamp settles a candidate only if it is no older than the record that queued the candidate:
- * whatever cut the path since then has queued an entry of its own.
- */
+/** The {@link Stamp stamps} that walks have left lately. Bounded, soft state of one copy. */
 public final class Stamps {
-  static final long NONE = 0;
-
   private static final int GENERATION = 16_384;
 
   private static final int MOST_PATHS = 16;
@@ -20,24 +13,25 @@ public final class Stamps {
   /** A path of fewer ids is stamped id by id. */
   private static final int LONG_PATH = 64;
 
-  private record Path(IdSet ids, long stamp) {}
+  private record Path(IdSet ids, Stamp stamp) {}
 
   private final ArrayDeque<Path> paths = new ArrayDeque<>();
-  private Long2LongOpenHashMap young = new Long2LongOpenHashMap();
-  private Long2LongOpenHashMap old = new Long2LongOpenHashMap();
+  private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
+  private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
-  /** The object's stamp, or {@link #NONE} if it has none as new as {@code queuedAt}. */
-  long since(long id, long queuedAt) {
-    long stamp = Math.max(young.get(id), old.get(id));
+  /** The object's newest stamp that {@link Stamp#settles settles} it, or {@link Stamp#NONE}. */
+  Stamp settling(long id, long queuedAt, long horizon) {
+    Stamp single = newer(young.getOrDefault(id, Stamp.NONE), old.getOrDefault(id, Stamp.NONE));
+    Stamp best = single.settles(queuedAt, horizon) ? single : Stamp.NONE;
     for (Path path : paths) {
-      if (path.stamp() > stamp && path.ids().contains(id)) {
-        stamp = path.stamp();
+      if (path.stamp().settles(queuedAt, horizon) && path.ids().contains(id)) {
+        best = newer(best, path.stamp());
       }
     }
-    return stamp >= queuedAt ? stamp : NONE;
+    return best;
   }
 
-  void putAll(IdSet ids, long stamp) {
+  void putAll(IdSet ids, Stamp stamp) {
     if (ids.size() < LONG_PATH) {
       ids.forEach(id -> put(id, stamp));
       return;
@@ -48,11 +42,15 @@ public final class Stamps {
     }
   }
 
-  void put(long id, long stamp) {
-    young.put(id, Math.max(stamp, young.get(id)));
+  void put(long id, Stamp stamp) {
+    young.put(id, newer(stamp, young.getOrDefault(id, Stamp.NONE)));
     if (young.size() >= GENERATION) {
       old = young;
-      young = new Long2LongOpenHashMap();
+      young = new Long2ObjectOpenHashMap<>();
     }
+  }
+
+  private static Stamp newer(Stamp one, Stamp other) {
+    return one.at() >= other.at() ? one : other;
   }
 }

@@ -17,6 +17,7 @@ final class Mutants {
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
+  private static final String STAMP = "collector/search/Stamp";
   private static final String ANCHOR = "collector/search/Anchor";
 
   private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "isSealed(write.id())");
@@ -171,11 +172,14 @@ final class Mutants {
               // Each of these two shortcuts makes the rule redundant, so they go with it.
               never(ANCHOR, "row.used() > horizon"),
               swap(RECLAMATION, "reclamation.evidence.used()", "reclamation.evidence.spared()")),
-          new Mutant("stamp_age", swap("collector/search/Stamps", "stamp >= queuedAt", "true")));
+          new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
   private static final List<Mutant> OTHERS =
       List.of(
+          new Mutant("stamp_until", swap(STAMP, "horizon < until", "true")),
+          new Mutant(
+              "suspect_before_stamp", never("collector/search/Climb", "!suspects.isEmpty()")),
           new Mutant(
               "recall_before_refusal",
               swap(
