@@ -24,13 +24,13 @@ final class Explainer {
       Ascent ascent = Ascent.from(id, atlas, new IdSet(), new IdSet());
       if (replica.reclaimed().contains(id)) {
         long at = history.reclaimedAt(id);
-        return new Explanation(Fate.RECLAIMED, position, new long[0], detachedBy(atlas, id), 0, at);
+        return new Explanation(Fate.RECLAIMED, new long[0], detachedBy(atlas, id), 0, at);
       }
       if (ascent.fate() == Fate.REACHABLE) {
-        return new Explanation(Fate.REACHABLE, position, ascent.path(), 0, 0, 0);
+        return new Explanation(Fate.REACHABLE, ascent.path(), 0, 0, 0);
       }
       if (ascent.fate() == Fate.DETACHED && ascent.objects() == 0) {
-        return new Explanation(Fate.ABSENT, position, new long[0], 0, 0, 0);
+        return new Explanation(Fate.ABSENT, new long[0], 0, 0, 0);
       }
       // Rows are read at different moments, so a move during the walk can hide a path.
       boolean steady = ascent.lastUse() <= position;
@@ -40,7 +40,7 @@ final class Explainer {
           detachedBy = detachedBy(atlas, id);
         }
         Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
-        return new Explanation(fate, position, ascent.path(), detachedBy, ascent.lastUse(), 0);
+        return new Explanation(fate, ascent.path(), detachedBy, ascent.lastUse(), 0);
       }
       replica.awaitPosition(ascent.lastUse());
     }

@@ -57,8 +57,7 @@ final class Previewer {
     candidates.without(previewer.reachable).forEach(previewer::reconsider);
     previewer.subtrees.removeIf(
         subtree -> question.since() > 0 && subtree.detachedBy() <= question.since());
-    return new ExplainCalls.Pending(
-        question.need(), previewer.subtrees, complete && !atlas.isOutOfTime());
+    return new ExplainCalls.Pending(previewer.subtrees, complete && !atlas.isOutOfTime());
   }
 
   private void examine(IdSet candidates) {

@@ -39,6 +39,9 @@ public interface Database {
   /** What waits to be reclaimed, from so many candidates queued after the TID {@code since}. */
   ExplainCalls.Pending preview(long since, int candidates);
 
+  /** How much is left of the window that began at each TID. Holds are not counted. */
+  long[] windowsLeftMs(long... tids);
+
   Status status();
 
   /** Carries out an operator's order, durably. */

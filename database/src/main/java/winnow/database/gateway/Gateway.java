@@ -6,6 +6,7 @@ import winnow.database.ledger.CommitCalls;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.Cluster;
@@ -66,6 +67,11 @@ public final class Gateway implements Database {
   @Override
   public ExplainCalls.Pending preview(long since, int candidates) {
     return refusing(() -> collectors.preview(since, candidates));
+  }
+
+  @Override
+  public long[] windowsLeftMs(long... tids) {
+    return refusing(() -> cluster.askLedger(new LedgerCalls.GetWindows(tids)).leftMs());
   }
 
   @Override

@@ -25,20 +25,19 @@ public final class ExplainCalls {
   /**
    * Why an object is kept, or when it went. A TID is 0 where it is unknown or does not apply.
    *
-   * @param position the TID that the answer is at least as new as
    * @param path down to the object: from the root, or else from the top of what was detached
    * @param detachedBy the newest commit that dropped a reference to it or to something above it
    * @param lastUse the newest use of it or of anything above it, which starts its window
    */
   public record Explanation(
-      Fate fate, long position, long[] path, long detachedBy, long lastUse, long reclaimedAt) {}
+      Fate fate, long[] path, long detachedBy, long lastUse, long reclaimedAt) {}
 
   /** Looks at up to {@code limit} candidates that were queued after the TID {@code since}. */
   public record Preview(int partition, long need, long since, int limit)
       implements Request<Pending> {}
 
   /** {@code complete} is false if candidates were left unexamined. */
-  public record Pending(long position, List<Subtree> subtrees, boolean complete) {}
+  public record Pending(List<Subtree> subtrees, boolean complete) {}
 
   /**
    * Objects that will go together, unless they are linked again.

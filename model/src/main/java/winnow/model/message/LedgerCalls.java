@@ -40,6 +40,12 @@ public final class LedgerCalls {
       boolean rebuilding,
       long rebuildMarker) {}
 
+  /** Asks how much is left of the windows that began at these TIDs. */
+  public record GetWindows(long[] tids) implements Request<Windows> {}
+
+  /** In the order of the question. Holds are not counted. */
+  public record Windows(long[] leftMs) {}
+
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
   public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}
 }

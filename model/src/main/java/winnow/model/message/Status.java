@@ -9,7 +9,7 @@ import winnow.model.Member;
  * @param tid the newest acknowledged commit
  * @param analysedTid every index partition has analysed through it
  * @param reclaimLagMs how long the oldest due work of the collector has waited
- * @param purgeLagMs how long the oldest reclaimed object has waited for a store to free its space
+ * @param purgeLagMs how long the oldest reclaimed object or expired version has waited to be freed
  * @param healthy every ledger member and every copy of every partition is up and caught up
  * @param pauseReason empty unless reclaiming is paused
  * @param windowsRestarted the index is being built, or was built less than a window ago

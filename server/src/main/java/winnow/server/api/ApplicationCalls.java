@@ -136,7 +136,7 @@ final class ApplicationCalls {
 
   private CompletableFuture<ExplainReply> explain(ExplainRequest request) {
     long id = inRange("id", request.getId());
-    return lanes.run(database -> Explanations.explain(id, database.explain(id), database.status()));
+    return lanes.run(database -> Explanations.explain(database, id));
   }
 
   private static ReferrersReply reply(IndexCalls.Referrers page) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import winnow.database.gateway.Database;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.Status;
@@ -18,7 +19,10 @@ final class Explanations {
 
   private Explanations() {}
 
-  static ExplainReply explain(long id, Explanation found, Status status) {
+  static ExplainReply explain(Database database, long id) {
+    Explanation found = database.explain(id);
+    long windowMs = database.windowsLeftMs(found.lastUse())[0];
+    Status status = database.status();
     ExplainReply.Builder reply =
         ExplainReply.newBuilder()
             .setId(id)
@@ -29,12 +33,13 @@ final class Explanations {
     long[] path = found.path();
     Arrays.stream(path, Math.max(0, path.length - MAX_PATH), path.length).forEach(reply::addPath);
     if (found.lastUse() > 0) {
-      reply.setDueInMs(dueInMs(found.lastUse(), found.position(), status));
+      reply.setDueInMs(dueInMs(found.lastUse(), windowMs, status));
     }
-    return reply.setSummary("Object " + id + " " + story(found, status)).build();
+    return reply.setSummary("Object " + id + " " + story(found, windowMs, status)).build();
   }
 
-  static PreviewReply preview(ExplainCalls.Pending pending, Status status) {
+  static PreviewReply preview(Database database, long since, int candidates) {
+    ExplainCalls.Pending pending = database.preview(since, candidates);
     List<ExplainCalls.Subtree> all = pending.subtrees();
     PreviewReply.Builder reply =
         PreviewReply.newBuilder()
@@ -42,23 +47,29 @@ final class Explanations {
             .setTotalSubtrees(all.size())
             .setTotalObjects(all.stream().mapToLong(ExplainCalls.Subtree::objects).sum())
             .setTotalBytes(all.stream().mapToLong(ExplainCalls.Subtree::bytes).sum());
-    all.stream()
-        .sorted(Comparator.comparingLong(ExplainCalls.Subtree::objects).reversed())
-        .limit(MAX_SUBTREES)
-        .forEach(
-            subtree ->
-                reply
-                    .addSubtreesBuilder()
-                    .setTop(subtree.top())
-                    .setObjects(subtree.objects())
-                    .setBytes(subtree.bytes())
-                    .setDetachedBy(subtree.detachedBy())
-                    .setDueInMs(dueInMs(subtree.lastUse(), pending.position(), status))
-                    .setCounted(subtree.counted()));
+    List<ExplainCalls.Subtree> listed =
+        all.stream()
+            .sorted(Comparator.comparingLong(ExplainCalls.Subtree::objects).reversed())
+            .limit(MAX_SUBTREES)
+            .toList();
+    long[] windowsMs =
+        database.windowsLeftMs(listed.stream().mapToLong(ExplainCalls.Subtree::lastUse).toArray());
+    Status status = database.status();
+    for (int i = 0; i < listed.size(); i++) {
+      ExplainCalls.Subtree subtree = listed.get(i);
+      reply
+          .addSubtreesBuilder()
+          .setTop(subtree.top())
+          .setObjects(subtree.objects())
+          .setBytes(subtree.bytes())
+          .setDetachedBy(subtree.detachedBy())
+          .setDueInMs(dueInMs(subtree.lastUse(), windowsMs[i], status))
+          .setCounted(subtree.counted());
+    }
     return reply.build();
   }
 
-  private static String story(Explanation found, Status status) {
+  private static String story(Explanation found, long windowMs, Status status) {
     return switch (found.fate()) {
       case ABSENT -> "was never created.";
       case REACHABLE -> found.path().length == 1 ? "is the root." : "is reachable from the root.";
@@ -66,14 +77,16 @@ final class Explanations {
           found.reclaimedAt() == 0
               ? "was reclaimed, longer ago than the history goes back."
               : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
-      case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, status);
+      case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs, status);
       case UNDECIDED ->
           "exists, but there was no time to find a path from the root or to rule one out."
               + (found.detachedBy() == 0
                   ? ""
                   : " Object %d, on the way up, lost a reference in commit %s. If that detached it: %s"
                       .formatted(
-                          found.path()[0], moment(found.detachedBy()), keeper(found, status)));
+                          found.path()[0],
+                          moment(found.detachedBy()),
+                          keeper(found, windowMs, status)));
     };
   }
 
@@ -83,8 +96,7 @@ final class Explanations {
         : "Commit " + moment(found.detachedBy()) + " left it unreachable.";
   }
 
-  private static String keeper(Explanation found, Status status) {
-    long windowMs = windowMs(found.lastUse(), found.position(), status);
+  private static String keeper(Explanation found, long windowMs, Status status) {
     Optional<Status.Hold> hold = longestHold(found.lastUse(), status);
     String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
@@ -106,14 +118,9 @@ final class Explanations {
         : "Its window is over, and the next sweep takes it.";
   }
 
-  private static long dueInMs(long lastUse, long now, Status status) {
+  private static long dueInMs(long lastUse, long windowMs, Status status) {
     long heldMs = longestHold(lastUse, status).map(Status.Hold::remainingMs).orElse(0L);
-    return Math.max(windowMs(lastUse, now, status), heldMs);
-  }
-
-  /** An estimate: TIDs follow the time of day, but the window runs on the log's own clock. */
-  private static long windowMs(long lastUse, long now, Status status) {
-    return Math.clamp(status.graceMs() - (now - lastUse) / 1000, 0, status.graceMs());
+    return Math.max(windowMs, heldMs);
   }
 
   private static Optional<Status.Hold> longestHold(long lastUse, Status status) {

@@ -105,8 +105,7 @@ final class OperatorCalls {
       throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
     }
     int candidates = request.getCandidates() == 0 ? DEFAULT_CANDIDATES : request.getCandidates();
-    return lanes.run(
-        database -> Explanations.preview(database.preview(since, candidates), database.status()));
+    return lanes.run(database -> Explanations.preview(database, since, candidates));
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {

@@ -146,12 +146,17 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public ExplainCalls.Explanation explain(long id) {
     return new ExplainCalls.Explanation(
-        ExplainCalls.Fate.REACHABLE, tid, new long[] {Ids.ROOT, id}, 0, 0, 0);
+        ExplainCalls.Fate.REACHABLE, new long[] {Ids.ROOT, id}, 0, 0, 0);
   }
 
   @Override
   public ExplainCalls.Pending preview(long since, int candidates) {
-    return new ExplainCalls.Pending(tid, List.of(), true);
+    return new ExplainCalls.Pending(List.of(), true);
+  }
+
+  @Override
+  public long[] windowsLeftMs(long... tids) {
+    return new long[tids.length];
   }
 
   @Override

@@ -95,6 +95,10 @@ public final class Client {
     answers.explained(asked, id, call(TIMEOUT_MS, database -> database.explain(id)));
   }
 
+  public long windowLeftMs(long tid) {
+    return call(TIMEOUT_MS, database -> database.windowsLeftMs(tid))[0];
+  }
+
   public Status status() {
     Answers.Asked asked = answers.ask();
     Status status = call(TIMEOUT_MS, Database::status);

@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.Limits;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
@@ -28,6 +30,23 @@ class HoldStoriesTest {
     story.settle();
     assertThat(story.present(x)).isEmpty();
     assertThat(story.status().holds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -86_400_000, 86_400_000})
+  void whatIsLeftOfAWindowIsToldTrulyWhateverTheTimeOfDayDoes(long jumpMs) {
+    story.order(new Order.SetGrace(60_000));
+    long x = story.child(ROOT);
+    long detached = story.unlink(ROOT, x);
+    story.fleet.nodes().forEach(node -> node.machine().jumpClock(jumpMs));
+    story.world.runFor(20_000);
+
+    long leftMs = story.ask(() -> story.client.windowLeftMs(detached));
+    story.world.runFor(leftMs - 500);
+    assertThat(story.present(x)).containsExactly(x);
+    story.world.runFor(1_500);
+    assertThat(story.present(x)).isEmpty();
+    assertThat(story.ask(() -> story.client.windowLeftMs(detached))).isZero();
   }
 
   @Test

@@ -56,6 +56,7 @@ public final class Leader {
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
+    router.serve(LedgerCalls.GetWindows.class, Leader::windows);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
@@ -202,6 +203,10 @@ public final class Leader {
   private Request.Done hear(LedgerCalls.Heartbeats request) {
     request.heartbeats().forEach(roster::hear);
     return new Request.Done();
+  }
+
+  private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {
+    return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
   }
 
   private Status status() {

@@ -1,7 +1,9 @@
 package winnow.database.ledger.state;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import winnow.model.log.Notice.Tick;
 
 /**
@@ -52,6 +54,21 @@ public final class GraceClock {
 
   public Tick time() {
     return time;
+  }
+
+  /** For each TID, how long until the floor passes it, if no hold is in the way. */
+  public long[] leftMs(long[] tids) {
+    TreeMap<Long, Long> committedByMs = new TreeMap<>();
+    marks.forEach(mark -> committedByMs.put(mark.tid(), mark.clockMs()));
+    committedByMs.put(Long.MAX_VALUE, time.clockMs());
+    return Arrays.stream(tids)
+        .map(
+            tid -> {
+              long ageMs =
+                  time.clockMs() - committedByMs.tailMap(tid, true).firstEntry().getValue();
+              return tid <= time.floor() ? 0 : Math.max(0, graceMs - ageMs);
+            })
+        .toArray();
   }
 
   /** The tick that follows {@code stepMs} after the last. While {@code held}, the floor stays. */
