@@ -19,3 +19,6 @@ turns instead (`Timekeeper.inTurn`), which delays an order by at most one commit
 **Memory.** A mark for each tick would be 864,000 for a one-day window. Marks are spaced at a 6,000th of the window, and
 a minute at most. Under a hold, all expired marks but the newest are dropped; if the window is then raised, the floor
 waits for that one, which errs toward keeping.
+
+**Due times.** `explain` and `preview` first worked them out from the time of day in TIDs, and called that an estimate. With a leader's clock 21 hours
+back, TIDs hardly advance: the independent check was shown 7 minutes for a subtree that went within 3. They now ask the ledger, which reads these marks (`5b1d5e5`).

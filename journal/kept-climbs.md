@@ -1,0 +1,34 @@
+# Many candidates in a set that one use keeps
+
+**Problem.** The [independent check](promise-check.md#the-fifth-runs-after-those-fixes) saw the reclaim lag rise to 458 s on a healthy cluster, and then
+made collectors run out of heap with a script. A rebuild had queued 65,000 objects of one detached component of a million. One of its leaves was then
+linked and dropped again. Each candidate searched the component until it met that leaf, and was kept, and the next began afresh.
+
+We had tested many candidates in a dead set, where the first search takes them all, and in a live chain, where it leaves stamps. But a stamp meant
+"reachable from the root", so a search that ended at a queued or recently used object left nothing. Nor did any search over all referrers, since it does
+not know its path. The rebuild was only one way to get the candidates. The simulator could not see it: its graphs have 30 objects, and every answer was right.
+
+The heap went for another reason. A flood that ended early left its other requests in flight, and the next flood began at once. The partitions pace
+their answers, so the requests piled up, each holding its flood's bitmaps.
+
+| option | built | why, or why not |
+| --- | --- | --- |
+| Queue fewer tops after a rebuild | no | Dropped references make the same candidates |
+| Repair the hints toward the anchor | no | It cannot be unsafe. But finding the path takes a search for each level, and a chain with perfect hints is still walked by each candidate |
+| Queue the anchor again, and leave an ordinary stamp | no | **Our first plan, and wrong.** Let A and B be queued in one cycle, B later. A's turn stops at B. B's turn then meets the stamp that was made for A, and both are settled for good |
+| **A stamp that says until when it holds** | `3e920ba` | It names the horizon at which its anchor gets a turn. A sweep with a lower horizon would have stopped at that anchor itself |
+
+After a search over all referrers, the sweep now walks back down from the anchor, within what it visited, and stamps that. If the anchor was merely used, its
+`Suspect` record goes to the log first, since whoever relies on the stamp will not meet it. A flood that ends early waits for its replies.
+
+The mutants `stamp_until` and `suspect_before_stamp` take those two rules out. Each leaves an orphan that no candidate leads to, at seed 6.
+
+| the check's script: 1,000,001 objects, 8 cores, `memory-mib` 1024; one trial each | `b71b9e9` | `3e920ba` |
+| --- | --- | --- |
+| collectors that ran out of heap | 2 of 3 | none |
+| candidates settled in the first 10 s, of 65,072 | 1 | all, for 375,000 rows with the 66,000 lone orphans |
+| reclaim lag 80 s after they fell due | 78 s, and rising | 0 |
+
+`ShapeCostTest` has the shape with three kinds of use, and a chain whose top is in use. On the old code, 520 to 1,483 of their 20,000 candidates were settled inside the window.
+
+**The price.** A search over all referrers that ends alive reads its rows twice: `aFolderThatLostItsHintIsSearchedOnlyOnce` went from 20,131 rows to 40,236.
