@@ -18,7 +18,7 @@ class ShapeCostTest {
   private static final int SIZE = 20_000;
 
   /** What happened to the object that keeps a detached set. */
-  private enum Keeper {
+  enum Keeper {
     WRITTEN,
     LINKED,
     DROPPED_AGAIN
@@ -162,6 +162,23 @@ class ShapeCostTest {
     scene.world.runFor(SmallLedger.GRACE_MS - 500);
     assertThat(scene.counter("candidates_kept")).isGreaterThanOrEqualTo(SIZE);
     assertCost(SIZE, 12 * SIZE);
+  }
+
+  @Test
+  void itemsUnderAChainThatIsHeldByItsTailAreNotClimbedByEach() {
+    long[] home = scene.plant(ROOT, 3, 1, false);
+    long[] chain = scene.plant(home[1], SIZE, 1, true);
+    long[] items = Arrays.copyOfRange(scene.plant(chain[0], 201, 200, false), 1, 201);
+    scene
+        .edit()
+        .unlink(chain[0], home[1])
+        .link(ROOT, items)
+        .link(home[2], chain[SIZE - 1])
+        .commit();
+    scene.edit().unlink(home[1], chain[0]).commit();
+    scene.settle();
+    detach(items);
+    assertCost(0, 12 * SIZE);
   }
 
   @Test

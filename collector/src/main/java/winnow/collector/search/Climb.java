@@ -21,8 +21,8 @@ final class Climb {
     UNKNOWN
   }
 
-  /** The way back down takes a round trip for each level, so a long chain is cut short. */
-  private static final int MOST_LEVELS_DOWN = 64;
+  /** The way back down is cut short if it takes this many more than twice the way up's. */
+  private static final int SPARE_ROUND_TRIPS = 64;
 
   private final Scout scout;
   private final Findings findings;
@@ -86,8 +86,8 @@ final class Climb {
 
   /** The part of a flood that these objects reach. The rest of it may be dead. */
   private IdSet reachedFrom(IdSet kept, Flood up) {
-    Flood down = new Flood(scout, SearchCalls.Along.CONDEMNED);
-    long mostDepth = up.depth() + MOST_LEVELS_DOWN;
+    Flood down = Flood.within(scout, up.visited());
+    long mostDepth = 2 * up.depth() + SPARE_ROUND_TRIPS;
     down.run(kept, reply -> down.depth() > mostDepth ? null : reply.next().and(up.visited()));
     return down.visited();
   }
@@ -97,6 +97,7 @@ final class Climb {
     if (!suspects.isEmpty()) {
       scout.replica().cluster().submit(new CollectorRecord.Suspect(suspects));
     }
+    scout.stamp(keeper, reliedOn);
     scout.stamp(kept, reliedOn);
   }
 

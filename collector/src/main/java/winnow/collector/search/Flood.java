@@ -30,6 +30,7 @@ final class Flood {
   }
 
   private static final class Lane {
+    IdSet fence = new IdSet();
     final IdSet leads = new IdSet();
     final IdSet pending = new IdSet();
     long trail;
@@ -56,6 +57,13 @@ final class Flood {
   Flood(Scout scout, SearchCalls.Along along) {
     this.scout = scout;
     this.along = along;
+  }
+
+  /** A flood along the referents that are among these ids. */
+  static Flood within(Scout scout, IdSet fence) {
+    Flood flood = new Flood(scout, SearchCalls.Along.FENCED);
+    flood.byPartition(fence).forEach((partition, share) -> flood.lane(partition).fence = share);
+    return flood;
   }
 
   /** What the partitions have accepted, as opposed to merely looked at. */
@@ -184,7 +192,8 @@ final class Flood {
     var walker = scout.walker(claims());
     var request =
         new SearchCalls.Follow(
-            partition, scout.view(), walker, along, lane.trail, leads, ids, budget);
+            partition, scout.view(), walker, along, lane.trail, lane.fence, leads, ids, budget);
+    lane.fence = new IdSet();
     Promise<SearchCalls.Followed> reply = scout.copies().ask(request, scout.view());
     lane.busy = true;
     inFlight++;

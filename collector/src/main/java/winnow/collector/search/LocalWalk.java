@@ -94,7 +94,7 @@ final class LocalWalk {
     switch (request.along()) {
       case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
-      case CONDEMNED -> descendWithinSet(id);
+      case CONDEMNED, FENCED -> descendWithinSet(id);
     }
     return true;
   }
@@ -182,11 +182,14 @@ final class LocalWalk {
     Row row = reading.living(id);
     mark(id);
     if (row != null) {
-      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
+      IdSet set =
+          request.along() == Along.FENCED
+              ? trail.fence()
+              : replica.reclaimed().condemned(request.walker().sweep());
       reading.referents(
           row,
           referent -> {
-            if (condemned.contains(referent)) {
+            if (set.contains(referent)) {
               stack.add(referent);
             } else {
               next.add(referent);

@@ -44,11 +44,13 @@ final class SearchCalls {
     /** Referents that only the dead refer to. */
     ORPHANS,
     /** Referents in the sweep's open set. */
-    CONDEMNED;
+    CONDEMNED,
+    /** Referents inside the flood's fence. */
+    FENCED;
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this != CONDEMNED;
+      return this != CONDEMNED && this != FENCED;
     }
   }
 
@@ -68,6 +70,7 @@ final class SearchCalls {
    * Visits {@code leads} and {@code ids}, and up to {@code budget} more rows along local edges.
    *
    * @param trail from this partition's last reply to the flood, or 0
+   * @param fence this partition's share of it, in the first request only
    */
   record Follow(
       int partition,
@@ -75,6 +78,7 @@ final class SearchCalls {
       Walker walker,
       Along along,
       long trail,
+      IdSet fence,
       IdSet leads,
       IdSet ids,
       int budget)

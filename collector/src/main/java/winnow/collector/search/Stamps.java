@@ -19,7 +19,10 @@ public final class Stamps {
   private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
-  /** The object's newest stamp that {@link Stamp#settles settles} it, or {@link Stamp#NONE}. */
+  /**
+   * The object's newest stamp that {@link Stamp#settles settles} it, or {@link Stamp#NONE}. One
+   * that is used is kept longer.
+   */
   Stamp settling(long id, long queuedAt, long horizon) {
     Stamp single = newer(young.getOrDefault(id, Stamp.NONE), old.getOrDefault(id, Stamp.NONE));
     Stamp best = single.settles(queuedAt, horizon) ? single : Stamp.NONE;
@@ -27,6 +30,9 @@ public final class Stamps {
       if (path.stamp().settles(queuedAt, horizon) && path.ids().contains(id)) {
         best = newer(best, path.stamp());
       }
+    }
+    if (!best.isNone()) {
+      put(id, best);
     }
     return best;
   }

@@ -24,16 +24,18 @@ final class Trails {
 
   private static final class Trail {
     final SearchCalls.Walker walker;
+    final IdSet fence;
     final IdBits visited = new IdBits();
     long lastUsedMs;
 
     Trail(SearchCalls.Follow request) {
       walker = request.walker();
+      fence = request.fence();
     }
   }
 
   /** A trail while one request adds to it. */
-  record Open(long name, IdBits visited) {}
+  record Open(long name, IdSet fence, IdBits visited) {}
 
   private final Loop loop;
   private final Reclaimed reclaimed;
@@ -62,7 +64,7 @@ final class Trails {
     }
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
-    return new Open(name, trail.visited);
+    return new Open(name, trail.fence, trail.visited);
   }
 
   /** Those of the ids that an older sweep's long flood has visited. */

@@ -21,7 +21,7 @@ final class Explanations {
 
   static ExplainReply explain(Database database, long id) {
     Explanation found = database.explain(id);
-    long windowMs = database.windowsLeftMs(found.lastUse())[0];
+    long windowMs = found.lastUse() == 0 ? 0 : database.windowsLeftMs(found.lastUse())[0];
     Status status = database.status();
     ExplainReply.Builder reply =
         ExplainReply.newBuilder()
