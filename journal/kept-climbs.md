@@ -31,4 +31,16 @@ The mutants `stamp_until` and `suspect_before_stamp` take those two rules out. E
 
 `ShapeCostTest` has the shape with three kinds of use, and a chain whose top is in use. On the old code, 520 to 1,483 of their 20,000 candidates were settled inside the window.
 
+**That was half a fix.** A model that had not written it tried other shapes. The way down took a round trip for each level, so we had cut it short, and argued that on a
+chain the next candidate would soon meet a stamp. That fails if the candidates hang under the chain's far end. Now each partition gets its share of what was visited, and
+follows its own edges within that (`15ea7dc`). The same commit keeps a stamp longer when it is used, and tells the sweep's own copy of the anchor's; those two were not timed apart.
+
+| one trial each, `memory-mib` 1024; the first column's on a busy machine | `3e920ba` | `15ea7dc` |
+| --- | --- | --- |
+| 5,000 items under the head of a doubly linked chain of 90,000, whose tail is in use | 66M rows; a lag of 75 s, and rising | 0.8M rows; no lag |
+| the same, with the tail linked from a live object | 47M rows; at least 45 s | 0.7M rows; no lag |
+| 40 interleaved stars of 24,000, every object queued, one of each star in use | 21M rows; 94% settled after 60 s | 11M rows; all within 40 s |
+
+The stars still cost 12 rows for each candidate, and a bystander waits behind them. A copy keeps only 16 large stamps, which may be why.
+
 **The price.** A search over all referrers that ends alive reads its rows twice: `aFolderThatLostItsHintIsSearchedOnlyOnce` went from 20,131 rows to 40,236.
