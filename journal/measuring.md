@@ -55,12 +55,19 @@ The loads now take turns (`27f60ba`), with the plain load entered twice as a con
 | the same | the host withheld 0.6 cores | 1.00, 0.93 | **1.39, 1.27** | 1.11, 1.04 |
 | 40 of 2 s, with a 1 s window (`4b6762c`) | the host withheld 0.3 cores | 0.65, 0.96 | 0.63, 1.00 | 0.58, 0.96 |
 | the same | it withheld 0.9; builds on eight cores for a part | 1.05, 0.97 | 1.08, 1.02 | 1.01, 0.97 |
+| the same, at `b71b9e9` | quiet | 1.03, 1.01 | **1.20**, 1.01 | 1.09, 1.01 |
+| the same, printing each turn | quiet | 0.91, 1.00 | 1.06, 1.01 | 0.76, 0.99 |
 
 **A wrong suspicion.** After the second row the folder looked guilty again. But a commit's path cannot tell it from the hub: both are objects with at most eight references, and only the
 index knows their referrers. Twelve turns were too few, as the control shows, so we made forty. That change came after a bad figure, and every run is listed here or in the manual.
 
 Even with forty, the p99 over all turns is ruled by a few stalls, which fall on one load or another by chance: in the third row they fell on the first plain load, and flatter all the others.
 The median round is steady, though it would hide a stall that a hub caused less often than every other turn; the pooled figure is kept for that. Index rows read and CPU, which are far less noisy, differ by at most 3%.
+
+**Where the limit is.** The last run printed all 160 turns. Their median p99 was 10.4 ms, and 17 were over 20 ms: 5 of the plain load, 3 of the hub, 5 of the folder and 4 of the control.
+Thirteen of those came at intervals of about 32 s or twice that, whatever load had the turn, and none went with a slow fsync. So about every half minute something stalls commits for 20 to 70 ms, and a load's pooled p99
+depends on whether three of those fall on it or five. Its cause was not found. Until it is, the pooled figure cannot resolve 10%, as the control's 0.58 to 1.14 shows.
+
 What was done for hubs is in [index-pages.md](index-pages.md) and [read-path.md](read-path.md).
 
 ## An exact model under concurrency

@@ -9,8 +9,8 @@ changed file is compiled, into a folder that comes first on a fresh class loader
 The first hunt counted any failing seed, and so "caught" six mutants with seed 366, which failed because of a real fault
 in the gateway. A seed now counts only if the real code passes it.
 
-**Result.** All 55 mutants are caught: 51 by seeds and 4 by stories. The seeds below are the lowest that fail, from one hunt
-at `6883484` of up to 20,000 seeds for each mutant, which took 17 minutes.
+**Result.** All 57 mutants are caught: 53 by seeds and 4 by stories. The seeds below are the lowest that fail, from one hunt
+at `6883484` of up to 20,000 seeds for each mutant, which took 17 minutes. The two rules of [kept climbs](kept-climbs.md) came later, and were hunted at `3e920ba`.
 
 ## Caught by seeds: the design model's rules
 
@@ -39,7 +39,7 @@ Three needed more than the first workload or the plain edit:
   without). The mutant removes all three. Its hunt was very slow, since a collector that goes in circles fills its trails; at
   `fbc32bd` we stopped it after nine minutes on a busy machine. A run now fails once the collector has written 20,000 records.
 
-## Caught by seeds: 17 other rules
+## Caught by seeds: 19 other rules
 
 | seen as | rule (seed) |
 | --- | --- |
@@ -47,6 +47,7 @@ Three needed more than the first workload or the plain edit:
 | a commit that should have been refused | `sighting_position` (1) |
 | a wrong answer or record | `read_after_write` (2), `confirmed_leader` (6), `successor_term` (6), `request_ids_saved` (13), `recall_before_refusal` (42), `whole_execute` (110), `healthy_ledger` (660), `body_checksum` (1,015) |
 | garbage stays | `tops_of_cycles` (0) |
+| Coverage broken | `stamp_until` (6), `suspect_before_stamp` (6) |
 | the cluster never comes to rest | `two_copies_before_cut` (165) |
 | hidden lag | `silent_lag` (6) |
 | a node raises an alarm | `segment_fsync` (4), `move_to_free_pages` (53), `pin_while_copied` (2,652) |
