@@ -65,8 +65,9 @@ Even with forty, the p99 over all turns is ruled by a few stalls, which fall on 
 The median round is steady, though it would hide a stall that a hub caused less often than every other turn; the pooled figure is kept for that. Index rows read and CPU, which are far less noisy, differ by at most 3%.
 
 **Where the limit is.** The last run printed all 160 turns. Their median p99 was 10.4 ms, and 17 were over 20 ms: 5 of the plain load, 3 of the hub, 5 of the folder and 4 of the control.
-Thirteen of those came at intervals of about 32 s or twice that, whatever load had the turn, and none went with a slow fsync. So about every half minute something stalls commits for 20 to 70 ms, and a load's pooled p99
-depends on whether three of those fall on it or five. Its cause was not found. Until it is, the pooled figure cannot resolve 10%, as the control's 0.58 to 1.14 shows.
+Twelve of those came at intervals of about 32 s or twice that, whatever load had the turn. Averaged over a turn the disk looked innocent. Sampled four times a second, it was not: at ten of the twelve,
+flushes took 0.25 to 1.3 ms instead of 0.1, and up to two thirds fewer were made, mostly with no more bytes written. We suppose that the host writes back the virtual disk then; that was not tested.
+A load's pooled p99 depends on whether three such stalls fall on it or five, so on this disk it cannot resolve 10%, as the control's 0.58 to 1.14 shows.
 
 What was done for hubs is in [index-pages.md](index-pages.md) and [read-path.md](read-path.md).
 
