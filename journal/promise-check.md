@@ -45,6 +45,7 @@ Promised, and read from a separate log of the status, since the checker has no r
 - The promise shows as suspended from a rebuild until a window later, through any restart.
 - The lags keep growing while the collectors are down, and commits go on.
 - The purge lag does not leap when stores restart.
+- A wrong time of day does not affect the due times of `explain` and `preview`. A script follows some orphans until they go.
 
 Promised, and left to other tests:
 
@@ -55,7 +56,8 @@ Promised, and left to other tests:
 | A node without the secret gets nothing; traffic is encrypted | `MembersOnlyTest` |
 | A request id is recognised for all of 10 minutes (chaos repeats for 4) | `RecentRequestsTest` for the table; the simulator's oracle for the outcome |
 | `up`, `down`, `cluster.json`; a node refuses a foreign folder | `LocalClusterTest`, `NodeProcessTest`, `FormatsTest` |
-| The commit and due time that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
+| The commit that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
+| The status's verdict names its blockers; `/readyz` fails without a leader | `MonitoringTest` |
 | The binary export; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
 | Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
 | The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
@@ -63,7 +65,7 @@ Promised, and left to other tests:
 | Overload is refused, and a full disk still reclaims | `OverloadStoriesTest`, `SpaceStoriesTest` |
 | `demo` checks its result; the release runs without a checkout; the examples work | `DemoTest`, `ReleaseTest`, `ExamplesTest` |
 | Large commits and reads fit small heaps | `LargeCommitsTest`, `LargeReadsTest`, `SmallHeapTest` |
-| Many candidates in one set cost a few rows each | `ShapeCostTest`; but see finding 13 |
+| Many candidates in one set cost a few rows each | `ShapeCostTest` |
 | A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
 | Three copies on different racks | `PlannerTest` |
 | Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
@@ -75,7 +77,8 @@ Promised, and not checked under real faults:
 - That an export *finishes* while one copy of each partition runs. The checker judges those that did, and lists those that gave up.
 - That a lag is never overstated (findings 10 and 13), and that `explain` answers within a second.
 - Moving one of five ledger members. Three were tried.
-- Faults with more than 15 million objects in the database.
+- Faults with more than 16 million objects in the database.
+- That the rules in `monitoring/alerts.yml` fire, and that a pause goes on freeing space.
 
 ## Decisions
 
@@ -293,6 +296,43 @@ power. No ledger member was moved.
     within 3 minutes. The manual calls due times estimates, but this one errs on the side that costs an operator the chance to relink.
 15. **The purge lag counts more than reclaimed objects.** It reached 62 s while nothing had ever been reclaimed, once replaced versions began to leave the window. The API's description names only
     reclaimed objects.
+
+3e920ba fixed 13, and 15ea7dc extended that fix to other shapes; see [kept-climbs.md](kept-climbs.md). 5b1d5e5 fixed 14 and 15.
+
+## The sixth runs: the fifth again, on 5b1d5e5
+
+A further model that had written none of the system repeated both runs, once each, with the same seeds, flags and layout. **They do not cover 15ea7dc,** which changed
+the search again while they ran. The records were not kept.
+
+| seed | window | ledger members | under load | commits | rate held | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 849650 | 5 s | 3 | 15 min | 3,790,166 | 4,204/s | 5.0M | 11.0M | 20 | 21 | clean |
+| 295553 | 10 min | 5 | 25 min | 6,423,631 | 4,277/s | 5.1M | 19.0M | 34 | 19, of up to 15.6M objects | clean |
+
+111,404 requests had an unanswered attempt, and none had two outcomes. 135,072 commits named a reclaimed or uncreated id, and all were refused. The soonest
+sight of a reclaimed object was 0.23 and 7.8 s after its window, and the latest of an orphan 143 and 238 s. No node stopped by itself.
+
+Commits stopped for 9.7 to 13.7 s whenever the whole ledger lost power, against at most 7.3 s in the fifth runs. The cause was not looked for. These were other virtual
+machines, whose speed can differ by a factor of two.
+
+**Faults** were of the fifth runs' kinds, on a new timetable. The leader's clock went a day forward, and then every member's a day back, so TIDs were 22 hours ahead from the
+tenth minute on. This time faults went on while the longer run reclaimed: a killed and a frozen leader, one-way partitions, every collector killed for 90 s, power losses of all
+storage and of the whole ledger, a second drain, and stores and collectors killed during a burst's sweep. After the load every server lost power, and a storage machine was wiped.
+
+| finding | what was measured |
+| --- | --- |
+| 13 | Fixed. The record has the trigger four times: a subtree of 44,001 objects with parent pointers, detached before the rebuild, had a leaf linked before the rebuild's window ended. The reclaim lag then peaked at 27 s, during a drain, and was under 2 s again 33 s after reclaiming began. Its highest was 113 s, after the collectors' 90 s outage and a pause |
+| 13, by the fifth runs' script | Fixed, in one trial each on 8 cores with `memory-mib` 1024. The tree of 44,001 cost 0.4M rows in all, and that of 1,000,001 cost 2.5M. Every status, 10 s apart, showed no lag. The bystander went within 10 s of its time, and no collector ran out of heap |
+| 14 | Fixed. After the clocks went back, 2,118 due times from `explain` and 86 from `preview` were compared with the first sight of that orphan as reclaimed. None was seen gone before its time; the closest was 0.2 s after it. Another 336 were given during a hold or a longer window, which chaos lifts early, and are not counted |
+| 15 | Fixed, by reading: the description now includes expired versions. The purge lag was at most 66 and 76 s |
+
+**Not covered.** No ledger member was moved. Three exports of the longer run gave up, each 60 s after every store had lost power. In the shorter run only the second drain met
+a pending burst. The longer run's second drained machine lost power before it was switched off, and was filled again, as the manual says.
+
+### Finding
+
+16. **The API's description says that TIDs stay close to the time of day,** with no condition. After a leader's clock has been ahead they cannot, since they must increase. Here they stayed
+    22 hours ahead, and the times of day that `explain` prints come from them. This is a matter of wording, judged by a model.
 
 ## Tests that were changed after they failed
 
