@@ -58,6 +58,7 @@ Promised, and left to other tests:
 | `up`, `down`, `cluster.json`; a node refuses a foreign folder | `LocalClusterTest`, `NodeProcessTest`, `FormatsTest` |
 | The commit that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
 | The status's verdict names its blockers; `/readyz` fails without a leader | `MonitoringTest` |
+| The alert rules fire | `monitoring/alerts.test.yml` |
 | The binary export; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
 | Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
 | The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
@@ -78,7 +79,7 @@ Promised, and not checked under real faults:
 - That a lag is never overstated (findings 10 and 13), and that `explain` answers within a second.
 - Moving one of five ledger members. Three were tried.
 - Faults with more than 16 million objects in the database.
-- That the rules in `monitoring/alerts.yml` fire, and that a pause goes on freeing space.
+- That a pause goes on freeing space.
 
 ## Decisions
 
