@@ -335,6 +335,28 @@ a pending burst. The longer run's second drained machine lost power before it wa
 16. **The API's description says that TIDs stay close to the time of day,** with no condition. After a leader's clock has been ahead they cannot, since they must increase. Here they stayed
     22 hours ahead, and the times of day that `explain` prints come from them. This is a matter of wording, judged by a model.
 
+## The seventh run: on 15ea7dc, the last code
+
+A model that had written none of the system made one run, with the fifth runs' flags, 14 machines, three ledger members and a new seed. The record was not kept.
+
+| seed | window | under load | commits | rate held | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 825592 | 30 s | 12 min | 2,675,722 | 3,705/s | 5.1M | 7.9M | 16 | 12 | clean |
+
+31,702 requests had an unanswered attempt, and none had two outcomes. 52,775 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a
+reclaimed object was 0.24 s after its window, and the latest of an orphan 86 s. The reclaim lag was at most 29 s. No node stopped by itself.
+
+**Faults,** on a timetable: two killed leaders and a frozen one; a one-way partition; clock jumps of up to three hours; a wiped storage machine; two drains, each with an added node
+and a burst pending; two rebuilds, each while a burst was detached and not yet due; and power losses of one storage machine (twice), the whole ledger, all storage and every server.
+The last two came during a rebalance, seconds before a burst fell due. The status showed health after each fault or group of faults, and called the promise suspended after each rebuild.
+
+**It did not hold the 4,400 commits/s that were asked,** and it stopped for longer than the earlier runs: 18.3 s when the whole ledger lost power, and 22.3 s when every server did, of which
+about 4 s passed before the restart. The cause was not established. The rate was already low in the first 30 s, before any fault or search, and the leader's two cores were full at the one look that was taken.
+
+**Not covered.** With a window over 20 s, chaos never links a leaf of a burst again. So the rebuilds met a million dead objects, and not a million kept ones. Only its subtrees of 44,001 objects
+can have had finding 13's trigger, and the record was not searched for it. Chaos has no chain of 90,000, the shape that 15ea7dc is for. The live graph was still being built during the first rebuild.
+Two exports gave up, each after every store had lost power. No ledger member was moved or wiped.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
