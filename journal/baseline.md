@@ -37,7 +37,7 @@ Every run passed its check against the model, and its audit.
 
 ## Timed against it
 
-Three sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The last, of `cbfb801`, is in
+Five sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The third, of `cbfb801` on a shared machine, had the bytes back 2.3 times sooner. The last, of `15ea7dc`, is in
 [performance.md](../docs/performance.md#against-the-baseline), with the command. `editorial` was not compared alternately.
 
 | | baseline | `e721fb9`, 3M (median, worst) | baseline | `6883484`, 5M (each run) |
@@ -55,3 +55,19 @@ neighbour, and not what a quiet machine would show.
 
 Purging did not gain in any set. The figure waits for the last of a burst's work, and a region now waits up to 15 s for more
 dead to gather ([region-maps.md](region-maps.md)). That is the likely reason; it was not tested.
+
+## On a faster machine
+
+The manual's comparison was made twice, 90 minutes apart, on one virtual machine with nothing else running. The first time, against `b71b9e9`, the same baseline reclaimed twice as fast:
+the host must have been less busy, though it reported under 0.3 cores withheld both times.
+
+| 5M burst, three alternating runs each | baseline | `b71b9e9` | gain at the median |
+| --- | --- | --- | --- |
+| 90% of the bytes back, s | 24.2, 24.0, 24.2 | 7.2, 7.7, 7.7 | 3.1× |
+| all reclaimed, s | 5.7, 5.5, 5.7 | 1.3, 1.3, 1.2 | 4.3× |
+| purged, s | 10.7, 10.0, 9.7 | 20.1, 19.8, 19.7 | 0.5× |
+| commit p99 with reclaiming paused, ms | 25, 14, 177 | 7.2, 7.2, 7.2 | 3.5× |
+| commit p99 while reclaiming, ms | 25, 132, 18 | 15, 19, 17 | 1.4× |
+| ordinary orphans while purging, p99, s | 5.0, 2.5, 4.1 | 0.54, 0.55, 0.54 | 7.6× |
+
+Time to space gains three times in both. The gains in latency depend on how near the baseline comes to filling the machine. Our purge is paced by the clock, so it gains nothing from a faster one.

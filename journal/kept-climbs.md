@@ -44,3 +44,4 @@ follows its own edges within that (`15ea7dc`). The same commit keeps a stamp lon
 The stars still cost 12 rows for each candidate, and a bystander waits behind them. A copy keeps only 16 large stamps, which may be why.
 
 **The price.** A search over all referrers that ends alive reads its rows twice: `aFolderThatLostItsHintIsSearchedOnlyOnce` went from 20,131 rows to 40,236.
+`bench scattered-chain` reclaimed in 10.8 and 11.3 s before, and in 14.5 and 12.7 s after. That may be a real cost; it was not looked into.

@@ -333,7 +333,7 @@ a pending burst. The longer run's second drained machine lost power before it wa
 ### Finding
 
 16. **The API's description says that TIDs stay close to the time of day,** with no condition. After a leader's clock has been ahead they cannot, since they must increase. Here they stayed
-    22 hours ahead, and the times of day that `explain` prints come from them. This is a matter of wording, judged by a model.
+    22 hours ahead, and the times of day that `explain` prints come from them. This is a matter of wording, judged by a model. The page now states the condition.
 
 ## The seventh run: on 15ea7dc, the last code
 
@@ -372,3 +372,5 @@ Two exports gave up, each after every store had lost power. No ledger member was
 | The mutant `check_after_wait` (27f60ba) | As strict, judged likewise. It follows a refactoring, and still skips the check for exactly the commits that met a seal. Applied to fea35eb it fails 11 of 30 seeds, the lowest being 5 as before; the real code passes seeds 0 to 59 |
 | The chaos tool (7e75535 to 361f1cf) | Stricter, judged likewise, by reading. It gains rules, and loses or widens none. A body's hash has 38 bits and not 40, and `Vigil` may start reading 50 ms later; neither matters. Its limits: the rule on counts cannot tell which orphans went, and an export that gives up is listed and not judged |
 | `Bench`'s wait for a bootstrap (9cc30b2) | As strict, judged likewise. It waits for health, which is false until the index is built, since a blocker now stays for a window |
+| `Cohort` again (2a450f6) | As strict, judged likewise, by reading. It looked for marked bodies before the stores' first save. It now waits 30 s for one, and fails as before if none comes |
+| `DanglingReferenceTest` (3f006f2) | As strict, judged likewise. It predates finding 11's fix, and now waits out a new index's window. Both assertions are unchanged |

@@ -41,4 +41,4 @@ The old rule's seal was never timed. A 30M burst with nothing to spare was seale
 records and a round of reports, so on a saturated machine the target has little room.
 
 **The waits themselves.** A client cannot tell which of its commits met a seal, and the sweep's own figure is only an upper bound. So the leader counts them, by length (`27f60ba`). At 50M, in the first run, 75 of
-18,656 re-links met one. They waited 42 ms on average, and none over 100 ms, while the slowest of all re-links took 231 ms. With so few, the p99 is the worst. [The manual](../docs/performance.md) has every run.
+18,656 re-links met one. They waited 42 ms on average, and none over 100 ms, while the slowest of all re-links took 231 ms. With so few, the p99 is the worst. [The manual](../docs/performance.md) has three later runs.
