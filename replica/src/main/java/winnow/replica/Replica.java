@@ -86,7 +86,7 @@ public interface Replica {
   Checkpoint checkpoint(long markerTid);
 
   /** Gives up a checkpoint now, instead of a minute after its last use. */
-  default void releaseCheckpoint(long markerTid) {}
+  void releaseCheckpoint(long markerTid);
 
   /** The rows and reclaimed ids at one TID. They may be read from offloaded work. */
   interface Checkpoint {

@@ -187,6 +187,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public void releaseCheckpoint(long markerTid) {}
+
+  @Override
   public void awaitPosition(long tid) {
     while (position < tid) {
       loop.sleep(1);
