@@ -1,6 +1,6 @@
 package winnow.model;
 
-/** How object ids map to partitions. Both constants and the hash are part of the disk format. */
+/** How object ids map to partitions. The constants and the hash are part of the disk format. */
 public final class Ids {
   public static final long ROOT = 0;
 

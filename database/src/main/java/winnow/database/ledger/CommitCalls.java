@@ -59,6 +59,8 @@ public final class CommitCalls {
    * The end of the log.
    *
    * @param settled for each id, a position between which and the end the object did not change
+   * @param appended the newest TID given, committed or not. It stands in for {@code settled} with
+   *     ids that were not named
    */
   public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
 

@@ -26,7 +26,7 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(45)
   record SetGrace(long graceMs) implements LedgerRecord {}
 
-  /** A sweep of more than {@code objects} waits until the limit is raised. */
+  /** A sweep of more than {@code objects} waits until it is approved or the limit is raised. */
   @Tag(46)
   record SetSweepLimit(long objects) implements LedgerRecord {}
 

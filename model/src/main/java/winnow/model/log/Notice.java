@@ -43,7 +43,11 @@ public sealed interface Notice extends LogRecord {
   @Tag(16)
   record Rebuild() implements Notice {}
 
-  /** An import, named by a random number, begins. No commit is taken until its {@link Base}. */
+  /**
+   * An import begins. No commit is taken until its {@link Base}.
+   *
+   * @param load names what is imported, so that only the same load can take it up again
+   */
   @Tag(18)
   record Loading(long load) implements Notice {}
 

@@ -8,8 +8,8 @@ public final class LedgerCalls {
   private LedgerCalls() {}
 
   /**
-   * Appends a {@link CollectorRecord}, a Pause, or a record of the audit or of bootstrap. A
-   * repeated request may append it again.
+   * Appends a {@link CollectorRecord}, a Marker, a Pause, or a record of the audit or of bootstrap.
+   * A repeated request may append it again.
    */
   public record Submit(LogRecord record) implements Request<Outcome> {}
 

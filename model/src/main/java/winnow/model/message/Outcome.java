@@ -12,7 +12,7 @@ public sealed interface Outcome {
   @Tag(1)
   record Refused(Reason reason) implements Outcome {}
 
-  /** Why a sweep's step was refused. */
+  /** Why a request was refused. All but the last two answer a sweep's step. */
   enum Reason {
     /** The sweep is not open, or its newest record is not the one named. */
     OUT_OF_TURN,

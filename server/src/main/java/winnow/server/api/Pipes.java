@@ -23,7 +23,9 @@ record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics
   /** A longer reply would hold up those behind it. */
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
-  /** A reply on its way out, and its call's share, which whoever sends it must close. */
+  /**
+   * A reply on its way out. Whoever sends it must run {@code sent}, which frees the call's share.
+   */
   record Answer(byte[] frame, Runnable sent) {}
 
   @Override
