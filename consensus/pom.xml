@@ -49,7 +49,6 @@
       <groupId>dev.winnow</groupId>
       <artifactId>winnow-platform</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -2,11 +2,9 @@ package winnow.consensus;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.restart.Condition;
 import winnow.database.ledger.Consensus.Place;
+import winnow.platform.Folders;
 import winnow.runtime.Damaged;
 
 /**
@@ -74,9 +73,9 @@ final class LogFolder {
       MoreFiles.deleteDirectoryContents(current);
     }
     for (Path folder : List.of(current, current.resolve(".."), settings.folder())) {
-      sync(folder);
+      Folders.sync(folder);
     }
-    sync(settings.folder().resolve(".."));
+    Folders.sync(settings.folder().resolve(".."));
     return damaged;
   }
 
@@ -140,7 +139,7 @@ final class LogFolder {
 
   /** Makes the term and vote durable, which Ratis replaces by a rename. */
   void syncNames() throws IOException {
-    sync(current);
+    Folders.sync(current);
   }
 
   /** The log's writer calls this before each fsync, so that no entry lies in an unnamed file. */
@@ -152,7 +151,7 @@ final class LogFolder {
         syncedSegment = files.filter(LogFolder::isOpenSegment).findAny().orElse(null);
       }
       syncedAt = modified;
-      sync(current);
+      Folders.sync(current);
     }
   }
 
@@ -173,11 +172,5 @@ final class LogFolder {
 
   static boolean isOpenSegment(Path file) {
     return file.getFileName().toString().startsWith("log_inprogress_");
-  }
-
-  static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import winnow.consensus.restart.Condition;
+import winnow.platform.Folders;
 
 /** What a member records about itself beside Ratis's files. Thread-safe. */
 final class MemberFile {
@@ -75,7 +76,7 @@ final class MemberFile {
           "format %d\n%s\n%s\n%d\n".formatted(FORMAT, clusterId, nextCondition, nextEpoch);
       out.write(text.getBytes(StandardCharsets.UTF_8));
     }
-    LogFolder.sync(file.resolveSibling("."));
+    Folders.sync(Folders.parent(file));
     condition = nextCondition;
     epochAbove = nextEpoch;
   }

@@ -12,6 +12,7 @@ import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.StoreCalls;
+import winnow.runtime.Heap;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
@@ -34,9 +35,8 @@ final class ApplicationCalls {
 
   private final Lanes lanes;
   private final Bulk bulk;
-  private final LargeCommits largeCommits = new LargeCommits(Runtime.getRuntime().maxMemory());
-  private final ReadMemory readMemory =
-      new ReadMemory(Runtime.getRuntime().maxMemory(), System::nanoTime);
+  private final LargeCommits largeCommits = new LargeCommits(Heap.ofThisJvm().bytes());
+  private final ReadMemory readMemory = new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
   ApplicationCalls(Lanes lanes, Bulk bulk) {
     this.lanes = lanes;

@@ -2,6 +2,7 @@ package winnow.server.api;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import winnow.runtime.Heap;
 
 /**
  * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are
@@ -29,8 +30,8 @@ final class Budget {
 
   /** A message takes a few times its size while it is decoded. The largest fits in 768 MiB. */
   static Budget forThisHeap() {
-    long heap = Runtime.getRuntime().maxMemory();
-    return new Budget(MAX_CALLS, Math.clamp(192L << 20, heap / 8, heap / 4));
+    Heap heap = Heap.ofThisJvm();
+    return new Budget(MAX_CALLS, Math.clamp(192L << 20, heap.part(8), heap.part(4)));
   }
 
   /** Admits a call, which must close its share. */

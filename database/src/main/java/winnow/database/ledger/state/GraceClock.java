@@ -1,9 +1,10 @@
 package winnow.database.ledger.state;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import winnow.model.log.Notice.Tick;
 
 /**
@@ -58,17 +59,17 @@ public final class GraceClock {
 
   /** For each TID, how long until the floor passes it, if no hold is in the way. */
   public long[] leftMs(long[] tids) {
-    TreeMap<Long, Long> committedByMs = new TreeMap<>();
-    marks.forEach(mark -> committedByMs.put(mark.tid(), mark.clockMs()));
-    committedByMs.put(Long.MAX_VALUE, time.clockMs());
+    List<Mark> inOrder = List.copyOf(marks);
     return Arrays.stream(tids)
-        .map(
-            tid -> {
-              long ageMs =
-                  time.clockMs() - committedByMs.tailMap(tid, true).firstEntry().getValue();
-              return tid <= time.floor() ? 0 : Math.max(0, graceMs - ageMs);
-            })
+        .map(tid -> tid <= time.floor() ? 0 : Math.max(0, graceMs - ageMs(tid, inOrder)))
         .toArray();
+  }
+
+  /** Counted from the first mark that covers the TID. */
+  private long ageMs(long tid, List<Mark> inOrder) {
+    int found = Collections.binarySearch(Lists.transform(inOrder, Mark::tid), tid);
+    int covering = found < 0 ? -found - 1 : found;
+    return covering == inOrder.size() ? 0 : time.clockMs() - inOrder.get(covering).clockMs();
   }
 
   /** The tick that follows {@code stepMs} after the last. While {@code held}, the floor stays. */

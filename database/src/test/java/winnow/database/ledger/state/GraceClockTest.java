@@ -1,0 +1,20 @@
+package winnow.database.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class GraceClockTest {
+  @Test
+  void aTidWaitsFromTheSecondTickAtOrAfterIt() {
+    GraceClock clock = new GraceClock(GraceClock.Saved.START);
+    clock.setGrace(1_000);
+    for (long tid = 10; tid <= 200; tid += 10) {
+      clock.apply(tid, clock.next(100, false, 0), tid - 1);
+    }
+
+    assertThat(clock.time().floor()).isEqualTo(90);
+    assertThat(clock.leftMs(new long[] {1, 90, 91, 100, 101, 180, 181, 200, 201}))
+        .containsExactly(0, 0, 100, 100, 200, 900, 1_000, 1_000, 1_000);
+  }
+}
