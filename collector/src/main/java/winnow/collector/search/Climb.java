@@ -3,7 +3,6 @@ package winnow.collector.search;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdSet;
-import winnow.model.log.CollectorRecord;
 
 /**
  * Confirms one object however much lies above it: first up its chain of hints, then over all its
@@ -80,23 +79,15 @@ final class Climb {
       if (halt == Halt.ROOT) {
         HintRepairs.fromTheRoot(scout, flood.visited());
       }
-      stamp(reachedFrom(IdSet.of(keeper, id), flood));
+      // Only what these two reach is kept. The rest of the flood may be dead.
+      long mostDepth = 2 * flood.depth() + SPARE_ROUND_TRIPS;
+      stamp(new Descent(scout).through(IdSet.of(keeper, id), flood.visited(), mostDepth));
     }
-  }
-
-  /** The part of a flood that these objects reach. The rest of it may be dead. */
-  private IdSet reachedFrom(IdSet kept, Flood up) {
-    Flood down = Flood.within(scout, up.visited());
-    long mostDepth = 2 * up.depth() + SPARE_ROUND_TRIPS;
-    down.run(kept, reply -> down.depth() > mostDepth ? null : reply.next().and(up.visited()));
-    return down.visited();
   }
 
   /** Whoever relies on the stamp will not meet a used keeper, so that gets its turn first. */
   private void stamp(IdSet kept) {
-    if (!suspects.isEmpty()) {
-      scout.replica().cluster().submit(new CollectorRecord.Suspect(suspects));
-    }
+    scout.suspect(suspects);
     scout.stamp(keeper, reliedOn);
     scout.stamp(kept, reliedOn);
   }

@@ -71,7 +71,7 @@ final class Extend {
 
   private boolean descend() {
     IdSet edge = findings.edge;
-    edge.addAll(Flood.referentsOf(scout, findings.wide));
+    edge.addAll(new Descent(scout).referentsOf(findings.wide));
     findings.edge = new IdSet();
     findings.wide = new IdSet();
     IdSet from = edge.without(findings.members);

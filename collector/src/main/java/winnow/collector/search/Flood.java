@@ -59,11 +59,9 @@ final class Flood {
     this.along = along;
   }
 
-  /** A flood along the referents that are among these ids. */
-  static Flood within(Scout scout, IdSet fence) {
-    Flood flood = new Flood(scout, SearchCalls.Along.FENCED);
-    flood.byPartition(fence).forEach((partition, share) -> flood.lane(partition).fence = share);
-    return flood;
+  /** Before it runs: lets each partition follow its own edges among these ids. */
+  void fence(IdSet ids) {
+    byPartition(ids).forEach((partition, share) -> lane(partition).fence = share);
   }
 
   /** What the partitions have accepted, as opposed to merely looked at. */
@@ -89,19 +87,6 @@ final class Flood {
     return along.isContested()
         && scout.view().background()
         && rowsVisited > scout.limits().confirmRows();
-  }
-
-  /** In a fiber: all that these objects refer to. For use before the sweep condemns anything. */
-  static IdSet referentsOf(Scout scout, IdSet ids) {
-    IdSet referents = new IdSet();
-    new Flood(scout, SearchCalls.Along.CONDEMNED)
-        .run(
-            ids,
-            reply -> {
-              referents.addAll(reply.next());
-              return new IdSet();
-            });
-    return referents;
   }
 
   /** In a fiber. Returns whether the flood ran out by itself, after which it may be run again. */

@@ -28,7 +28,7 @@ final class HintRepairs {
     LongArrayList reached = LongArrayList.of(Ids.ROOT);
     for (int i = 0; i < reached.size() && reached.size() < MOST_OBJECTS; i++) {
       long parent = reached.getLong(i);
-      IdSet children = Flood.referentsOf(scout, IdSet.of(parent)).and(unreached);
+      IdSet children = new Descent(scout).referentsOf(IdSet.of(parent)).and(unreached);
       for (long child : children.take(MOST_OBJECTS).toArray()) {
         unreached.remove(child);
         reached.add(child);

@@ -66,7 +66,7 @@ final class LocalWalk {
         trail.name(),
         halt,
         keeper,
-        halt == Halt.ROOT ? Stamp.ofTheRoot(request.view()) : stamp,
+        stamp,
         visited.toSet(),
         next.without(known),
         leads.without(known),
@@ -94,7 +94,7 @@ final class LocalWalk {
     switch (request.along()) {
       case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
-      case CONDEMNED, FENCED -> descendWithinSet(id);
+      case REFERENTS -> descendWithinSet(id);
     }
     return true;
   }
@@ -152,6 +152,7 @@ final class LocalWalk {
   private void leaveUp(long referrer) {
     if (referrer == Ids.ROOT) {
       halt = Halt.ROOT;
+      stamp = Stamp.ofTheRoot(request.view());
     } else {
       next.add(referrer);
     }
@@ -182,14 +183,11 @@ final class LocalWalk {
     Row row = reading.living(id);
     mark(id);
     if (row != null) {
-      IdSet set =
-          request.along() == Along.FENCED
-              ? trail.fence()
-              : replica.reclaimed().condemned(request.walker().sweep());
+      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
       reading.referents(
           row,
           referent -> {
-            if (set.contains(referent)) {
+            if (condemned.contains(referent) || trail.fence().contains(referent)) {
               stack.add(referent);
             } else {
               next.add(referent);

@@ -5,6 +5,7 @@ import winnow.collector.reading.Copies;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -23,6 +24,7 @@ public record Scout(
     long sweep,
     long startedAt,
     long queuedAt) {
+  private static final int SUSPECTS_A_RECORD = 4_096;
 
   public Scout with(Viewpoint other) {
     return new Scout(replica, copies, stamps, limits, other, sweep, startedAt, queuedAt);
@@ -37,6 +39,13 @@ public record Scout(
   void checkStillWanted() {
     if (!replica.leads() || replica.paused()) {
       throw new Unavailable("this copy no longer sweeps, or reclaiming is paused");
+    }
+  }
+
+  /** In a fiber: queues these recently used objects for their own turn. It empties the set. */
+  public void suspect(IdSet used) {
+    while (!used.isEmpty()) {
+      replica.cluster().submit(new CollectorRecord.Suspect(used.take(SUSPECTS_A_RECORD)));
     }
   }
 

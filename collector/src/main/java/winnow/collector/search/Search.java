@@ -62,13 +62,6 @@ public final class Search {
     return Extend.run(scout, findings, mostRows);
   }
 
-  /** Those of {@code condemned} that {@code used} reaches, itself included. */
-  public static IdSet reach(Scout scout, IdSet used, IdSet condemned) {
-    Flood flood = new Flood(scout, SearchCalls.Along.CONDEMNED);
-    flood.run(used, reply -> reply.next().and(condemned));
-    return flood.visited();
-  }
-
   /** Lets younger sweeps walk where this one did. Claims that this misses run out by themselves. */
   public void dropClaims() {
     for (int partition : findings.claimedIn) {

@@ -43,14 +43,12 @@ final class SearchCalls {
     REFERRERS,
     /** Referents that only the dead refer to. */
     ORPHANS,
-    /** Referents in the sweep's open set. */
-    CONDEMNED,
-    /** Referents inside the flood's fence. */
-    FENCED;
+    /** Referents that the sweep has condemned, or that are inside the flood's fence. */
+    REFERENTS;
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this != CONDEMNED && this != FENCED;
+      return this != REFERENTS;
     }
   }
 

@@ -7,8 +7,8 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.safety.Evidence;
 import winnow.collector.safety.Inquiry;
 import winnow.collector.safety.SafetyRule;
+import winnow.collector.search.Descent;
 import winnow.collector.search.Scout;
-import winnow.collector.search.Search;
 import winnow.model.IdSet;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
@@ -177,7 +177,7 @@ final class Reclamation {
 
   /** Finds all that must be spared with the unfit, and has its rows read for the evidence. */
   private IdSet withdraw(IdSet unfit, Viewpoint view) {
-    IdSet spared = Search.reach(scout.with(view), unfit, members);
+    IdSet spared = new Descent(scout.with(view)).throughCondemned(unfit, members);
     for (IdSet rest = spared.copy(); !rest.isEmpty(); ) {
       inquiry.withdraw(rest.take(scout.limits().condemnIds()), view);
     }

@@ -7,13 +7,11 @@ import org.slf4j.LoggerFactory;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
-import winnow.model.log.CollectorRecord;
 import winnow.runtime.Unavailable;
 
 /** One attempt at a job: confirm, extend, reclaim, and name the suspects. */
 final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
-  private static final int SUSPECTS_A_RECORD = 4_096;
 
   private final Scout scout;
   private final Job job;
@@ -41,7 +39,6 @@ final class Sweep {
   }
 
   private List<Job> quickly() {
-
     IdSet undecided = search.confirm(candidates);
     if (!search.extend(scout.limits().quickRows())) {
       return outgrown();
@@ -82,16 +79,9 @@ final class Sweep {
       count("sweeps_blocked", 1);
       return false;
     }
-    suspect(suspects);
+    scout.suspect(suspects);
     count("candidates_kept", kept);
     return true;
-  }
-
-  private void suspect(IdSet suspects) {
-    while (!suspects.isEmpty()) {
-      var record = new CollectorRecord.Suspect(suspects.take(SUSPECTS_A_RECORD));
-      scout.replica().cluster().submit(record);
-    }
   }
 
   private void count(String counter, long amount) {

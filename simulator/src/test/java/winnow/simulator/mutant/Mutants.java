@@ -149,11 +149,14 @@ final class Mutants {
               "report_reclaimed", swap(WITNESS, "watch.reclaimed.and(condemned)", "new IdSet()")),
           new Mutant(
               "propagate",
-              swap(RECLAMATION, "Search.reach(scout.with(view), unfit, members)", "unfit.copy()")),
+              swap(
+                  RECLAMATION,
+                  "new Descent(scout.with(view)).throughCondemned(unfit, members)",
+                  "unfit.copy()")),
           new Mutant(
               "leave_with_reach",
               never("collector/search/LocalWalk", "!allVisited(referrers.inline())")),
-          new Mutant("suspect", drop("collector/sweep/Sweep", "suspect(suspects);")),
+          new Mutant("suspect", drop("collector/sweep/Sweep", "scout.suspect(suspects);")),
           new Mutant(
               "give_way",
               // Ascending chunks cannot deadlock, so the mutant also takes them in any order.
@@ -179,7 +182,7 @@ final class Mutants {
       List.of(
           new Mutant("stamp_until", swap(STAMP, "horizon < until", "true")),
           new Mutant(
-              "suspect_before_stamp", never("collector/search/Climb", "!suspects.isEmpty()")),
+              "suspect_before_stamp", drop("collector/search/Climb", "scout.suspect(suspects);")),
           new Mutant(
               "recall_before_refusal",
               swap(
