@@ -8,33 +8,48 @@ import winnow.model.IdSet;
 public final class Stamps {
   private static final int GENERATION = 16_384;
 
-  private static final int MOST_PATHS = 16;
+  private static final int MOST_PATHS = 256;
+
+  /** The newest paths stay however long they are. More stay while all fit in {@link #MOST_IDS}. */
+  private static final int LEAST_PATHS = 16;
+
+  private static final int MOST_IDS = 1 << 20;
 
   /** A path of fewer ids is stamped id by id. */
   private static final int LONG_PATH = 64;
 
   private record Path(IdSet ids, Stamp stamp) {}
 
+  /** The newest first. */
   private final ArrayDeque<Path> paths = new ArrayDeque<>();
+
+  private long idsInPaths;
   private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
   /**
-   * The object's newest stamp that {@link Stamp#settles settles} it, or {@link Stamp#NONE}. One
-   * that is used is kept longer.
+   * A stamp that {@link Stamp#settles settles} the object, or {@link Stamp#NONE}. One that is used
+   * joins the young generation, and so is kept longer.
    */
   Stamp settling(long id, long queuedAt, long horizon) {
-    Stamp single = newer(young.getOrDefault(id, Stamp.NONE), old.getOrDefault(id, Stamp.NONE));
-    Stamp best = single.settles(queuedAt, horizon) ? single : Stamp.NONE;
-    for (Path path : paths) {
-      if (path.stamp().settles(queuedAt, horizon) && path.ids().contains(id)) {
-        best = newer(best, path.stamp());
+    Stamp stamp = young.getOrDefault(id, Stamp.NONE);
+    if (!stamp.settles(queuedAt, horizon)) {
+      stamp = elsewhere(id, queuedAt, horizon);
+      if (!stamp.isNone()) {
+        put(id, stamp);
       }
     }
-    if (!best.isNone()) {
-      put(id, best);
+    return stamp;
+  }
+
+  private Stamp elsewhere(long id, long queuedAt, long horizon) {
+    for (Path path : paths) {
+      if (path.stamp().settles(queuedAt, horizon) && path.ids().contains(id)) {
+        return path.stamp();
+      }
     }
-    return best;
+    Stamp stamp = old.getOrDefault(id, Stamp.NONE);
+    return stamp.settles(queuedAt, horizon) ? stamp : Stamp.NONE;
   }
 
   void putAll(IdSet ids, Stamp stamp) {
@@ -42,9 +57,10 @@ public final class Stamps {
       ids.forEach(id -> put(id, stamp));
       return;
     }
-    paths.add(new Path(ids, stamp));
-    if (paths.size() > MOST_PATHS) {
-      paths.remove();
+    paths.addFirst(new Path(ids, stamp));
+    idsInPaths += ids.size();
+    while (paths.size() > (idsInPaths > MOST_IDS ? LEAST_PATHS : MOST_PATHS)) {
+      idsInPaths -= paths.removeLast().ids().size();
     }
   }
 
