@@ -8,12 +8,7 @@ import winnow.model.IdSet;
 public final class Stamps {
   private static final int GENERATION = 16_384;
 
-  private static final int MOST_PATHS = 256;
-
-  /** The newest paths stay however long they are. More stay while all fit in {@link #MOST_IDS}. */
-  private static final int LEAST_PATHS = 16;
-
-  private static final int MOST_IDS = 1 << 20;
+  private static final int MOST_PATHS = 16;
 
   /** A path of fewer ids is stamped id by id. */
   private static final int LONG_PATH = 64;
@@ -23,7 +18,6 @@ public final class Stamps {
   /** The newest first. */
   private final ArrayDeque<Path> paths = new ArrayDeque<>();
 
-  private long idsInPaths;
   private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
@@ -58,9 +52,8 @@ public final class Stamps {
       return;
     }
     paths.addFirst(new Path(ids, stamp));
-    idsInPaths += ids.size();
-    while (paths.size() > (idsInPaths > MOST_IDS ? LEAST_PATHS : MOST_PATHS)) {
-      idsInPaths -= paths.removeLast().ids().size();
+    if (paths.size() > MOST_PATHS) {
+      paths.removeLast();
     }
   }
 
