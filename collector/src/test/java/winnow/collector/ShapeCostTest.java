@@ -25,8 +25,9 @@ class ShapeCostTest {
   }
 
   /** The standard limits, scaled down as the shapes are. */
-  private final Scene scene =
-      new Scene(1, new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048, 100_000));
+  static final Limits LIMITS = new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048, 100_000);
+
+  private final Scene scene = new Scene(1, LIMITS);
 
   @Test
   void aTreeGoesInOneSweepAndReleasesNothing() {
