@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.database.ledger.Consensus;
 import winnow.runtime.Damaged;
 import winnow.runtime.Unavailable;
 
@@ -69,7 +68,7 @@ class DamagedLogTest {
     try (Members members = Members.started(root, 3)) {
       byte[] old = new byte[3_000_000];
       members.commit(old);
-      members.commit(new byte[Consensus.MAX_ENTRY_BYTES]);
+      members.commit(new byte[Members.HUGE_ENTRY_BYTES]);
       members.commitMuch();
       members.awaitAgreement();
       int follower = members.follower();

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.commons.support.ReflectionSupport;
-import winnow.database.ledger.Consensus;
 
 class EvictionTest {
   @TempDir Path root;
@@ -19,7 +18,7 @@ class EvictionTest {
       members.stop(members.follower());
 
       for (int i = 0; i < 3; i++) {
-        members.commit(ByteBuffer.allocate(Consensus.MAX_ENTRY_BYTES).putInt(i).array());
+        members.commit(ByteBuffer.allocate(Members.HUGE_ENTRY_BYTES).putInt(i).array());
       }
 
       int leader = members.leader();

@@ -31,6 +31,9 @@ import winnow.runtime.Unavailable;
 
 /** Ledger members in one process, on real files and sockets, and what they have acknowledged. */
 final class Members implements Closeable {
+  /** Three times the limit of a commit. */
+  static final int HUGE_ENTRY_BYTES = 96 << 20;
+
   record Backup(int member, Path copy, Node.State saved) {}
 
   private static final AtomicInteger NEXT_PORT =

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.database.ledger.Consensus;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.runtime.Unavailable;
@@ -83,7 +82,7 @@ class ReplicationTest {
   void theLargestEntryCommitsAndReadsBack() throws IOException {
     try (Members members = new Members(root, 3)) {
       members.startAll();
-      byte[] largest = random(1, Consensus.MAX_ENTRY_BYTES);
+      byte[] largest = random(1, Members.HUGE_ENTRY_BYTES);
       members.commit(largest);
       members.awaitAgreement();
 

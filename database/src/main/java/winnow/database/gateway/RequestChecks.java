@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import winnow.model.log.Write;
 
 /** The checks on a request that need no state. */
-final class RequestChecks {
+public final class RequestChecks {
   private RequestChecks() {}
 
   static void checkAllocation(long count) {
@@ -67,7 +67,8 @@ final class RequestChecks {
     }
   }
 
-  private static void inRange(long number, String what) {
+  /** The wire's numbers are unsigned, and the database's are not. */
+  public static long inRange(long number, String what) {
     if (number < 0) {
       throw invalid(
           what
@@ -76,6 +77,7 @@ final class RequestChecks {
               + " is out of range: the largest is "
               + Long.MAX_VALUE);
     }
+    return number;
   }
 
   private static Refusal invalid(String message, long... ids) {

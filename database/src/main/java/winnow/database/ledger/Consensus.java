@@ -8,8 +8,6 @@ import winnow.runtime.Promise;
  * ledger's loop; only {@link #read} is for other threads.
  */
 public interface Consensus {
-  /** The largest entry. */
-  int MAX_ENTRY_BYTES = 96 << 20;
 
   /** An entry's place. Indexes rise, with gaps where the protocol keeps entries of its own. */
   record Place(long term, long index) {

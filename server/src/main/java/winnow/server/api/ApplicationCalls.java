@@ -1,5 +1,7 @@
 package winnow.server.api;
 
+import static winnow.database.gateway.RequestChecks.inRange;
+
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,16 +62,6 @@ final class ApplicationCalls {
             status -> bulk.convert(status.nodes().size() * 1024L, () -> StatusReplies.of(status)));
   }
 
-  /** The wire's numbers are unsigned, and the database's are not. */
-  static long inRange(String field, long number) {
-    if (number < 0) {
-      throw Rejection.invalid(
-          "%s must be at most %d, not %s"
-              .formatted(field, Long.MAX_VALUE, Long.toUnsignedString(number)));
-    }
-    return number;
-  }
-
   private CompletableFuture<IdsReply> ids(IdsRequest request) {
     return lanes
         .run(database -> database.allocate(Integer.toUnsignedLong(request.getCount())))
@@ -127,7 +119,7 @@ final class ApplicationCalls {
     // No object has the highest id, so stopping short of it loses nothing.
     long from =
         request.hasAfter()
-            ? Math.min(inRange("after", request.getAfter()), Long.MAX_VALUE - 1) + 1
+            ? Math.min(inRange(request.getAfter(), "after"), Long.MAX_VALUE - 1) + 1
             : 0;
     return lanes
         .run(database -> database.referrers(id, from, limit))
@@ -135,7 +127,7 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<ExplainReply> explain(ExplainRequest request) {
-    long id = inRange("id", request.getId());
+    long id = inRange(request.getId(), "id");
     return lanes.run(database -> Explanations.explain(database, id));
   }
 

@@ -84,6 +84,11 @@ final class Budget {
       held += more;
     }
 
+    void holdInstead(long other) {
+      giveBack();
+      take(other);
+    }
+
     void giveBack() {
       bytes.addAndGet(-held);
       held = 0;

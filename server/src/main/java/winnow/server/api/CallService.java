@@ -133,8 +133,7 @@ final class CallService implements HttpService {
     return CompletableFuture.completedFuture(message)
         .thenComposeAsync(
             reply -> {
-              share.giveBack();
-              share.take(reply.getSerializedSize());
+              share.holdInstead(reply.getSerializedSize());
               return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply, share));
             },
             context.eventLoop().withoutContext());

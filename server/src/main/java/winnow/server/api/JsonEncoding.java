@@ -37,8 +37,7 @@ record JsonEncoding() implements Encoding {
 
   /** The budget has room for base64's extra third, so the same bodies fit in either encoding. */
   private static void charge(Budget.Share share, long length) {
-    share.giveBack();
-    share.take(length * 3 / 4);
+    share.holdInstead(length * 3 / 4);
   }
 
   @Override

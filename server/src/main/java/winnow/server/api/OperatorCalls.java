@@ -1,6 +1,6 @@
 package winnow.server.api;
 
-import static winnow.server.api.ApplicationCalls.inRange;
+import static winnow.database.gateway.RequestChecks.inRange;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -100,7 +100,7 @@ final class OperatorCalls {
   }
 
   private CompletableFuture<PreviewReply> preview(PreviewRequest request) {
-    long since = Math.min(inRange("since", request.getSince()), Long.MAX_VALUE - 1);
+    long since = Math.min(inRange(request.getSince(), "since"), Long.MAX_VALUE - 1);
     if (Integer.toUnsignedLong(request.getCandidates()) > MAX_CANDIDATES) {
       throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
     }
@@ -109,8 +109,8 @@ final class OperatorCalls {
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {
-    long id = inRange("id", request.getId());
-    long parent = inRange("under", request.getUnder());
+    long id = inRange(request.getId(), "id");
+    long parent = inRange(request.getUnder(), "under");
     if (id == parent) {
       throw Rejection.invalid("a reference to itself cannot keep object " + id);
     }

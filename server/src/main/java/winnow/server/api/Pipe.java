@@ -112,8 +112,7 @@ final class Pipe implements Subscriber<HttpObject> {
       from = to;
     }
     unread = Arrays.copyOfRange(bytes, from, bytes.length);
-    share.giveBack();
-    share.take(unread.length);
+    share.holdInstead(unread.length);
   }
 
   /** Replies that come while one write is under way leave together in the next. */

@@ -90,8 +90,7 @@ record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics
     if (reply.getSerializedSize() > MAX_REPLY_BYTES) {
       reply = outcome.setAskAlone(true).build();
     }
-    share.giveBack();
-    share.take(reply.getSerializedSize());
+    share.holdInstead(reply.getSerializedSize());
     return GrpcEncoding.frame(reply);
   }
 
