@@ -2,12 +2,12 @@ package winnow.consensus;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -42,9 +42,12 @@ final class Segment {
               .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
               .toList();
     }
-    List<Segment> segments = new ArrayList<>();
-    for (LogSegmentPath path : paths) {
-      Segment segment = new Segment(path.getPath());
+    return paths.parallelStream().map(Segment::read).toList();
+  }
+
+  private static Segment read(LogSegmentPath path) {
+    Segment segment = new Segment(path.getPath());
+    try {
       LogSegment.readSegmentFile(
           path.getPath().toFile(),
           path.getStartEnd(),
@@ -52,9 +55,10 @@ final class Segment {
           CorruptionPolicy.WARN_AND_RETURN,
           null,
           segment::add);
-      segments.add(segment);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return segments;
+    return segment;
   }
 
   private void add(LogEntryProto entry) {
