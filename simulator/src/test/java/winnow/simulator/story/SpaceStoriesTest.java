@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Api;
 import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
@@ -41,10 +44,7 @@ class SpaceStoriesTest {
   void aFolderDetachedOnAFullDiskFreesItAndCommitsResume() {
     long[] folder = story.folder(100, 100_000);
     story.settle();
-    for (Node store : story.fleet.nodes(Role.STORE)) {
-      MemoryDisk disk = store.machine().disk();
-      disk.setTotalBytes(disk.allocatedBytes("") * 100 / 98);
-    }
+    story.fleet.nodes(Role.STORE).forEach(SpaceStoriesTest::fill);
     story.world.runFor(2_000);
     long more = story.newId();
     assertNoSpace(draft -> draft.create(more).link(ROOT, more));
@@ -57,6 +57,34 @@ class SpaceStoriesTest {
     story.world.runFor(2_000);
 
     assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
+  }
+
+  @Test
+  void aDrainedStoreStopsNoCommitThoughItsDiskStaysFull() {
+    story.folder(10, 1_000);
+    story.settle();
+    Node full = story.fleet.nodes(Role.STORE).getFirst();
+    try (DataFile foreign = full.machine().disk().openFile("foreign")) {
+      foreign.write(0, ByteBuffer.allocate(30 << 20));
+    }
+    fill(full);
+    story.world.runFor(2_000);
+    long more = story.newId();
+    assertNoSpace(draft -> draft.create(more).link(ROOT, more));
+
+    story.fleet.add(Role.STORE);
+    story.world.runFor(2_000);
+    story.order(new Order.Drain(full.name()));
+    story.world.runFor(60_000);
+
+    assertThat(full.machine().disk().isFull()).isTrue();
+    story.tryOnce(story.transaction(100_000, draft -> draft.create(more).link(ROOT, more)));
+    assertThat(story.present(more)).containsExactly(more);
+  }
+
+  private static void fill(Node node) {
+    MemoryDisk disk = node.machine().disk();
+    disk.setTotalBytes(disk.allocatedBytes("") * 100 / 98);
   }
 
   private void assertNoSpace(Consumer<Draft> edit) {

@@ -93,7 +93,7 @@ final class Backpressure {
   /** A node that holds commits and is down to its reserve of disk, or nothing. */
   private String findFullNode() {
     return roster.up().stream()
-        .filter(Heartbeat::full)
+        .filter(node -> node.full() && !node.replicas().isEmpty())
         .map(Heartbeat::member)
         .filter(member -> member.role() == Role.STORE || member.role() == Role.LEDGER)
         .map(Member::name)
