@@ -6,6 +6,9 @@
       <pattern>%level %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
+  <!-- Netty warns on a host that has only loopback. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
+  <logger name="io.grpc.netty.shaded.io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -163,8 +163,9 @@ public final class RestartRule {
       complainAt = loop.millis() + COMPLAIN_MS;
       LOG.warn(
           "the ledger has no leader, and this member cannot prove that its log is complete. Of {},"
-              + " these answer: {}. Start the missing members, with empty folders if theirs are"
-              + " gone; if too many disks are lost, see `winnow force-recovery --help`",
+              + " these answer: {}. A member answers once it has read its log. Start those that are"
+              + " not running, with empty folders if theirs are gone; if too many disks are lost,"
+              + " see `winnow force-recovery --help`",
           members,
           survey.answers());
     }

@@ -252,7 +252,7 @@ public final class LocalCluster {
     if (!Processes.within(
         COMMITS_LIMIT, () -> processes.haveStarted(launched) && cluster.takesCommits())) {
       throw new SetupFailure(
-          "the cluster takes no commits after %s: %s. See the logs in %s."
+          "the cluster takes no commits after %s: %s. See the logs in %s, and 'A lost ledger quorum' in docs/runbook.md."
               .formatted(Durations.format(COMMITS_LIMIT), cluster.obstacle(), dir.resolve("logs")));
     }
     // Until it hears from a restarted node, the ledger may go by the last report of its old life.
