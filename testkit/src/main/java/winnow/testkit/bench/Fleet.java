@@ -42,6 +42,8 @@ final class Fleet {
       Contention.race(bench, editors);
       editors.change(everyday);
       editors.runFor(bench.session().window());
+      // Before the burst, which takes a quarter of the graph.
+      WholeGraph.underLoad(bench, editors);
       bench.report().progress("phase burst");
       Bursts.underLoad(bench, archive, editors, space);
     }

@@ -55,7 +55,7 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"editorial", "fleet", "hold", "hub", "rescue", "dead-hub"})
+  @ValueSource(strings = {"editorial", "fleet", "hold", "hub", "rescue", "dead-hub", "whole-graph"})
   void aScenarioEndsWithItsCheck(String name) {
     var report = new Report(new PrintWriter(new StringWriter()));
     Scenario.named(name).run(cluster, TOY, report);
