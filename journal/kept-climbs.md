@@ -41,7 +41,25 @@ follows its own edges within that (`15ea7dc`). The same commit keeps a stamp lon
 | the same, with the tail linked from a live object | 47M rows; at least 45 s | 0.7M rows; no lag |
 | 40 interleaved stars of 24,000, every object queued, one of each star in use | 21M rows; 94% settled after 60 s | 11M rows; all within 40 s |
 
-The stars still cost 12 rows for each candidate, and a bystander waits behind them. A copy keeps only 16 large stamps, which may be why.
+The stars still cost 12 rows for each candidate, and a bystander waits behind them. See [below](#random-shapes).
 
 **The price.** A search over all referrers that ends alive reads its rows twice: `aFolderThatLostItsHintIsSearchedOnlyOnce` went from 20,131 rows to 40,236.
-`bench scattered-chain` reclaimed in 10.8 and 11.3 s before, and in 14.5 and 12.7 s after. That may be a real cost; it was not looked into.
+`bench scattered-chain` reclaimed in 10.8 and 11.3 s before, and in 14.5 and 12.7 s after. That was noise: run alternately on a busy machine, `b71b9e9` took 13.9, 12.2 and 12.0 s,
+and `174270f` 11.6, 13.6 and 10.1 s.
+
+## Random shapes
+
+Both faults were in shapes that we had not thought of, so `RandomShapeCostTest` draws them: 1 to 50 trees of 20,000 objects in all, with or without parent pointers, extra links
+and interleaved ids, of which some or all are queued, and some or all are kept by one object. With the stamps of kept climbs taken out, 8 of its 12 forests fail, at up to 965 rows an object.
+
+Of 200 forests, 189 took under 10 rows an object. The worst took 37, and the five worst all had 50 interleaved trees with every object queued. **We took that as proof** that a copy's 16 large stamps
+were too few, and let it keep 256 (`3f975aa`).
+
+| 50 interleaved trees, every object queued: rows an object | 16 stamps | 256 |
+| --- | --- | --- |
+| 20,000 objects; the four shapes of seeds 89, 4, 44 and 27 | 36.9, 34.9, 19.7, 10.5 | 37.1, 34.9, 19.4, 10.0 |
+| 80,000 objects; the same | 12.8, 8.5, 13.4, 5.5 | 13.1, 8.5, 12.1, 5.1 |
+| the 40 stars above on a real cluster, side by side on a crowded machine, one trial: rows read and candidates kept after 50 s | 16.6M; 545,000 | 16.9M; 916,000 |
+
+Only the one noisy trial favours 256, and each stamp costs a look-up for every row that a search reads, so we went back to 16 (`7061f04`). The cost of an object falls as the trees grow, so it is not
+each candidate searching its tree. By the code, it is the quick sweeps: they run ahead of the thorough ones that leave the stamps, and each may read about ten rows a candidate before it gives up or splits. We did not confirm that.

@@ -27,5 +27,8 @@ and fail while the collectors are down, which is when an undo may be wanted most
 no copy past the kept log. An object whose body was damaged in all three copies was detached and reclaimed. So was a component of 200,000
 imported objects with random 62-bit ids, in about 20 s on a busy machine.
 
+Later a model ran every command of the manual from a fresh clone, as written. The trial of a full store above had been too kind, since its drain freed the disk. When another
+program's file kept the disk full, the drained store went on stopping commits (76ee51a). An import from Java lacked a JVM flag, and `up` gave no lead when the ledger had lost its quorum.
+
 **Left.** `explain` calls a dangling id reachable, since the index has a row for it. The sweep limit counts one sweep, so a faulty
 application that detaches a little at a time is never stopped by it.
