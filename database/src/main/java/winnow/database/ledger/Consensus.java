@@ -8,7 +8,6 @@ import winnow.runtime.Promise;
  * ledger's loop; only {@link #read} is for other threads.
  */
 public interface Consensus {
-
   /** An entry's place. Indexes rise, with gaps where the protocol keeps entries of its own. */
   record Place(long term, long index) {
     /** Before the first entry. */
