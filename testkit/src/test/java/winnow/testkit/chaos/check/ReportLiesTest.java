@@ -1,0 +1,105 @@
+package winnow.testkit.chaos.check;
+
+import static winnow.testkit.chaos.check.Lies.catches;
+import static winnow.testkit.chaos.check.Story.NEWEST;
+import static winnow.testkit.chaos.check.Story.body;
+import static winnow.testkit.chaos.check.Story.present;
+import static winnow.testkit.chaos.check.Story.reclaimed;
+import static winnow.testkit.chaos.check.Story.request;
+import static winnow.testkit.chaos.check.Story.write;
+import static winnow.v1.ExplainReply.Fate.ABSENT;
+import static winnow.v1.ExplainReply.Fate.DETACHED;
+import static winnow.v1.ExplainReply.Fate.REACHABLE;
+import static winnow.v1.ExplainReply.Fate.RECLAIMED;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Explanations, previews and exports describe a state that the database had. */
+class ReportLiesTest {
+  @Test
+  void anExplanationHasTheWrongFate() {
+    catches(
+        Promise.EXPLAINS_TRULY, lie -> new Story().explain(1, lie ? DETACHED : REACHABLE, 0, 1));
+    catches(
+        Promise.EXPLAINS_TRULY, lie -> new Story().explain(3, lie ? REACHABLE : DETACHED, 2, 3));
+    catches(Promise.EXPLAINS_TRULY, lie -> new Story().explain(lie ? 3 : 9, ABSENT));
+    catches(Promise.EXPLAINS_TRULY, lie -> new Story().explain(9, lie ? RECLAIMED : ABSENT));
+    catches(Promise.KEPT_IN_WINDOW, lie -> new Story().after(lie ? 4 : 5).explain(3, RECLAIMED));
+    catches(
+        Promise.EXPLAINS_TRULY,
+        lie ->
+            new Story()
+                .after(6)
+                .read(NEWEST, 20, reclaimed(3))
+                .explain(3, lie ? DETACHED : RECLAIMED, 2, 3));
+  }
+
+  @Test
+  void anExplanationUsesAReferenceThatWasDroppedBeforeItBegan() {
+    catches(
+        Promise.EXPLAINS_TRULY,
+        lie -> new Story().explain(3, REACHABLE, 0, 1, 2, 3).begunBefore(lie ? 0 : 1));
+  }
+
+  @Test
+  void anExplanationLosesAnObjectThatMovesMeanwhile() {
+    catches(
+        Promise.EXPLAINS_TRULY,
+        lie ->
+            new Story()
+                .commit(request("undo", write(1, 20, 2)), 30)
+                .commit(request("move", write(1, 30), write(0, 10, 1, lie ? 2 : 3)), 40)
+                .explain(2, DETACHED, 2)
+                .begunBefore(1));
+  }
+
+  @Test
+  void aPreviewCountsWhatIsNoOrphan() {
+    catches(Promise.PREVIEWS_TRULY, lie -> new Story().preview(lie ? 1 : 3, 1));
+    catches(Promise.PREVIEWS_TRULY, lie -> new Story().preview(lie ? 9 : 3, 1));
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie -> new Story().commit(request("share", write(1, 20, 3)), 30).preview(2, lie ? 2 : 1));
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie ->
+            new Story()
+                .after(6)
+                .read(NEWEST, 20, reclaimed(2))
+                .preview(2, 1)
+                .begunBefore(lie ? 0 : 1));
+  }
+
+  @Test
+  void anExportIsNotOneFreshSnapshot() {
+    var root = present(0, 10, 1);
+    var one = present(1, 20);
+    var oldOne = present(1, 10, 2);
+    var two = present(2, 10, 3);
+    var three = present(3, 10);
+    var otherBody = three.toBuilder().setData(body("b")).build();
+    List<UnaryOperator<Story>> flawed =
+        List.of(
+            story -> story.export(20, 4, root, oldOne, two, three),
+            story -> story.export(20, 4, root, one, two, otherBody),
+            story -> story.export(20, 4, root, one, three),
+            story -> story.export(10, 4, root, oldOne, two, three),
+            story -> story.export(20, 3, root, one, two, three),
+            story -> story.export(20, 4, root, one, two, reclaimed(3)),
+            story -> story.export(20, 4, root, one, two, three, reclaimed(9)),
+            story -> story.read(NEWEST, 20, reclaimed(2)).export(20, 4, root, one, two, three));
+    for (UnaryOperator<Story> flaw : flawed) {
+      catches(
+          Promise.EXPORT_IS_A_SNAPSHOT,
+          lie ->
+              lie
+                  ? flaw.apply(new Story().after(6))
+                  : new Story().export(20, 4, root, one, two, three));
+    }
+    catches(
+        Promise.KEPT_IN_WINDOW,
+        lie -> new Story().after(lie ? 4 : 5).export(20, 4, root, one, reclaimed(2), reclaimed(3)));
+  }
+}
