@@ -47,9 +47,12 @@ final class Archivist {
         });
   }
 
-  /** Returns the subtree's top. It takes the place of whatever the folder held. */
   long build() {
-    boolean parents = client.chance(50);
+    return build(client.chance(50));
+  }
+
+  /** Returns the subtree's top. It takes the place of whatever the folder held. */
+  long build(boolean parents) {
     long top = client.allocate(1);
     StoredObject folder = client.read(List.of(folderId)).getFirst();
     client.require(List.of(client.rewrite(folder, List.of(top)), client.write(top, 0, List.of())));
@@ -71,10 +74,19 @@ final class Archivist {
     if (newestHeads.isEmpty()) {
       build();
     }
+    client.explain(readStretch());
+  }
+
+  /** Returns the first id that it read. */
+  long readStretch() {
     long head = newestHeads.get(client.random.nextInt(newestHeads.size()));
     long first = head + client.random.nextInt(branchSize);
     client.read(LongStream.range(first, Math.min(first + 100, head + branchSize)).boxed().toList());
-    client.explain(first);
+    return first;
+  }
+
+  long leaf() {
+    return newestHeads.getFirst() + 1;
   }
 
   void linkLeaf() {
@@ -97,7 +109,7 @@ final class Archivist {
     client.require(writes);
   }
 
-  private void link(List<Long> refs) {
+  void link(List<Long> refs) {
     client.commit(List.of(client.rewrite(client.read(List.of(folderId)).getFirst(), refs)));
   }
 }

@@ -72,7 +72,7 @@ public final class Workload {
       throw usedDatabase();
     }
     int clerks = Math.ceilDiv(rate, COMMITS_A_CLERK);
-    Office office = Office.open(founder, root, clerks + 5);
+    Office office = Office.open(founder, root, clerks + 6);
     var java = new JavaClient(javaClient, recorder);
     List<Caller> callers = List.of(java, wire, shared.json(), wire, java, wire, wire, wire);
     for (int i = 0; i < clerks; i++) {
@@ -109,6 +109,12 @@ public final class Workload {
               client("porter-json", shared.json()),
               client("porter-java", java));
       repeat("porters", BETWEEN_LARGEST, _ -> new Porter(porters, office.folder(clerks + 4))::step);
+    }
+    if (mix.burst() > 0) {
+      repeat(
+          "borrower",
+          beat.dividedBy(3),
+          client -> new Borrower(client, office.folder(clerks + 5), mix.burst())::step);
     }
     launch(() -> every(Duration.ofMillis(250), wire::status));
     launch(() -> every(BETWEEN_AUDITS, wire::audit));
