@@ -29,6 +29,7 @@ imported objects with random 62-bit ids, in about 20 s on a busy machine.
 
 Later a model ran every command of the manual from a fresh clone, as written. The trial of a full store above had been too kind, since its drain freed the disk. When another
 program's file kept the disk full, the drained store went on stopping commits (76ee51a). An import from Java lacked a JVM flag, and `up` gave no lead when the ledger had lost its quorum.
+It also noticed that a counter is absent until it first counts. `WinnowBodiesDamaged` looked for a rise, so it could not fire for a store's first damaged body; its test had fed it zeros that no store sends.
 
 **Left.** `explain` calls a dangling id reachable, since the index has a row for it. The sweep limit counts one sweep, so a faulty
 application that detaches a little at a time is never stopped by it.

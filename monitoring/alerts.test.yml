@@ -61,6 +61,18 @@ tests:
           - { labels: '{alertname="WinnowBodiesDamaged"}', value: 1 }
           - { labels: '{alertname="WinnowBodiesLost"}', value: 1 }
 
+  - name: a first damaged read alerts for an hour, though its counter never showed 0
+    interval: 10m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x9 }
+      - { series: 'winnow_node_figure{node="s",name="store_damaged_reads"}', values: _ _ 1x7 }
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="WinnowBodiesDamaged"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{node="s"}', value: 1 }
+      - { expr: 'ALERTS{alertname="WinnowBodiesDamaged"}', eval_time: 90m, exp_samples: [] }
+
   - name: silence is an alarm
     interval: 1m
     input_series: []

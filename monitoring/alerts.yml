@@ -39,7 +39,13 @@ groups:
           summary: A ledger member, or a copy of a partition, is down or behind.
 
       - alert: WinnowBodiesDamaged
-        expr: max by (node) (delta(winnow_node_figure{name="store_damaged_reads"}[1h])) > 0
+        # A counter appears only with its first count, so a new one has risen too.
+        expr: |
+          max by (node) (increase(winnow_node_figure{name="store_damaged_reads"}[1h])) > 0
+          or (
+            max by (node) (winnow_node_figure{name="store_damaged_reads"}) > 0
+            unless on (node) winnow_node_figure{name="store_damaged_reads"} offset 1h
+          )
         labels: { severity: ticket }
         annotations:
           summary: "A body on {{ $labels.node }} failed its checksum. Check that disk."
