@@ -44,7 +44,8 @@ Promised, and read from a separate log of the status, since the checker has no r
 
 - The promise shows as suspended from a rebuild until a window later, through any restart.
 - The lags keep growing while the collectors are down, and commits go on.
-- The purge lag does not leap when stores restart.
+- The purge lag does not leap to the database's age when stores restart.
+- Many candidates in a large set that one use keeps are settled in seconds. With `--burst`, every rebuild meets such a set (`Borrower`).
 - A wrong time of day does not affect the due times of `explain` and `preview`. A script follows some orphans until they go.
 
 Promised, and left to other tests:
@@ -63,12 +64,15 @@ Promised, and left to other tests:
 | Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
 | The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
 | `healthy` is false while a member is behind | `HealthStoriesTest`, the simulator's oracle |
-| Overload is refused, and a full disk still reclaims | `OverloadStoriesTest`, `SpaceStoriesTest` |
+| Overload is refused; a full disk still reclaims; a full store that is drained stops no commit | `OverloadStoriesTest`, `SpaceStoriesTest` |
 | `demo` checks its result; the release runs without a checkout; the examples work | `DemoTest`, `ReleaseTest`, `ExamplesTest` |
 | Large commits and reads fit small heaps | `LargeCommitsTest`, `LargeReadsTest`, `SmallHeapTest` |
-| Many candidates in one set cost a few rows each | `ShapeCostTest` |
+| Many candidates in one set cost a few rows each | `ShapeCostTest`, `RandomShapeCostTest` |
 | A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
 | Three copies on different racks | `PlannerTest` |
+| A store refuses a file system that cannot punch holes | `FileTest`, for the probe and its message. No test starts a store on one. One trial on ramfs was refused, with status 1 |
+| A node exits with status 1 after an unexpected failure | **No test of a running process.** `NodeProcessTest` asserts the status for refusals at the start, and `DamagedLogTest` that a failed write stops a member. One trial, which moved a running member's log away, gave status 1 |
+| A node's log is rotated at 8 MB, and one older file is kept | `NodeLogTest` |
 | Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
 
 Promised, and not checked under real faults:
@@ -78,7 +82,7 @@ Promised, and not checked under real faults:
 - That an export *finishes* while one copy of each partition runs. The checker judges those that did, and lists those that gave up.
 - That a lag is never overstated (findings 10 and 13), and that `explain` answers within a second.
 - Moving one of five ledger members. Three were tried.
-- Faults with more than 16 million objects in the database.
+- Faults with more than 17 million objects in the database.
 - That a pause goes on freeing space.
 
 ## Decisions
@@ -335,7 +339,7 @@ a pending burst. The longer run's second drained machine lost power before it wa
 16. **The API's description says that TIDs stay close to the time of day,** with no condition. After a leader's clock has been ahead they cannot, since they must increase. Here they stayed
     22 hours ahead, and the times of day that `explain` prints come from them. This is a matter of wording, judged by a model. The page now states the condition.
 
-## The seventh run: on 15ea7dc, the last code
+## The seventh run: on 15ea7dc
 
 A model that had written none of the system made one run, with the fifth runs' flags, 14 machines, three ledger members and a new seed. The record was not kept.
 
@@ -356,6 +360,64 @@ about 4 s passed before the restart. The cause was not established. The rate was
 **Not covered.** With a window over 20 s, chaos never links a leaf of a burst again. So the rebuilds met a million dead objects, and not a million kept ones. Only its subtrees of 44,001 objects
 can have had finding 13's trigger, and the record was not searched for it. Chaos has no chain of 90,000, the shape that 15ea7dc is for. The live graph was still being built during the first rebuild.
 Two exports gave up, each after every store had lost power. No ledger member was moved or wiped.
+
+## The eighth runs: on 826b1ea, with a large set that one use keeps
+
+A model that had written none of the system first closed the seventh run's gap. With `--burst N`, a new client keeps N more objects with parent pointers detached, and links and drops one leaf
+every few seconds. Its first version did not provoke finding 13 on the old code: a reference dropped during the build gives the new index one candidate that covers the whole set. So during a
+build it now writes the leaf instead. In one trial each, with 600,000 objects on 8 cores, b71b9e9 then read 182M rows and lagged by 79 s, and b7bc81b settled the candidates with 0.4M rows.
+
+Both runs were made once, side by side on separate machines, with the fifth runs' flags. Each had three ledger members, six storage machines and two gateways of 4 cores, two relays of 1, and 8 cores for the
+clients. The records were not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 611093 | 20 s | 13 min | 3,290,132 | 4,206/s | 5.0M | 10.6M | 17 | 14 | clean |
+| 939366 | 10 min | 25 min | 6,357,454 | 4,235/s | 5.0M | 20.0M | 33 | 19, of up to 16.5M objects | clean |
+
+113,206 requests had an unanswered attempt, and none had two outcomes. 122,440 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was
+0.22 and 7.9 s after its window, and the latest of an orphan 67 and 234 s. The reclaim lag was at most 31 and 70 s, and the purge lag 64 and 120 s. No node stopped by itself.
+
+**Faults,** in each run: power losses of one storage machine, all storage, the whole ledger and every server; a killed, a frozen and a wiped leader; two one-way partitions and a two-way one; clock jumps of
+up to a day; a wiped storage machine; and two rebuilds, each with a burst detached. The shorter run had three drains and the longer two, each with an added node and a burst pending. In each, every server lost power
+during a drain, as a burst fell due. The longer run also had a frozen gateway, every collector killed for 50 s, and a ledger member moved to a new address. The status showed health after each fault or group of faults,
+and never claimed the promise between a rebuild and the end of its window.
+
+**Three rebuilds met a million kept objects.** The record has the uses, and the collectors' counters have the candidates. Ordinary load keeps about 1,700 a second. The rows include all other sweeps.
+
+| run | uses between the rebuild and its candidates' turn | then | reclaim lag |
+| --- | --- | --- | --- |
+| 20 s, first | 4 writes | 155,000 candidates kept and 1.1M objects reclaimed in 15 s, for 3.2M rows | 12 s |
+| 20 s, second | 4 writes | 129,000 and 1.1M in 9 s, for 2.6M rows | 9 s; 29 s after a pause and a partition that followed |
+| 10 min, first | 5 writes, then 80 links | 513,000 and 3.0M in 30 s, for 11.7M rows | 29 s |
+
+The kept set stayed whole until its uses ended. The longer run's second rebuild came as the load ended, so 9.8M objects fell due at once, and went within 50 s.
+
+**Where the long stops went,** in seconds, from the members' logs. The parts add up to within 0.2 s of what the clients saw.
+
+| lost power | no commit | until the members were started | until the last one listened | until they had compared logs | until one led |
+| --- | --- | --- | --- | --- | --- |
+| the ledger, 20 s run | 9.8 | 1.3 | 3.9 | 3.3 | 1.2 |
+| every server, 20 s run | 10.2 | 1.8 | 3.5 | 3.8 | 1.0 |
+| every server, 10 min run | 11.9 | 2.1 | 3.7 | 4.2 | 1.8 |
+| the ledger, 10 min run | 11.2 | 1.6 | 3.7 | 4.2 | 1.6 |
+| every server again, with Raft logs of up to 109 MB (34 in the others) | 15.7 | 3.2 | 4.3 | 6.2 | 2.0 |
+
+The logs do not divide the third part further. The members have twice the seventh run's cores, and now check their log files in parallel, so the gain cannot be credited to either.
+The loss of all storage stopped commits for 5.2 and 6.0 s. The move stopped them once, for 7.0 s. No other stop reached 2 s. Five of 1.3 to 1.8 s came with no fault, three of them in the first 20 s.
+The first minute, on cold JVMs and with a killed leader, held only about 2,900 and 3,300 commits/s.
+
+**Not covered.** In the shorter run both builds outlasted the window, so only the longer run met a linked leaf. Its planned killing of every collector missed its burst, and did not happen. Chaos still has no long chain.
+No run had five members, or a power loss of a gateway or relay alone. One export gave up, 60 s after every store had lost power.
+
+### Findings
+
+Neither breaks a promise, and neither is fixed.
+
+17. **The purge lag follows each partition's most advanced copy.** It rose from 12 to 50 s between two statuses, as a wiped store rejoined. By the code (`Roster.slowest`), a copy that is slower to free space
+    does not show while another serves. That this caused the leap is an inference.
+18. **A burst's sweep was dropped half condemned, and done again 21 s later.** No fault was in force. A hold had just ended, and for 2 s commits fell to about 700 a second and three stores fell behind. The status showed
+    the lag, 31 s. The cause of the stall and of the wait was not established.
 
 ## Tests that were changed after they failed
 
