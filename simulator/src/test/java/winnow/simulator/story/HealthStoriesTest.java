@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import winnow.database.store.BulkCalls;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
 import winnow.simulator.cluster.Node;
 
 class HealthStoriesTest {
@@ -77,6 +81,36 @@ class HealthStoriesTest {
     story.fleet.quorum().depose(0);
     story.world.runFor(30_000);
     assertThat(story.status().purgeLagMs()).isBetween(25_000L, 65_000L);
+  }
+
+  @Test
+  void thePurgeLagIsThatOfTheSlowestCopy() {
+    long[] folder = story.folder(100, 10_000);
+    story.settle();
+    Host pinner = story.world.host("pinner");
+    Loop loop = pinner.newLoop("main");
+    Network network = pinner.network(loop);
+    story.unlink(Story.ROOT, folder[0]);
+
+    for (int second = 0; second < 60; second++) {
+      for (int partition = 0; partition < Story.PARTITIONS; partition++) {
+        var pin = new BulkCalls.Pin(partition, 0);
+        story.world.call(loop, () -> network.call("store-1", pin, 1_000).await());
+      }
+      story.world.runFor(1_000);
+    }
+    assertThat(story.status().purgeLagMs()).isBetween(50_000L, 65_000L);
+
+    story.world.runFor(2 * BulkCalls.PIN_MS);
+    assertThat(story.status().purgeLagMs()).isZero();
+  }
+
+  @Test
+  void aStoreThatIsDownAddsNoPurgeLag() {
+    story.fleet.node("store-1").retire();
+    story.world.runFor(30_000);
+
+    assertThat(story.status().purgeLagMs()).isZero();
   }
 
   @Test

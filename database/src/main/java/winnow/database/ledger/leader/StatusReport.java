@@ -42,7 +42,7 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  /** The stores have freed all that was reclaimed before {@code purgedMs}. */
+  /** Some copy of each partition has freed all that was reclaimed before {@code purgedMs}. */
   Status build(long purgedMs) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
@@ -52,7 +52,6 @@ final class StatusReport {
     long tid = state.newest().lastCommit();
     LedgerRecord.Analysed analysed = state.analysed();
     LedgerState.Totals totals = state.totals();
-    long purgeLag = lag(roster.slowest(topology, Role.STORE, Progress::clockMs, 0), purgedMs);
     List<Status.Hold> holds =
         state.holds().stream()
             .map(hold -> new Status.Hold(hold.name(), hold.floor(), hold.untilMs() - now))
@@ -63,7 +62,7 @@ final class StatusReport {
         state.clock().graceMs(),
         analysed.position() >= tid ? 0 : now - analysed.clockMs(),
         lag(analysed.clockMs(), analysed.settledMs()),
-        purgeLag,
+        purgeLag(purgedMs),
         totals.objectsReclaimed(),
         totals.bytesReclaimed(),
         healthy,
@@ -78,6 +77,21 @@ final class StatusReport {
         holds,
         sweeps,
         state.lastAudit().findings());
+  }
+
+  /** That of the slowest copy that serves. A partition with none goes by {@code purgedMs}. */
+  private long purgeLag(long purgedMs) {
+    long worst = lag(roster.slowest(topology, Role.STORE, Progress::clockMs, 0), purgedMs);
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      for (Topology.Node copy : topology.copies(Role.STORE, partition)) {
+        String name = copy.member().name();
+        Progress progress = roster.progress(name, partition);
+        if (progress != null && roster.serves(name, partition)) {
+          worst = Math.max(worst, lag(progress.clockMs(), progress.settledMs()));
+        }
+      }
+    }
+    return worst;
   }
 
   private long lag(long reportedAtMs, long settledMs) {

@@ -61,8 +61,8 @@ final class Steward {
   }
 
   /**
-   * The log's clock up to which the stores have freed what was reclaimed. A partition with no
-   * report counts as having stopped where they last were, or else when this term began.
+   * The log's clock up to which each partition's best copy has freed what was reclaimed. One with
+   * no report counts as having stopped where they last were, or else when this term began.
    */
   long notePurging() {
     purgedMs = roster.slowest(state.topology(), Role.STORE, Progress::settledMs, purgedMs);
