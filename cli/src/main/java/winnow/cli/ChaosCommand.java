@@ -79,7 +79,7 @@ final class ChaosCommand implements Runnable {
       names = "--burst",
       paramLabel = "N",
       description =
-          "Every third fault strikes while N objects are reclaimed at once and partitions move. With --url, N objects go every two minutes (0).")
+          "Every third fault strikes while N objects are reclaimed at once and partitions move. With --url, N objects go every two minutes. Another N stay detached, kept by the use of one leaf (0).")
   int burst;
 
   @Option(

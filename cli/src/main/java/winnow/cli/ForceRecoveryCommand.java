@@ -67,7 +67,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
       throw new IllegalStateException(
           "every store of %d partitions is past that log, and a store cannot go back. Bring back a"
                   .formatted(losses.stores().stranded().size())
-              + " ledger member with a newer log, or restore a backup into a new cluster."
+              + " ledger member with a newer log, or fill a new cluster from 'winnow salvage' or a backup."
               + " Nothing was changed.");
     }
     if (!loseCommits) {
