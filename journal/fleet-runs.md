@@ -14,6 +14,7 @@
 | 749 | `6883484` | 5.7M, loaded by commits | passed |
 | 16 | `cbfb801` | 54M, imported; no kills | passed |
 | 16 | `cbfb801` | 1M, at 10,000 and 20,000 commits/s from 3,600 connections | stopped before its check, with the collectors four minutes behind |
+| 64 | `826b1ea` | 200M, with an audit and a rebuild under load | passed its check, but **[the rebuild ended only with help](#an-audit-and-a-rebuild-under-load)** |
 
 We asked for 1,000 machines and got 788, of which 16 were in a fault run. They took 19 minutes to start, which left 13 minutes of
 machine time: too little for 200M objects.
@@ -37,6 +38,37 @@ Beginning 64 partitions at a time would have made that more likely in a large fl
 
 **Wrong guess.** We had counted the bootstrap's all-to-all as messages and bytes, which are small, and not as first connections. The
 simulator has no cost for those.
+
+## An audit and a rebuild under load
+
+One run of `fleet --import --parents --duration 30s` at `826b1ea`, on 64 storage machines with 256 partitions. Beside them were 3 ledger members with 8 cores,
+3 gateways with 4, 4 relays with 2 and a client with 8. While the rebuild ran, three to five storage machines were at 90 to 100% of their core, against a median of 55 to 60%.
+On two that we looked at, the host took 11% and 21% of it.
+
+| 200M objects, 4,000 commits/s | time | commit p99 | just before | ratio |
+| --- | --- | --- | --- | --- |
+| bootstrap after the import, without load | 111 s, of which about 28 s were its audit | | | |
+| audit | 93 s | 119 ms | 213 ms | 0.56×; but **1.65×** the 72 ms just after |
+| rebuild | **not ended after 734 s**; 955 s with help | 508 ms, with the 170 s of help | 72 ms | 7.1× |
+| its backlog of 7M orphans | 122 s more | 149 ms | | |
+
+The audit's 0.56× means nothing: the half minute before it was disturbed, as the race before that had been, and we do not know by what. The other
+five half minutes without re-links or whole-graph work had a p99 of 63 to 119 ms.
+
+**The rebuild's copies were built in 82 s, and the audit that ends it then did not finish.** After 734 s the coordinator gave up, because a collector had not answered
+`SumIndex` in 20 s, and began the whole build again. Shortly before, it had the sums of 696 of the 768 index copies. The cause, from that log line, heap histograms and the code:
+
+- A slice is 8 paced steps, 12 copies share one pacer, and a rest on a crowded core is up to 250 ms. That is 24 s, and the audit waits 20 s.
+- A call that is sent again does not stop the first scan. On one slow machine, 23 to 43 steps were waiting for 12 copies.
+- The bootstrap starts a failed audit again for 10 minutes without logging it, so we do not know how many failed.
+
+An operator's audit has the same limit, and the one before had passed. We first blamed the marking of old orphans, which the audit had not reached.
+
+To let the run go on, we left under 8 GiB free on the 11 busiest machines, which makes their pacers work flat out, and freed the space when the rebuild had ended.
+The second build and its audit took 220 s. Nothing was reclaimed for 16 minutes, and the status said that the promise was suspended.
+
+**The burst that followed was slower than at `bb4614e`**: reclaimed in 88 s against 41, bytes back in 119 s against 74, and purged in 124 s against 87. The leader and two storage
+machines were killed as the window ended, and the slowest commit took 2.5 s. One run cannot say whether the slow machines, the rebuilt index or the code made the difference.
 
 ## What else showed
 
