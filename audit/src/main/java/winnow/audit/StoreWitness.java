@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -102,7 +103,8 @@ public final class StoreWitness {
           });
     }
     long objects = 0;
-    for (int i = 0; i < Slices.STEPS_IN_A_SLICE && !marking.todo.isEmpty(); i++) {
+    IntPredicate mayGoOn = slices.begin();
+    for (int i = 0; mayGoOn.test(i) && !marking.todo.isEmpty(); i++) {
       objects += slices.step(request.marker(), view -> follow(view, marking, elsewhere, missing));
     }
     List<Calls.Frontier> frontiers = new ArrayList<>();

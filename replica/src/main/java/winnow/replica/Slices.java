@@ -3,6 +3,7 @@ package winnow.replica;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import winnow.model.view.View;
 
 /** Reads a replica's checkpoint off its loop, in small steps that are paced as background work. */
@@ -17,6 +18,9 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** Enough that round trips cost little, and few enough that a reply is never long in coming. */
   public static final int STEPS_IN_A_SLICE = 8;
+
+  /** A busy lane makes each step wait its turn, and the caller gives up on a slice after 20 s. */
+  private static final long SLICE_MS = 4_000;
 
   private final Replica replica;
   private final Function<Replica.Checkpoint, V> view;
@@ -33,10 +37,17 @@ public final class Slices<V extends View<R>, R extends View.Item> {
     return replica.loop().offload(() -> work.apply(view.apply(checkpoint))).await();
   }
 
+  /** Begins a slice. The result tells whether it may take another step after so many. */
+  public IntPredicate begin() {
+    long endMs = replica.loop().millis() + SLICE_MS;
+    return steps -> steps == 0 || (steps < STEPS_IN_A_SLICE && replica.loop().millis() < endMs);
+  }
+
   /** In a fiber: visits one slice of rows, on other threads, and returns where the next starts. */
   public long scan(long marker, long from, Consumer<R> visitor) {
     long next = from;
-    for (int i = 0; i < STEPS_IN_A_SLICE && next != END; i++) {
+    IntPredicate mayGoOn = begin();
+    for (int i = 0; mayGoOn.test(i) && next != END; i++) {
       long start = next;
       next =
           step(

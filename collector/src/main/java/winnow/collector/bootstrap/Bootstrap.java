@@ -156,6 +156,7 @@ public final class Bootstrap {
             || cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker) {
           throw e;
         }
+        LOG.info("the audit of the new index will be tried again: {}", e.getMessage());
         loop.sleep(CHECK_MS);
       }
     }

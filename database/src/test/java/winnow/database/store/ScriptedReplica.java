@@ -41,6 +41,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   boolean stalled;
   boolean savesHeld;
   long memoryAsked;
+  long turnMs = 1;
 
   private final Host host;
   private final Loop loop;
@@ -203,7 +204,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   @Override
   public void pace(long overdueMs) {
-    loop.sleep(1);
+    loop.sleep(turnMs);
   }
 
   @Override
