@@ -80,6 +80,15 @@ The margin to the 2 s target is thin. A Ratis follower sleeps a whole timeout be
 so it can notice a death up to two timeouts late. A shorter timeout was not tried, because the same setting
 makes a leader step down when its followers are slow.
 
+## A restart reads the whole log twice
+
+Commits had stopped for up to 22 s when every member lost power, and we did not know why. With a log of 7 MB, three members on two cores each took 7 s from their start to a leader: 2 to 3 s for the
+process, 3 s for a cold Ratis to open and compare, and the rest for the election. With 1.9 GB, kept for a frozen store, they took 16 s, and two fifths of the profile was checksums. `LogFolder` reads every
+file, because Ratis refuses a damaged one, and then Ratis reads them all again.
+
+Ratis's pass builds its index, and cannot be left out. Ours now runs in parallel (`8ce7ecc`). Alternately, on four cores each of a busy machine, that log took 11.0, 11.9 and 12.6 s before, and 9.0, 9.8 and 13.2 s after.
+The gain is small and not certain. The time still grows with the log.
+
 ## Faults found by running it
 
 - A healthy member stopped in about one first boot in ten on a busy machine. Ratis interrupts the threads

@@ -67,6 +67,9 @@ An operator's audit has the same limit, and the one before had passed. We first 
 To let the run go on, we left under 8 GiB free on the 11 busiest machines, which makes their pacers work flat out, and freed the space when the rebuild had ended.
 The second build and its audit took 220 s. Nothing was reclaimed for 16 minutes, and the status said that the promise was suspended.
 
+`0feb47d` ends a slice after 4 s, however few steps it has taken, and logs each failed audit. A longer timeout would only have moved the limit, and slowed the notice of a dead node.
+`SlicesTest` has the arithmetic above. **The fix has not run on a fleet.** One step still waits for every other copy of its lane, so some 60 copies on one saturated core would time out again.
+
 **The burst that followed was slower than at `bb4614e`**: reclaimed in 88 s against 41, bytes back in 119 s against 74, and purged in 124 s against 87. The leader and two storage
 machines were killed as the window ended, and the slowest commit took 2.5 s. One run cannot say whether the slow machines, the rebuilt index or the code made the difference.
 

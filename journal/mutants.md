@@ -11,7 +11,7 @@ in the gateway. A seed now counts only if the real code passes it.
 
 **Result.** All 57 mutants are caught: 53 by seeds and 4 by stories. The seeds below are the lowest that fail, from one hunt
 at `6883484` of up to 20,000 seeds for each mutant, which took 17 minutes. The two rules of [kept climbs](kept-climbs.md) came later, and were hunted at `3e920ba`.
-The whole hunt was repeated at `826b1ea`, and caught them all again.
+The whole hunt was repeated at `826b1ea` and `c5b232b`, and caught them all again.
 
 ## Caught by seeds: the design model's rules
 
