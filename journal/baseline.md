@@ -58,7 +58,7 @@ dead to gather ([region-maps.md](region-maps.md)). That is the likely reason; it
 
 ## On a faster machine
 
-The manual's comparison was made twice, 90 minutes apart, on one virtual machine with nothing else running. The first time, against `b71b9e9`, the same baseline reclaimed twice as fast:
+The comparison with `15ea7dc` had been made 90 minutes earlier too, on one virtual machine with nothing else running. That time, against `b71b9e9`, the same baseline reclaimed twice as fast:
 the host must have been less busy, though it reported under 0.3 cores withheld both times.
 
 | 5M burst, three alternating runs each | baseline | `b71b9e9` | gain at the median |
@@ -71,3 +71,13 @@ the host must have been less busy, though it reported under 0.3 cores withheld b
 | ordinary orphans while purging, p99, s | 5.0, 2.5, 4.1 | 0.54, 0.55, 0.54 | 7.6× |
 
 Time to space gains three times in both. The gains in latency depend on how near the baseline comes to filling the machine. Our purge is paced by the clock, so it gains nothing from a faster one.
+
+## Later sets
+
+The comparison was repeated after each late fix, three alternating runs each. From `c5b232b` on, "purged" waits for the slowest copy. The manual has the set of `0feb47d`.
+
+| baseline, then ours | 90% of the bytes back, s | all reclaimed, s | purged, s |
+| --- | --- | --- | --- |
+| `15ea7dc` | 33.8, 32.9, 32.5; 10.9, 11.5, 9.9 | 12.2, 12.5, 11.7; 2.4, 2.6, 2.2 | 20.1, 18.7, 18.2; 21.0, 21.2, 21.1 |
+| `826b1ea`; the host withheld 1.5 cores in three of the runs | 30.9, 32.0, 39.8; 12.0, 10.5, 16.3 | 11.8, 10.8, 12.9; 2.7, 2.1, 3.8 | 17.5, 17.8, 26.0; 21.5, 22.0, 22.6 |
+| `c5b232b` | 33.9, 34.4, 33.7; 12.5, 10.0, 10.5 | 12.5, 12.0, 11.0; 2.6, 2.1, 2.4 | 19.9, 20.6, 18.7; 24.4, 23.2, 24.1 |
