@@ -44,7 +44,7 @@ Promised, and read from a separate log of the status, since the checker has no r
 
 - The promise shows as suspended from a rebuild until a window later, through any restart.
 - The lags keep growing while the collectors are down, and commits go on.
-- The purge lag does not leap to the database's age when stores restart.
+- The purge lag is that of the slowest copy that serves. It does not leap to the database's age when stores restart, or are wiped, copied or drained.
 - Many candidates in a large set that one use keeps are settled in seconds. With `--burst`, every rebuild meets such a set (`Borrower`).
 - A wrong time of day does not affect the due times of `explain` and `preview`. A script follows some orphans until they go.
 
@@ -60,6 +60,7 @@ Promised, and left to other tests:
 | The commit that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
 | The status's verdict names its blockers; `/readyz` fails without a leader | `MonitoringTest` |
 | The alert rules fire | `monitoring/alerts.test.yml` |
+| Later releases open the folders and exports of 0.1.0 | `FormatsTest` |
 | The binary export; import, restore and salvage | `TransferStoriesTest`, `BackupTest`, `SalvageStoriesTest` |
 | Forced recovery | `ForcedRecoveryTest`, `ForceRecoveryTest` |
 | The audit finds each kind of fault, pauses, and runs daily | `AuditStoriesTest`, `AuditScheduleTest` |
@@ -412,12 +413,43 @@ No run had five members, or a power loss of a gateway or relay alone. One export
 
 ### Findings
 
-Neither breaks a promise, and neither is fixed.
+Neither breaks a promise. 17 is fixed, and 18 is not.
 
 17. **The purge lag follows each partition's most advanced copy.** It rose from 12 to 50 s between two statuses, as a wiped store rejoined. By the code (`Roster.slowest`), a copy that is slower to free space
-    does not show while another serves. That this caused the leap is an inference.
+    does not show while another serves. That this caused the leap is an inference. f04b213 reports the slowest copy that serves. Before it,
+    `HealthStoriesTest.thePurgeLagIsThatOfTheSlowestCopy` showed 0 while one copy kept its space for a minute. So every earlier purge lag here, and every earlier "purged" figure of the benchmarks, was of the best copy.
 18. **A burst's sweep was dropped half condemned, and done again 21 s later.** No fault was in force. A hold had just ended, and for 2 s commits fell to about 700 a second and three stores fell behind. The status showed
     the lag, 31 s. The cause of the stall and of the wait was not established.
+
+## The ninth run: on c5b232b, after the fix of the purge lag
+
+A model that had written none of the system repeated the shorter eighth run once, with the same seed, flags and layout. It was asked for 13 minutes, and ran on until its sixth burst was due. The record was not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 611093 | 20 s | 14.6 min | 3,689,044 | 4,209/s | 5.1M | 10.8M | 19 | 15 | clean, but see finding 19 |
+
+56,352 requests had an unanswered attempt, and none had two outcomes. 74,336 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.22 s after its
+window, and the latest of an orphan 149 s. The reclaim lag was at most 102 s. Commits stopped for 8.2 s when the ledger lost power, 6.4 s when all storage did, and 14.9 s when every server did. No node stopped by itself.
+
+**Faults,** on a timetable: power losses of one storage machine, a gateway, a relay, all storage, the whole ledger and, during a drain, every server; two killed leaders, a frozen and a wiped one; two one-way partitions
+and a two-way one; clock jumps of up to a day; two wiped storage machines; three drains, each with an added node and a burst pending; and two rebuilds, each with a burst detached. Every collector was killed during
+the second rebuild, which then took 132 s, and again as the last burst fell due. The status showed health after each fault or group of faults, and never claimed the promise during a rebuild.
+
+**The purge lag never leapt to the database's age,** in a log of the status taken twice a second or in the record's 3,135 statuses. None said that the promise was not being kept. The database was over 10 minutes
+old for the last drain, the last wipe and the loss of every server's power. Apart from finding 20, the lag's largest step was 12 s, as the stores restarted.
+
+**Not covered.** Five ledger members, the default window, a moved member and a frozen gateway. The last collectors' outage came as the load ended. One export gave up, after every store had lost power.
+
+### Findings
+
+Neither breaks a promise, and neither is fixed.
+
+19. **One slow store fell behind in freeing space, and did not catch up under load.** The purge lag stayed over a minute for the last 310 s of load, but for finding 20, and reached 251 s. It was 23 s some 50 s
+    after the load, and then 0. The lag was real: that store, refilled after a wipe, held up to 337 MiB of dead bytes while no other held over 119. Its virtual machine had 16% of its processor time stolen, against 2 to 6% for the others.
+    Exports and copying, which stop cleaning, took much of that time. The status called the promise at risk. The cleaner's budget grows as its backlog nears eight minutes; the run ended too soon to show whether that bounds the lag.
+20. **The purge lag can be understated for a moment.** After every server restarted, it read 38 s between 126 and 127 s, while the slow store was up but catching up. The API's page says "the slowest store that is up",
+    and the code counts only copies that serve. It also read 135 s between 198 and 185 s, for under 2 s, with every copy of that store serving. The cause of that was not established.
 
 ## Tests that were changed after they failed
 
