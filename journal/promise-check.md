@@ -439,14 +439,14 @@ the second rebuild, which then took 132 s, and again as the last burst fell due.
 **The purge lag never leapt to the database's age,** in a log of the status taken twice a second or in the record's 3,135 statuses. None said that the promise was not being kept. The database was over 10 minutes
 old for the last drain, the last wipe and the loss of every server's power. Apart from finding 20, the lag's largest step was 12 s, as the stores restarted.
 
-**Not covered.** Five ledger members, the default window, a moved member and a frozen gateway. The last collectors' outage came as the load ended. One export gave up, after every store had lost power.
+**Not covered.** 0feb47d, which came later and ends a slice of a scan after 4 s. Five ledger members, the default window, a moved member and a frozen gateway. The last collectors' outage came as the load ended. One export gave up, after every store had lost power.
 
 ### Findings
 
 Neither breaks a promise, and neither is fixed.
 
 19. **One slow store fell behind in freeing space, and did not catch up under load.** The purge lag stayed over a minute for the last 310 s of load, but for finding 20, and reached 251 s. It was 23 s some 50 s
-    after the load, and then 0. The lag was real: that store, refilled after a wipe, held up to 337 MiB of dead bytes while no other held over 119. Its virtual machine had 16% of its processor time stolen, against 2 to 6% for the others.
+    after the load, and then 0. The lag was real: that store, refilled after a wipe, held 337 MiB of dead bytes near the end, when no other held over 119. Its virtual machine had 16% of its processor time stolen, against 2 to 6% for the others.
     Exports and copying, which stop cleaning, took much of that time. The status called the promise at risk. The cleaner's budget grows as its backlog nears eight minutes; the run ended too soon to show whether that bounds the lag.
 20. **The purge lag can be understated for a moment.** After every server restarted, it read 38 s between 126 and 127 s, while the slow store was up but catching up. The API's page says "the slowest store that is up",
     and the code counts only copies that serve. It also read 135 s between 198 and 185 s, for under 2 s, with every copy of that store serving. The cause of that was not established.
