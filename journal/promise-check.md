@@ -451,6 +451,26 @@ Neither breaks a promise, and neither is fixed.
 20. **The purge lag can be understated for a moment.** After every server restarted, it read 38 s between 126 and 127 s, while the slow store was up but catching up. The API's page says "the slowest store that is up",
     and the code counts only copies that serve. It also read 135 s between 198 and 185 s, for under 2 s, with every copy of that store serving. The cause of that was not established.
 
+## The tenth run: on 0feb47d, which ends a slice of a scan after 4 s
+
+A model that had written none of the system made one run, with the eighth runs' flags and layout and a new seed. The record was not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 450044 | 20 s | 10 min | 2,501,183 | 4,158/s | 5.1M | 7.7M | 13 | 12 | clean |
+
+27,615 requests had an unanswered attempt, and none had two outcomes. 49,264 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.25 s after its
+window, and the latest of an orphan 78 s. The reclaim lag was at most 46 s, and the purge lag 82 s. Commits stopped for 12.1 s when the ledger lost power, and 13.2 s when every server did. No node stopped by itself.
+
+**Faults,** on a timetable: a killed and a frozen leader; a one-way partition; a wiped storage machine; two drains, each with an added node and a burst pending; and power losses of one storage machine (in the first
+drain), the whole ledger, and every server (in the second). The status showed health after each fault or group of faults.
+
+**Two rebuilds** each met a detached burst and the million kept objects. Four busy loops competed for the cores of one storage machine during the first, and of two during the second. They took 27 and 37 s, and the status
+never claimed the promise meanwhile. The second logged one new try of its audit, because a partition had no collector that had caught up.
+
+**Not covered.** Nothing counts the slices that end by time, so the run does not show that any did. It does not repeat the one-core machines on which a rebuild failed to end. It had no clock jump, wiped or moved ledger member,
+fifth member or default window. It was too short to test finding 19, or for an orphan to be 10 minutes overdue.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
