@@ -5,6 +5,7 @@ import static winnow.model.Ids.ROOT;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -15,6 +16,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.SweepStep;
+import winnow.world.Machine;
 
 /** Small graphs on which collectors have gone wrong. The scene checks every reclaim as it comes. */
 class SweepStoriesTest {
@@ -152,6 +154,36 @@ class SweepStoriesTest {
     assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(a + 1));
     assertThat(scene.ledger.lagMs()).isGreaterThan(2_000);
     scene.settle();
+  }
+
+  @Test
+  void aSweepThatIsDroppedInAStallLeavesNoClaimInTheWayOfTheNextTry() {
+    int home = Ids.partition(a, Scene.PARTITIONS);
+    Machine stalled = scene.world.machine(Scene.NODES.get((home + 1) % Scene.NODES.size()));
+    scene.edit().link(ROOT, a).link(a).commit();
+    scene.plant(a, 80_000, 8, true);
+    scene.settle();
+    long[] others = LongStream.generate(scene::farId).limit(20).toArray();
+    Scene.Edit small = scene.edit().link(a + 2, others);
+    Arrays.stream(others).forEach(small::link);
+    small.link(ROOT, a + 2).commit();
+    scene.edit().unlink(ROOT, a).commit();
+    boolean[] condemning = {false};
+    before(SweepStep.Condemn.class, () -> condemning[0] = true);
+    scene.world.runUntil(() -> condemning[0]);
+
+    stalled.pause();
+    scene.edit().unlink(ROOT, a + 2).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 2_500);
+    scene.ledger.append(new Notice.Pause("to drop the sweep"));
+    stalled.resume();
+    scene.world.runFor(10_000);
+    scene.ledger.append(new Notice.Resume());
+    scene.world.runFor(3_000);
+
+    assertThat(scene.counter("sweeps_retried")).isPositive();
+    assertThat(scene.counter("candidates_parked")).isZero();
+    assertThat(scene.graph.garbage()).isEqualTo(IdSet.of());
   }
 
   @Test

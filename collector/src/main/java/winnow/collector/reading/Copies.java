@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -35,9 +36,7 @@ public final class Copies {
   /** The address of the copy to ask. */
   public String choose(int partition) {
     long now = replica.loop().millis();
-    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
-        .filter(Topology.Node::up)
-        .map(node -> node.member().address())
+    return up(partition)
         .min(Comparator.comparingLong(copy -> Math.max(now, shunnedUntil.getOrDefault(copy, now))))
         .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));
   }
@@ -65,5 +64,19 @@ public final class Copies {
     ids.byPartition(replica.partitions())
         .forEach((partition, share) -> replies.add(ask(request.apply(partition, share), view)));
     return Promise.awaitAll(replies);
+  }
+
+  /**
+   * Tells every copy that is up, since any of them may have been asked before. It does not wait.
+   */
+  public void tellAll(Request<Request.Done> request) {
+    up(request.partition())
+        .forEach(copy -> replica.network().call(copy, request, BACKGROUND_TIMEOUT_MS));
+  }
+
+  private Stream<String> up(int partition) {
+    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
+        .filter(Topology.Node::up)
+        .map(node -> node.member().address());
   }
 }

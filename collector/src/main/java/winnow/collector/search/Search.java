@@ -65,8 +65,7 @@ public final class Search {
   /** Lets younger sweeps walk where this one did. Claims that this misses run out by themselves. */
   public void dropClaims() {
     for (int partition : findings.claimedIn) {
-      var forget = new SearchCalls.Forget(partition, scout.sweep());
-      scout.replica().loop().fork(() -> scout.copies().ask(forget, scout.view()).await());
+      scout.copies().tellAll(new SearchCalls.Forget(partition, scout.sweep()));
     }
   }
 }
