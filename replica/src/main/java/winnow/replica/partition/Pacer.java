@@ -37,6 +37,11 @@ final class Pacer {
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
   private static final double FLAT_OUT_AT_MS = 480_000;
 
+  /** The status calls a lag a risk from the first of these, and an alert fires at the second. */
+  private static final double DISK_HURRIES_AT_MS = 60_000;
+
+  private static final double DISK_FLAT_OUT_AT_MS = 120_000;
+
   /** A slice whose copy was closed meanwhile never ends. */
   private static final long LONGEST_DISK_SLICE_MS = 1_000;
 
@@ -96,7 +101,7 @@ final class Pacer {
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskTurns.await(() -> Math.max(share / lanes, urgency(overdueMs)), 0, ended);
+    diskTurns.await(() -> Math.max(share / lanes, diskUrgency(overdueMs)), 0, ended);
     try {
       return slice.get();
     } finally {
@@ -106,6 +111,12 @@ final class Pacer {
 
   private double urgency(long overdueMs) {
     return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, 0, 1);
+  }
+
+  /** A slow disk's lag settles where this gives it the time that it needs. */
+  private double diskUrgency(long overdueMs) {
+    double hurry = (overdueMs - DISK_HURRIES_AT_MS) / (DISK_FLAT_OUT_AT_MS - DISK_HURRIES_AT_MS);
+    return Math.clamp(hurry, urgency(overdueMs), 1);
   }
 
   /** The slices that use one resource. A turn stays first in the queue until it has ended. */
