@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -102,17 +102,21 @@ public final class StoreWitness {
             return true;
           });
     }
-    long objects = 0;
-    IntPredicate mayGoOn = slices.begin();
-    for (int i = 0; mayGoOn.test(i) && !marking.todo.isEmpty(); i++) {
-      objects += slices.step(request.marker(), view -> follow(view, marking, elsewhere, missing));
+    LongAdder objects = new LongAdder();
+    if (!marking.todo.isEmpty()) {
+      slices.slice(
+          request.marker(),
+          view -> {
+            objects.add(follow(view, marking, elsewhere, missing));
+            return !marking.todo.isEmpty();
+          });
     }
     List<Calls.Frontier> frontiers = new ArrayList<>();
     elsewhere
         .toSet()
         .byPartition(replica.partitions())
         .forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
-    return new Calls.Marked(objects, missing, frontiers, !marking.todo.isEmpty());
+    return new Calls.Marked(objects.sum(), missing, frontiers, !marking.todo.isEmpty());
   }
 
   /** Reads one step's worth of objects that are still to do, and returns how many existed. */

@@ -1,9 +1,10 @@
 package winnow.replica;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import winnow.model.view.View;
 
 /** Reads a replica's checkpoint off its loop, in small steps that are paced as background work. */
@@ -37,29 +38,28 @@ public final class Slices<V extends View<R>, R extends View.Item> {
     return replica.loop().offload(() -> work.apply(view.apply(checkpoint))).await();
   }
 
-  /** Begins a slice. The result tells whether it may take another step after so many. */
-  public IntPredicate begin() {
+  /** In a fiber: takes one slice of steps, or fewer if one returns false. */
+  public void slice(long marker, Predicate<V> step) {
     long endMs = replica.loop().millis() + SLICE_MS;
-    return steps -> steps == 0 || (steps < STEPS_IN_A_SLICE && replica.loop().millis() < endMs);
+    boolean more;
+    int steps = 0;
+    do {
+      more = step(marker, step::test);
+    } while (more && ++steps < STEPS_IN_A_SLICE && replica.loop().millis() < endMs);
   }
 
   /** In a fiber: visits one slice of rows, on other threads, and returns where the next starts. */
   public long scan(long marker, long from, Consumer<R> visitor) {
-    long next = from;
-    IntPredicate mayGoOn = begin();
-    for (int i = 0; mayGoOn.test(i) && next != END; i++) {
-      long start = next;
-      next =
-          step(
-              marker,
-              frozen -> {
-                List<R> rows = frozen.scan(start, STEP_ROWS);
-                rows.forEach(visitor);
-                return rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE
-                    ? END
-                    : rows.getLast().id() + 1;
-              });
-    }
-    return next;
+    AtomicLong next = new AtomicLong(from);
+    slice(
+        marker,
+        frozen -> {
+          List<R> rows = frozen.scan(next.get(), STEP_ROWS);
+          rows.forEach(visitor);
+          boolean ended = rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE;
+          next.set(ended ? END : rows.getLast().id() + 1);
+          return !ended;
+        });
+    return next.get();
   }
 }

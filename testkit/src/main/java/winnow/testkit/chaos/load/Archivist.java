@@ -86,7 +86,11 @@ final class Archivist {
   }
 
   long leaf() {
-    return newestHeads.getFirst() + 1;
+    return leafOf(newestHeads.getFirst());
+  }
+
+  private static long leafOf(long head) {
+    return head + 1;
   }
 
   void linkLeaf() {
@@ -94,7 +98,7 @@ final class Archivist {
   }
 
   private void linkLeaf(List<Long> heads) {
-    link(heads.stream().limit(1).map(head -> head + 1).toList());
+    link(heads.stream().limit(1).map(Archivist::leafOf).toList());
   }
 
   private void addBranch(long top, List<Long> heads, boolean parents) {
