@@ -123,16 +123,13 @@ public final class Roster {
     return reports;
   }
 
-  /**
-   * The least, over partitions, of the best copy's figure. One with no report gives {@code
-   * unknown}.
-   */
-  public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure, long unknown) {
+  /** The least, over partitions, of the best copy's figure. One with no report gives 0. */
+  public long slowest(Topology topology, Role role, ToLongFunction<Progress> figure) {
     return IntStream.range(0, topology.partitions())
         .mapToLong(
             partition ->
-                serving(topology, role, partition).stream().mapToLong(figure).max().orElse(unknown))
+                serving(topology, role, partition).stream().mapToLong(figure).max().orElse(0))
         .min()
-        .orElse(unknown);
+        .orElse(0);
   }
 }

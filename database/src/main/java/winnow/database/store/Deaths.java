@@ -1,9 +1,11 @@
 package winnow.database.store;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import winnow.replica.Replica;
 
 /**
@@ -62,6 +64,7 @@ final class Deaths {
   private final Replica replica;
   private final Totals totals;
   private final Backlog<Ranges> backlog;
+  private final List<LongUnaryOperator> sources = new ArrayList<>();
 
   /** In the order of their first deaths. */
   private final Map<Long, Dead> waiting = new LinkedHashMap<>();
@@ -82,16 +85,35 @@ final class Deaths {
     saved = inherited;
   }
 
-  /** Records that nothing points to these bodies any more, as of {@code dueMs}. */
-  void add(Ranges bodies, long dueMs) {
+  /** Names a stage that adds deaths, by when its oldest unfinished work fell due. */
+  void comeFrom(LongUnaryOperator settledMs) {
+    sources.add(settledMs);
+  }
+
+  /** {@code nowMs}, or else when the oldest work fell due that has yet to add its deaths. */
+  private long sourcesSettledMs(long nowMs) {
+    return sources.stream().mapToLong(source -> source.applyAsLong(nowMs)).min().orElse(nowMs);
+  }
+
+  /**
+   * Records that nothing points to these bodies any more. They are dated by the oldest work whose
+   * deaths will queue behind them, so that the first item's date is always the oldest.
+   */
+  void add(Ranges bodies) {
     if (bodies.count() > 0) {
-      backlog.add(dueMs, bodies);
+      backlog.add(sourcesSettledMs(replica.time().clockMs()), bodies);
       totals.liveBytes -= bodies.bytes();
     }
   }
 
+  /** When the oldest work fell due whose space is not back, at whatever stage it is. */
   long settledMs(long nowMs) {
-    return backlog.settledMs(nowMs);
+    return Math.min(backlog.settledMs(nowMs), sourcesSettledMs(nowMs));
+  }
+
+  /** How far the sources had come when they last added any, or {@code nowMs} if all are cleaned. */
+  long newestDueMs(long nowMs) {
+    return backlog.size() == 0 ? nowMs : backlog.get(backlog.size() - 1).dueMs();
   }
 
   /** Starts a fiber that takes turns for as long as there are any. */

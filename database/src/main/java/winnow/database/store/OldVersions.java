@@ -58,7 +58,8 @@ final class OldVersions {
     this.deaths = deaths;
     toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
     pruned = replica.counters().get("store_pruned_versions");
-    prunedThroughMs = replica.time().clockMs();
+    prunedThroughMs = deaths.newestDueMs(replica.time().clockMs());
+    deaths.comeFrom(this::settledMs);
   }
 
   void start() {
@@ -112,7 +113,7 @@ final class OldVersions {
     }
   }
 
-  long settledMs(long nowMs) {
+  private long settledMs(long nowMs) {
     return isDue(replica.time()) ? prunedThroughMs : nowMs;
   }
 
@@ -126,7 +127,7 @@ final class OldVersions {
         rows.delete(key(version.id(), version.tid()));
         bodies.add(version.address(), version.address() + version.size());
       }
-      deaths.add(bodies.build(), prunedThroughMs);
+      deaths.add(bodies.build());
       toPrune.removeOldest(1);
       oldestDueAt = 0;
       totals.churn += group.versions().size();

@@ -30,6 +30,8 @@ final class Purge {
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
     purged = replica.counters().get("store_purged_objects");
+    contents.deaths().comeFrom(everyday::settledMs);
+    contents.deaths().comeFrom(bulk::settledMs);
   }
 
   void start() {
@@ -46,10 +48,6 @@ final class Purge {
 
   boolean isInBurst() {
     return bulk.size() > 0;
-  }
-
-  long settledMs(long nowMs) {
-    return Math.min(everyday.settledMs(nowMs), bulk.settledMs(nowMs));
   }
 
   /** Small items are done together, because the budget counts slices, however little they hold. */
@@ -84,7 +82,7 @@ final class Purge {
         }
       }
     } while (next < ids.length && slice.hasRoom());
-    contents.deaths().add(bodies.build(), dueMs);
+    contents.deaths().add(bodies.build());
     contents.totals().objects -= removed;
     contents.totals().churn += removed;
     purged.add(removed);

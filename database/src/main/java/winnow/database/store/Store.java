@@ -82,9 +82,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public long settledMs() {
-    long nowMs = replica.time().clockMs();
-    long pruned = contents.oldVersions().settledMs(nowMs);
-    return Math.min(purge.settledMs(nowMs), Math.min(pruned, contents.deaths().settledMs(nowMs)));
+    return contents.deaths().settledMs(replica.time().clockMs());
   }
 
   @Override

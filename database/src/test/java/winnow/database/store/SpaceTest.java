@@ -138,6 +138,42 @@ class SpaceTest {
   }
 
   @Test
+  void theLagKeepsCountingABurstWhoseDeathsQueueBehindNewerOnes() {
+    stores.fill(40_000, 200);
+    stores.replica().turnMs = 2_000;
+    long reclaimedAt = stores.world.millis();
+    log.reclaim(LongStream.range(0, 39_000));
+    for (long id = 39_000; stores.counter("store_returned_bytes") < 38_000 * 200; id++) {
+      stores.world.runFor(500);
+      log.reclaim(LongStream.of(id));
+      if (stores.fileBytes() > 5_000 * 200) {
+        assertThat(stores.replica().store.settledMs()).isLessThanOrEqualTo(reclaimedAt + 100);
+      }
+    }
+  }
+
+  @Test
+  void theLagOfPruningOutlastsARestart() {
+    stores.fill(20_000, 200);
+    LongStream.range(0, 20_000).forEach(id -> log.write(id, stores.body(200)));
+    log.commit();
+    stores.replica().turnMs = 1_000;
+    stores.passWindow();
+    long dueBy = stores.world.millis();
+    stores.world.runFor(30_000);
+
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.replica().turnMs = 1_000;
+
+    while (stores.replica().rowKinds().indexOf(Kinds.OLD_VERSIONS) >= 0) {
+      assertThat(stores.replica().store.settledMs()).isLessThan(dueBy);
+      stores.world.runFor(1_000);
+    }
+    assertThat(stores.counter("store_pruned_versions")).isGreaterThan(10_000);
+  }
+
+  @Test
   void bodiesThatWereWrittenButNeverSavedAreCutOffAtTheNextStart() {
     stores.fill(1, 4_096);
     log.write(1, stores.body(65 << 20)).commit();

@@ -241,10 +241,7 @@ final class Mutants {
               never("database/placement/Truncation", "needs >= last")),
           new Mutant(
               "silent_lag",
-              swap(
-                  "database/ledger/leader/StatusReport",
-                  "fresh ? reportedAtMs",
-                  "true ? reportedAtMs")));
+              swap("database/ledger/leader/Lags", "fresh ? reportedAtMs", "true ? reportedAtMs")));
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, OTHERS).flatMap(List::stream).toList();

@@ -9,10 +9,12 @@ import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.simulator.cluster.Node;
+import winnow.world.Wires;
 
 class HealthStoriesTest {
   private final Story story = new Story();
@@ -103,6 +105,37 @@ class HealthStoriesTest {
 
     story.world.runFor(2 * BulkCalls.PIN_MS);
     assertThat(story.status().purgeLagMs()).isZero();
+  }
+
+  @Test
+  void aStoreThatIsUpAddsItsPurgeLagBeforeItServes() {
+    story.world.runFor(700_000);
+    story.fleet.node("store-1").machine().crash();
+    story.world.runFor(30_000);
+    story.world.wires().drop(message -> isPullBy("store-1", message));
+    story.fleet.node("store-1").start();
+    story.world.runFor(3_000);
+
+    assertThat(story.status().purgeLagMs()).isBetween(30_000L, 45_000L);
+  }
+
+  @Test
+  void aWipedStoreAddsNoPurgeLag() {
+    story.world.runFor(700_000);
+    Node wiped = story.fleet.node("store-1");
+    wiped.machine().crash();
+    wiped.machine().disk().wipe();
+    wiped.start();
+
+    for (int look = 0; look < 300; look++) {
+      story.world.runFor(50);
+      assertThat(story.status().purgeLagMs()).isLessThan(10_000);
+    }
+    assertThat(story.status().healthy()).isTrue();
+  }
+
+  private static boolean isPullBy(String node, Wires.Message message) {
+    return message.from().equals(node) && message.request() instanceof StreamCalls.Pull;
   }
 
   @Test

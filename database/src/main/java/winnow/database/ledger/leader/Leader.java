@@ -43,6 +43,7 @@ public final class Leader {
   private final Admission admission;
   private final ReadAnswers reads;
   private final Steward steward;
+  private final Lags lags;
   private final Orders orders;
   private final Imports imports;
   private final Sequencer.Appended firstRecord;
@@ -112,6 +113,7 @@ public final class Leader {
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
+    lags = new Lags(state, roster);
     orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
@@ -125,6 +127,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
+    every(CUT_EVERY_MS, lags::observe);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
   }
 
@@ -211,6 +214,6 @@ public final class Leader {
 
   private Status status() {
     steward.recordAnalysis();
-    return new StatusReport(state, roster, peers, sweeps.describe()).build(steward.notePurging());
+    return new StatusReport(state, roster, peers, sweeps.describe()).build(lags);
   }
 }

@@ -14,16 +14,12 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
-import winnow.model.message.Heartbeat.Progress;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.replica.Peers;
 
-/** Puts the leader's knowledge into a status. What is not known to be done counts as lagging. */
+/** Puts the leader's knowledge into a status. */
 final class StatusReport {
-  /** Reports are this old even when all is well. */
-  private static final long REPORT_AGE_MS = 1_500;
-
   private static final long NOTEWORTHY_LAG_MS = 10_000;
   private static final int MAX_NAMED = 8;
 
@@ -42,15 +38,13 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  /** Some copy of each partition has freed all that was reclaimed before {@code purgedMs}. */
-  Status build(long purgedMs) {
+  Status build(Lags lags) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
 
     long now = state.clockMs();
     long tid = state.newest().lastCommit();
-    LedgerRecord.Analysed analysed = state.analysed();
     LedgerState.Totals totals = state.totals();
     List<Status.Hold> holds =
         state.holds().stream()
@@ -58,11 +52,11 @@ final class StatusReport {
             .toList();
     return new Status(
         tid,
-        Math.min(tid, analysed.position()),
+        Math.min(tid, state.analysed().position()),
         state.clock().graceMs(),
-        analysed.position() >= tid ? 0 : now - analysed.clockMs(),
-        lag(analysed.clockMs(), analysed.settledMs()),
-        purgeLag(purgedMs),
+        lags.analysisMs(),
+        lags.reclaimMs(),
+        lags.purgeMs(),
         totals.objectsReclaimed(),
         totals.bytesReclaimed(),
         healthy,
@@ -77,26 +71,6 @@ final class StatusReport {
         holds,
         sweeps,
         state.lastAudit().findings());
-  }
-
-  /** That of the slowest copy that serves. A partition with none goes by {@code purgedMs}. */
-  private long purgeLag(long purgedMs) {
-    long worst = lag(roster.slowest(topology, Role.STORE, Progress::clockMs, 0), purgedMs);
-    for (int partition = 0; partition < topology.partitions(); partition++) {
-      for (Topology.Node copy : topology.copies(Role.STORE, partition)) {
-        String name = copy.member().name();
-        Progress progress = roster.progress(name, partition);
-        if (progress != null && roster.serves(name, partition)) {
-          worst = Math.max(worst, lag(progress.clockMs(), progress.settledMs()));
-        }
-      }
-    }
-    return worst;
-  }
-
-  private long lag(long reportedAtMs, long settledMs) {
-    boolean fresh = state.clockMs() - reportedAtMs <= REPORT_AGE_MS;
-    return Math.max(0, (fresh ? reportedAtMs : state.clockMs()) - settledMs);
   }
 
   private void findUnhealthy() {

@@ -20,7 +20,6 @@ final class Steward {
   private final Roster roster;
   private final Planner planner;
   private Promise<Boolean> placing = Promise.of(true);
-  private long purgedMs;
 
   Steward(Sequencer sequencer, LedgerState state, Roster roster, Founding founding) {
     this.sequencer = sequencer;
@@ -28,7 +27,6 @@ final class Steward {
     this.roster = roster;
     roster.inherit(state.downForMs());
     planner = new Planner(roster, founding);
-    purgedMs = state.clockMs();
   }
 
   /** In a fiber. */
@@ -56,17 +54,7 @@ final class Steward {
     if (!cut.equals(state.cut())) {
       sequencer.append(cut);
     }
-    notePurging();
     recordAnalysis();
-  }
-
-  /**
-   * The log's clock up to which each partition's best copy has freed what was reclaimed. One with
-   * no report counts as having stopped where they last were, or else when this term began.
-   */
-  long notePurging() {
-    purgedMs = roster.slowest(state.topology(), Role.STORE, Progress::settledMs, purgedMs);
-    return purgedMs;
   }
 
   /** In a fiber. It also confirms that this member leads. */
@@ -74,9 +62,9 @@ final class Steward {
     Topology topology = state.topology();
     LedgerRecord.Analysed analysed =
         new LedgerRecord.Analysed(
-            roster.slowest(topology, Role.COLLECTOR, Progress::position, 0),
-            roster.slowest(topology, Role.COLLECTOR, Progress::clockMs, 0),
-            roster.slowest(topology, Role.COLLECTOR, Progress::settledMs, 0));
+            roster.slowest(topology, Role.COLLECTOR, Progress::position),
+            roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
+            roster.slowest(topology, Role.COLLECTOR, Progress::settledMs));
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);
     }

@@ -1,0 +1,77 @@
+package winnow.database.ledger.leader;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Roster;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat.Progress;
+
+/** How far each stage of collecting is behind. What is not known to be done counts as lagging. */
+final class Lags {
+  /** Reports are this old even when all is well. */
+  private static final long REPORT_AGE_MS = 1_500;
+
+  private final LedgerState state;
+  private final Roster roster;
+
+  /**
+   * For each partition, the log's clock up to which its slowest copy has freed space. With no copy
+   * to ask, that stays where it last was, or else where this term began.
+   */
+  private final Int2LongOpenHashMap purgedMs = new Int2LongOpenHashMap();
+
+  Lags(LedgerState state, Roster roster) {
+    this.state = state;
+    this.roster = roster;
+    purgedMs.defaultReturnValue(state.clockMs());
+  }
+
+  long analysisMs() {
+    LedgerRecord.Analysed analysed = state.analysed();
+    boolean done = analysed.position() >= state.newest().lastCommit();
+    return done ? 0 : state.clockMs() - analysed.clockMs();
+  }
+
+  long reclaimMs() {
+    return lag(state.analysed().clockMs(), state.analysed().settledMs());
+  }
+
+  /** Remembers where the stores are, in case they fall silent before the next status. */
+  void observe() {
+    purgeMs();
+  }
+
+  /** A copy counts from when it is open, whether it serves yet or not. */
+  long purgeMs() {
+    Topology topology = state.topology();
+    long worst = 0;
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long lag =
+          open(topology.copies(Role.STORE, partition), partition)
+              .mapToLong(progress -> lag(progress.clockMs(), progress.settledMs()))
+              .max()
+              .orElse(state.clockMs() - purgedMs.get(partition));
+      purgedMs.put(partition, state.clockMs() - lag);
+      worst = Math.max(worst, lag);
+    }
+    return worst;
+  }
+
+  /** A copy that is empty, or is being replaced, has no clock. */
+  private Stream<Progress> open(List<Topology.Node> copies, int partition) {
+    return copies.stream()
+        .map(copy -> copy.member().name())
+        .filter(roster::isUp)
+        .flatMap(name -> Stream.ofNullable(roster.progress(name, partition)))
+        .filter(progress -> progress.clockMs() > 0);
+  }
+
+  private long lag(long reportedAtMs, long settledMs) {
+    boolean fresh = state.clockMs() - reportedAtMs <= REPORT_AGE_MS;
+    return Math.max(0, (fresh ? reportedAtMs : state.clockMs()) - settledMs);
+  }
+}
