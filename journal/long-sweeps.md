@@ -23,6 +23,10 @@ The wrong guess behind the last was that only walks *toward* the root can collid
 **Claims go to whoever began first.** At the ledger a sweep keeps its age from one attempt to the next, so that it cannot
 starve. For claims that would let each retry displace a search that was nearly done.
 
+**A sweep that ends tells every copy to drop its claims** (`2634c80`). It used to tell the copy that it would ask next. But a sweep is most often dropped
+because a copy stalled, and that copy is then avoided, so it kept the claims for their full 20 s and parked the retry. In a fault run a burst waited 21 s;
+`candidates_parked` rose all through the wait. The first guess was a lost message.
+
 **Only tops are queued** of what a commit creates unlinked (`80dec7b`): first the objects that nothing refers to, then one of
 each cycle that those miss. Every orphan is still reachable from a candidate. A first try was taken back when 2 seeds of 400
 failed, because the simulator's oracle kept its queue by the old rule. The second changed the rule in the executable model first

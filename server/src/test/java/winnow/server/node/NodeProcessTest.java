@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.platform.security.Secret;
 
-/** One store, started in every wrong way. Its ledger is a socket that never answers. */
+/** One store, started or run in every wrong way. Its ledger is a socket that never answers. */
 @Timeout(120)
 class NodeProcessTest {
   @TempDir Path folder;
@@ -92,6 +92,16 @@ class NodeProcessTest {
 
     assertThat(refusal()).contains("winnow credentials");
     assertThat(folder.resolve("store")).doesNotExist();
+  }
+
+  @Test
+  void aRunningNodeWhoseDiskIsTakenAwayExitsWithStatusOne() throws Exception {
+    Process node = running();
+
+    Path moved = Files.move(folder.resolve("store"), folder.resolve("moved"));
+
+    assertThat(node.waitFor()).isEqualTo(1);
+    assertThat(moved.resolve("logs/node.log")).content().contains("ERROR");
   }
 
   private Process running() throws IOException {
