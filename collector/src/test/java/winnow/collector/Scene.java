@@ -136,6 +136,13 @@ final class Scene {
     world.after(2_000, () -> ledger.setTopology(topology()));
   }
 
+  /** Changes only what the topology says of the node. */
+  void announce(String node, boolean up) {
+    if (up ? down.remove(node) : down.add(node)) {
+      ledger.setTopology(topology());
+    }
+  }
+
   void restart(String node) {
     if (down.remove(node)) {
       start(node);

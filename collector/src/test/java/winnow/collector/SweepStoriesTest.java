@@ -16,7 +16,6 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.SweepStep;
-import winnow.world.Machine;
 
 /** Small graphs on which collectors have gone wrong. The scene checks every reclaim as it comes. */
 class SweepStoriesTest {
@@ -159,7 +158,7 @@ class SweepStoriesTest {
   @Test
   void aSweepThatIsDroppedInAStallLeavesNoClaimInTheWayOfTheNextTry() {
     int home = Ids.partition(a, Scene.PARTITIONS);
-    Machine stalled = scene.world.machine(Scene.NODES.get((home + 1) % Scene.NODES.size()));
+    String stalled = Scene.NODES.get((home + 1) % Scene.NODES.size());
     scene.edit().link(ROOT, a).link(a).commit();
     scene.plant(a, 80_000, 8, true);
     scene.settle();
@@ -172,12 +171,16 @@ class SweepStoriesTest {
     before(SweepStep.Condemn.class, () -> condemning[0] = true);
     scene.world.runUntil(() -> condemning[0]);
 
-    stalled.pause();
+    scene.world.machine(stalled).pause();
     scene.edit().unlink(ROOT, a + 2).commit();
     scene.world.runFor(SmallLedger.GRACE_MS + 2_500);
+    scene.announce(stalled, false);
     scene.ledger.append(new Notice.Pause("to drop the sweep"));
-    stalled.resume();
-    scene.world.runFor(10_000);
+    scene.world.runFor(500);
+    scene.world.machine(stalled).resume();
+    scene.world.runFor(2_000);
+    scene.announce(stalled, true);
+    scene.world.runFor(7_500);
     scene.ledger.append(new Notice.Resume());
     scene.world.runFor(3_000);
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -36,7 +35,9 @@ public final class Copies {
   /** The address of the copy to ask. */
   public String choose(int partition) {
     long now = replica.loop().millis();
-    return up(partition)
+    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
+        .filter(Topology.Node::up)
+        .map(node -> node.member().address())
         .min(Comparator.comparingLong(copy -> Math.max(now, shunnedUntil.getOrDefault(copy, now))))
         .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));
   }
@@ -66,17 +67,11 @@ public final class Copies {
     return Promise.awaitAll(replies);
   }
 
-  /**
-   * Tells every copy that is up, since any of them may have been asked before. It does not wait.
-   */
+  /** Does not wait. A copy that has stalled, and so counts as down, may be the one that matters. */
   public void tellAll(Request<Request.Done> request) {
-    up(request.partition())
-        .forEach(copy -> replica.network().call(copy, request, BACKGROUND_TIMEOUT_MS));
-  }
-
-  private Stream<String> up(int partition) {
-    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
-        .filter(Topology.Node::up)
-        .map(node -> node.member().address());
+    for (Topology.Node copy :
+        replica.cluster().topology().copies(Role.COLLECTOR, request.partition())) {
+      replica.network().call(copy.member().address(), request, BACKGROUND_TIMEOUT_MS);
+    }
   }
 }
