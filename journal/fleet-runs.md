@@ -15,6 +15,7 @@
 | 16 | `cbfb801` | 54M, imported; no kills | passed |
 | 16 | `cbfb801` | 1M, at 10,000 and 20,000 commits/s from 3,600 connections | stopped before its check, with the collectors four minutes behind |
 | 64 | `826b1ea` | 200M, with an audit and a rebuild under load | passed its check, but **[the rebuild ended only with help](#an-audit-and-a-rebuild-under-load)** |
+| 64 | `039ead8` | the same | passed; [the rebuild ended by itself](#the-same-run-with-the-fix), but took 463 s, and the burst 84 s |
 
 We asked for 1,000 machines and got 788, of which 16 were in a fault run. They took 19 minutes to start, which left 13 minutes of
 machine time: too little for 200M objects.
@@ -68,10 +69,82 @@ To let the run go on, we left under 8 GiB free on the 11 busiest machines, which
 The second build and its audit took 220 s. Nothing was reclaimed for 16 minutes, and the status said that the promise was suspended.
 
 `0feb47d` ends a slice after 4 s, however few steps it has taken, and logs each failed audit. A longer timeout would only have moved the limit, and slowed the notice of a dead node.
-`SlicesTest` has the arithmetic above. **The fix has not run on a fleet.** One step still waits for every other copy of its lane, so some 60 copies on one saturated core would time out again.
+`SlicesTest` has the arithmetic above. [The next run](#the-same-run-with-the-fix) had no timeout. One step still waits for every other copy of its lane, so some 60 copies on one saturated core would time out again.
 
 **The burst that followed was slower than at `bb4614e`**: reclaimed in 88 s against 41, bytes back in 119 s against 74, and purged in 124 s against 87. The leader and two storage
 machines were killed as the window ended, and the slowest commit took 2.5 s. One run cannot say whether the slow machines, the rebuilt index or the code made the difference.
+
+## The same run with the fix
+
+One run at `039ead8`, with the same command and layout on other machines, and no help. The client's machine also logged the status once a second,
+and every machine its load. The check passed, with 150,135,393 objects live and 57,833,737 reclaimed, and the audits were clean.
+The import took 188 s, its bootstrap 127 s and the last audit 22 s, all without load.
+
+| 200M objects, 4,000 commits/s | time | commit p50, p99, worst | p99 against that before |
+| --- | --- | --- | --- |
+| editorial | | 60, 121, 277 ms | |
+| hub | | 55, 119, 310 ms | 0.99×, at the same rate |
+| a quarter of the commits re-link | | 37, 114, 334 ms; the re-links' p99 was 135 ms | |
+| audit | 100 s | 35, 80, 250 ms | 0.95× of 84 ms |
+| rebuild | **463 s** | 61, 966, 1,871 ms | **12×** of 81 ms |
+| its backlog of 3.6M orphans | 52 s more | 66, 469, 655 ms | |
+| burst of 50M: reclaimed | **84 s** | 84, 1,656, 2,035 ms, with the election | 16× of 104 ms, paused |
+| 90% of its bytes back; purged on every copy | 114 s; 168 s | 47, 135, 323 ms | 1.30× |
+
+| other figures | |
+| --- | --- |
+| ordinary orphans reclaimed, p99 | 5.3 s in the first half minute, then 1.1 to 1.5 s; 4.1 s while the burst was reclaimed, and 2.1 s while it was purged |
+| waits at a seal | 819, with a mean of 21 ms; 13 were over 100 ms, and none over 250 |
+| worst lags in the burst | analysis 1.6 s; reclaim and purge 95 s |
+| worst lags in the rebuild | analysis 143 s, reclaim 459 s, purge 76 s |
+| `explain`, slowest of 21 | 968 ms, and one was `UNDECIDED` |
+| cores busy before the rebuild | ledger 3.4, gateways 3.0, relays 2.0, stores 9.9, collectors 8.0 |
+| resident MB at the end, largest | ledger member 2,960, gateway 873, relay 1,601, store 1,791, collector 1,232 (1,440 after the rebuild) |
+
+Commits were slower than in the last run from the start, when p50 and p99 had been 27 and 68 ms.
+The host took 29% of the ledger leader's machine in the first minute that was measured, and 4 to 6% before and during the audit.
+
+### The rebuild
+
+The copies were built in 143 s, against 82 s before; one machine was 93% busy, and the median 50%. They took 40 s more to catch up with the log, and
+the audit 280 s. No audit failed on a timeout, although five machines were saturated throughout it.
+
+**Sweeps run during that audit, and all of them are refused.** The leader takes no sweep's step until the index is built. A collector knows only of an
+operator's pause, so it searches, is refused, and searches again, unpaced, with ever more candidates due.
+
+| | the operator's audit | the rebuild's audit |
+| --- | --- | --- |
+| time | 100 s | 280 s |
+| sweeps executed; retried | 24,403; 12 | 0; 671,647 |
+| index rows that sweeps read | 19,000 a second | 780,000 a second, and up to 1.1M |
+| storage machines over 90% busy | 1 | 5, at 96 to 100% |
+
+Those five were the five whose collectors read the most rows, up to 8.6 times the median, as they also did under ordinary load. We suppose that they hold the most popular objects,
+and that the futile sweeps cause both the slow audit and the p99. No run without them has tested that, and meanwhile the host took 21 to 23% of those machines and 34% of the leader's.
+The run at `826b1ea` had them too: 404,313 retries after five minutes.
+
+### The burst
+
+The leader and two storage machines were killed as the window ended, and started again 30 s later. The large sweep ran once, and was sealed for at most 112 ms.
+In its time 58 sweeps were retried, 13 were blocked, and no candidate was parked.
+
+| from the window's end | this run | at `826b1ea`, from its logs | storage machines, median load |
+| --- | --- | --- | --- |
+| the election and the search | 40 s | 44 s | 45% |
+| condemning, sealing and executing | 32 s | 31 s | 40% |
+| the benchmark reads its 50,000 probes | 13 s | 13 s | 96%, as the purge began |
+
+So the objects were reclaimed after 72 s, and the figure of 84 s includes the reads that confirm it. The sweep was not short of processors, except perhaps on its own machine, which was 83% busy in the search.
+
+- **Each dead collector's whole share fell to one other.** Those two read 1.5 to 1.65M rows in each pass, and the median collector 0.79M. Both passes wait for the slowest partition.
+  Twice in the search, for 4 to 6 s, the median collector read next to nothing, while those two and the sweep's own read on. The two machines were only 32 to 65% busy,
+  so we suppose that their pacers set the rate. A pacer's share is not in the status.
+- **Condemning slowed while the killed nodes caught up**: 0.86M rows a second for 16 s, against 1.8 to 3.3M before and after. It ended as the ledger member and the stores had caught up.
+  Slower commits would lower every pacer's share, but we did not see whether they did.
+
+The run at `bb4614e` also had kills, and took 41 s. Its logs are lost, so why it was twice as fast is still not known, and both slow bursts followed a rebuild.
+
+"Purged" now waits for the slowest copy, so 168 s does not compare with the earlier 124 s. A restarted store was the last to drop its objects.
 
 ## What else showed
 
