@@ -52,3 +52,17 @@ On 28 one-core machines, 39M took 43 s, and a later audit 9 s.
 
 What remains all-to-all is once for each slice of 65,536 objects: the list of receivers in its request, and a part for each partition that it refers to.
 That was harmless on 226 machines, and [stopped the build on 749](fleet-runs.md#the-bootstrap-that-never-ended).
+
+## Sweeps that could only be refused
+
+**Problem.** On 64 one-core machines under load, the audit that ends a rebuild took 280 s. An operator's audit of the same graph had just taken 100 s.
+In those 280 s the collectors retried about 690,000 sweeps and read over 210M index rows, and the commit p99 of the whole rebuild was twelve times the usual.
+A new copy serves as soon as it has caught up. It knew of a pause, but not that the ledger refuses every sweep until the audit is over, so it searched, was refused, and searched again.
+
+| option | |
+| --- | --- |
+| Send the end of a build to every copy, as a notice | It changes the log's records and the copies' bookmarks. Not built |
+| Back off further after each refusal | The backlog's searches would still be repeated, and would delay its reclaiming. Not built |
+| **A copy asks the ledger before its first sweep, until the build is over** | A later build replaces the copy, so it never asks again |
+
+Small clusters had hidden this: their audits end before much falls due.

@@ -78,6 +78,8 @@ final class SmallLedger {
           network.serve(LedgerCalls.Heartbeats.class, this::hear);
           network.serve(
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
+          network.serve(
+              LedgerCalls.GetNewest.class, _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0));
           network.serve(SweepStep.class, this::step);
         });
     topology = first;

@@ -10,6 +10,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Stamps;
 import winnow.model.log.CollectorRecord;
+import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 
 /**
@@ -40,6 +41,12 @@ public final class Sweeper {
   private final Lane thorough = new Lane();
   private int tasks;
 
+  /**
+   * A new index serves during its audit, while the ledger still refuses what any search finds. A
+   * later build replaces this copy, so once true this stays true.
+   */
+  private boolean built;
+
   public Sweeper(
       Replica replica, CandidateQueue queue, Copies copies, Stamps stamps, Limits limits) {
     this.stamps = stamps;
@@ -49,7 +56,7 @@ public final class Sweeper {
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
     gatherMs = Records.gatherMs(replica);
-    replica.loop().repeat(gatherMs, this::gather);
+    replica.loop().repeat(gatherMs, this::gatherOnceBuilt);
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
@@ -60,6 +67,15 @@ public final class Sweeper {
 
   private boolean maySweep() {
     return replica.leads() && !replica.paused();
+  }
+
+  private void gatherOnceBuilt() {
+    if (!built && maySweep()) {
+      built = !replica.cluster().askLedger(new LedgerCalls.GetNewest()).rebuilding();
+    }
+    if (built) {
+      gather();
+    }
   }
 
   private void gather() {

@@ -17,9 +17,11 @@ import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.model.message.SweepStep;
 import winnow.replica.RefillCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
+import winnow.world.Wires;
 
 /** The index is built again from the stores, and finds the garbage that the old one knew of. */
 class RebuildStoriesTest {
@@ -46,6 +48,37 @@ class RebuildStoriesTest {
 
     assertThat(story.present(kept)).hasSize(9);
     assertThat(story.present(dropped)).isEmpty();
+  }
+
+  @Test
+  void noSweepSearchesWhileTheNewIndexIsAudited() {
+    story.world.wires().delay(message -> isAuditRequest(message) ? 3_000 : 0);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    List<SweepStep> steps = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof SweepStep step) {
+                steps.add(step);
+              }
+            });
+    long detached = story.unlink(ROOT, dropped[0]);
+
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    assertThat(story.oracle.window().time().floor()).isGreaterThan(detached);
+    assertThat(steps).isEmpty();
+
+    story.world.wires().heal();
+    story.settle();
+    assertThat(story.present(dropped)).isEmpty();
+  }
+
+  private static boolean isAuditRequest(Wires.Message message) {
+    return message.reply() == null
+        && message.request().getClass().getPackageName().equals("winnow.audit");
   }
 
   @ParameterizedTest
