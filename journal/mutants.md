@@ -9,9 +9,9 @@ changed file is compiled, into a folder that comes first on a fresh class loader
 The first hunt counted any failing seed, and so "caught" six mutants with seed 366, which failed because of a real fault
 in the gateway. A seed now counts only if the real code passes it.
 
-**Result.** All 57 mutants are caught: 53 by seeds and 4 by stories. The seeds below are the lowest that fail, from one hunt
+**Result.** All 57 mutants are caught: 52 by seeds and 5 by stories. The seeds below are the lowest that fail, from one hunt
 at `6883484` of up to 20,000 seeds for each mutant, which took 17 minutes. The two rules of [kept climbs](kept-climbs.md) came later, and were hunted at `3e920ba`.
-The whole hunt was repeated at `826b1ea` and `c5b232b`, and caught them all again.
+The whole hunt was repeated at `826b1ea` and `c5b232b`, and caught them all again. At `e57c464` it missed `pin_while_copied`, which now has a story.
 
 ## Caught by seeds: the design model's rules
 
@@ -40,7 +40,7 @@ Three needed more than the first workload or the plain edit:
   without). The mutant removes all three. Its hunt was very slow, since a collector that goes in circles fills its trails; at
   `fbc32bd` we stopped it after nine minutes on a busy machine. A run now fails once the collector has written 20,000 records.
 
-## Caught by seeds: 19 other rules
+## Caught by seeds: 18 other rules
 
 | seen as | rule (seed) |
 | --- | --- |
@@ -51,11 +51,11 @@ Three needed more than the first workload or the plain edit:
 | Coverage broken | `stamp_until` (6), `suspect_before_stamp` (6) |
 | the cluster never comes to rest | `two_copies_before_cut` (165) |
 | hidden lag | `silent_lag` (6) |
-| a node raises an alarm | `segment_fsync` (4), `move_to_free_pages` (53), `pin_while_copied` (2,652) |
+| a node raises an alarm | `segment_fsync` (4), `move_to_free_pages` (53) |
 | a store frees a body twice | `resumed_visit` (115) |
 
-The ordinary tests run 300 seeds, which would not notice six rules going: `chain`, `term`, `live_seal`, `healthy_ledger`,
-`body_checksum` and `pin_while_copied`. The numbers move with the code and the workload: `chain` fell at seed 7 at first,
+The ordinary tests run 300 seeds, which would not notice five rules going: `chain`, `term`, `live_seal`, `healthy_ledger`
+and `body_checksum`. The numbers move with the code and the workload: `chain` fell at seed 7 at first,
 at 1,747 at `fbc32bd`, and now at 333.
 
 ## Caught by stories
@@ -64,6 +64,7 @@ at 1,747 at `fbc32bd`, and now at 333.
 | --- | --- | --- |
 | `save_before_punch` | `PunchStoriesTest`: a kill at the first punch after a move | a moved body reads as damaged |
 | `fsync_after_punch` | `PunchStoriesTest`: a power cut a minute after the last punch | 397 KB on disk where 16 KB were |
+| `pin_while_copied` | `PunchStoriesTest`: the files of a copy arrive slowly, while half of the bodies in them die. Seeds found this only by luck: first at 2,652, and later not in 20,000 | 290 reads of the new copy are damaged |
 | `reclaimed_stays_reclaimed` | `ReadStoriesTest`: the leader stalls before it applies an Execute; one read goes to a copy that has it, the next to one that does not | an object is present after it read as reclaimed |
 | `many_stay_reclaimed` | the same with 101 ids, for which the gateway does not ask the leader about each | the same |
 

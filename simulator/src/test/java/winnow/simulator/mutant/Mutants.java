@@ -221,8 +221,6 @@ final class Mutants {
                   "database/ledger/leader/StatusReport",
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
-          new Mutant(
-              "pin_while_copied", swap("database/store/Store", "replica.filesPinned() ||", "")),
           new Mutant("resumed_visit", never("database/store/Deaths", "sorted < inherited")),
           new Mutant(
               "move_to_free_pages",
@@ -264,6 +262,12 @@ final class Mutants {
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "pin_while_copied", swap("database/store/Store", "replica.filesPinned() ||", "")),
+              "PunchStoriesTest",
+              "aSlowCopyGetsTheBodiesThatItsPeerWouldMoveMeanwhile",
+              "damaged reads"),
           new Told(
               new Mutant(
                   "reclaimed_stays_reclaimed",
