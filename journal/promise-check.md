@@ -44,7 +44,10 @@ Promised, and read from a separate log of the status, since the checker has no r
 
 - The promise shows as suspended from a rebuild until a window later, through any restart.
 - The lags keep growing while the collectors are down, and commits go on.
-- The purge lag is that of the slowest copy that serves. It does not leap to the database's age when stores restart, or are wiped, copied or drained.
+- The purge lag is that of the slowest open copy on a store that is up. It does not dip and come back while those stay the same.
+- It does not leap to the database's age when stores restart, or are wiped, copied or drained.
+- A slow disk's purge lag levels off near two minutes. It may go higher on a machine that is short of CPU, or under exports and copies.
+- A sweep that loses a copy starts again, and its own claims do not hold it up.
 - Many candidates in a large set that one use keeps are settled in seconds. With `--burst`, every rebuild meets such a set (`Borrower`).
 - A wrong time of day does not affect the due times of `explain` and `preview`. A script follows some orphans until they go.
 
@@ -72,7 +75,7 @@ Promised, and left to other tests:
 | A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
 | Three copies on different racks | `PlannerTest` |
 | A store refuses a file system that cannot punch holes | `FileTest`, for the probe and its message. No test starts a store on one. One trial on ramfs was refused, with status 1 |
-| A node exits with status 1 after an unexpected failure | **No test of a running process.** `NodeProcessTest` asserts the status for refusals at the start, and `DamagedLogTest` that a failed write stops a member. One trial, which moved a running member's log away, gave status 1 |
+| A node exits with status 1 after an unexpected failure | `NodeProcessTest`, for refusals at the start and for a running store whose folder is taken away; `DamagedLogTest`, that a failed write stops a member |
 | A node's log is rotated at 8 MB, and one older file is kept | `NodeLogTest` |
 | Attachments; metrics; the status page | `ClientTest`, `MonitoringTest`, `WebPageTest` |
 
@@ -413,13 +416,13 @@ No run had five members, or a power loss of a gateway or relay alone. One export
 
 ### Findings
 
-Neither breaks a promise. 17 is fixed, and 18 is not.
+Neither breaks a promise. Both are fixed: 18 by 2634c80 and 7a7db2c, which the eleventh runs tested.
 
 17. **The purge lag follows each partition's most advanced copy.** It rose from 12 to 50 s between two statuses, as a wiped store rejoined. By the code (`Roster.slowest`), a copy that is slower to free space
     does not show while another serves. That this caused the leap is an inference. f04b213 reports the slowest copy that serves. Before it,
     `HealthStoriesTest.thePurgeLagIsThatOfTheSlowestCopy` showed 0 while one copy kept its space for a minute. So every earlier purge lag here, and every earlier "purged" figure of the benchmarks, was of the best copy.
 18. **A burst's sweep was dropped half condemned, and done again 21 s later.** No fault was in force. A hold had just ended, and for 2 s commits fell to about 700 a second and three stores fell behind. The status showed
-    the lag, 31 s. The cause of the stall and of the wait was not established.
+    the lag, 31 s. The cause of the stall was not established. The wait came from the dropped sweep's own claims; see [long-sweeps.md](long-sweeps.md).
 
 ## The ninth run: on c5b232b, after the fix of the purge lag
 
@@ -443,7 +446,7 @@ old for the last drain, the last wipe and the loss of every server's power. Apar
 
 ### Findings
 
-Neither breaks a promise, and neither is fixed.
+Neither breaks a promise. 039ead8 fixed 20. 89942c8 fixed 19 for a slow disk, but a machine that is short of CPU can still fall further behind (finding 21). The eleventh runs tested both.
 
 19. **One slow store fell behind in freeing space, and did not catch up under load.** The purge lag stayed over a minute for the last 310 s of load, but for finding 20, and reached 251 s. It was 23 s some 50 s
     after the load, and then 0. The lag was real: that store, refilled after a wipe, held 337 MiB of dead bytes near the end, when no other held over 119. Its virtual machine had 16% of its processor time stolen, against 2 to 6% for the others.
@@ -470,6 +473,48 @@ never claimed the promise meanwhile. The second logged one new try of its audit,
 
 **Not covered.** Nothing counts the slices that end by time, so the run does not show that any did. It does not repeat the one-core machines on which a rebuild failed to end. It had no clock jump, wiped or moved ledger member,
 fifth member or default window. It was too short to test finding 19, or for an orphan to be 10 minutes overdue.
+
+## The eleventh runs: on 7a7db2c, with a slow store and frozen collectors
+
+A model that had written none of the system read the fixes of findings 18 to 20, and then made two runs side by side, once each, with the eighth runs' flags and new seeds. The layout was theirs too, with two
+more ledger members in the longer run. The records were not kept. Reading found that the first fix of 18 told only the copies that were up, though a stall of 2 s marks a copy down. 7a7db2c mended that before the runs.
+
+| seed | window | ledger members | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 934131 | 20 s | 3 | 16 min | 4,125,411 | 4,291/s | 5.1M | 12.3M | 22 | 20 | clean |
+| 999856 | 10 min | 5 | 23 min | 5,844,976 | 4,230/s | 5.1M | 18.4M | 30 | 19, of up to 15.0M objects | clean, but see finding 21 |
+
+107,288 requests had an unanswered attempt, and none had two outcomes. 133,293 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.24 and 8.1 s after its
+window, and the latest of an orphan 83 and 175 s. The reclaim lag was at most 64 and 63 s. Commits stopped for 10.1 and 10.4 s when the ledger lost power, and 11.8 and 12.2 s when every server did. No node stopped by
+itself, and no export gave up.
+
+**Faults,** on a timetable, in each run: power losses of one storage machine, all storage, the whole ledger and every server; killed, frozen and wiped leaders; a one-way and a two-way partition; clock jumps of up to a day;
+a wiped storage machine; a frozen gateway; a rebuild with a burst detached; and a drain with an added node, a burst pending and a killed leader. In the shorter run a relay also lost power. In the longer run a member lost power
+just before the leader was killed, and every collector was killed for 40 s. Its second drain met a burst that was due, and the loss of every server's power. The status showed health after each fault or group of faults, and never
+claimed the promise during a rebuild.
+
+**One storage machine was slow** for 15 minutes of the shorter run. Four busy loops shared its four cores, and its disk was capped at 456 operations and 36 MiB a second. That is 1.25 and 3 times what it had used
+before. Its store kept up with the log in 98% of the statuses. **Collectors were frozen** in turn for 3 s, 22 times, whenever the status showed a sweep of 30,000 objects or more.
+
+| finding | what the log of the status, taken twice a second, showed |
+| --- | --- |
+| 18 | Fixed. 15 freezes caught a sweep open. At least five of those sweeps were dropped, one of them a burst's. Each set was reclaimed 2.8 to 8.8 s after its freeze began, and `candidates_parked` did not rise. In both runs it rose only in the 11 s after a rebuild's window |
+| 19 | Fixed for that slow machine. The purge lag swung with the exports, with a median of 68 s and no upward trend. It peaked at 128 s, and was over two minutes for 14 s in all. But see finding 21 |
+| 20 | Fixed. In 7,282 statuses the lag never dipped and came back while the same stores were up and open. It did so twice while the slowest store restarted, as the API's page allows: 65, 45, 67 s and 127, 63, 134 s. It never leapt to the database's age, and no status said that the promise was not being kept |
+
+**Not covered.** e57c464, which came later and starts no sweep until a new index has been audited. The shorter run's second drain never began, because a power loss ended the script that waited for its burst. Seven freezes came
+after their sweep had ended. No freeze was aimed at a search, and no collector was killed for good in mid-sweep, so claims that nobody drops were not looked at. No ledger member was moved.
+
+### Finding
+
+It breaks no promise.
+
+21. **The purge lag reached 361 s on machines that were short of CPU, under long exports.** In the longer run, where no machine was slowed on purpose, it grew by a second each second for over five minutes, and did not level off.
+    The lag was real: two stores held up to 330 and 486 MiB of dead bytes. Their virtual machines had 41% and 20% of their processor time stolen. Exports of 14 million objects stopped all cleaning for two thirds of that time, which also had
+    two power losses and a drain. In the next gap between exports, with the collectors down for part of it, the lag fell below 70 s within 35 s. The status showed the lag throughout.
+
+    In one gap of 40 s the slowest store moved bodies, but punched nothing until the last 8 s. By the code, `Cleaner.clean` repacks up to 256 regions before its first punch, and waits for the loop's budget for each, which 89942c8 does not
+    hurry. That this is the cause is an inference. Whether such a store's lag stays under 10 minutes was not shown. The manual now names both conditions.
 
 ## Tests that were changed after they failed
 
