@@ -32,7 +32,7 @@ The share is the work's age over eight minutes, so the lag should settle where t
 of its time is then four minutes behind: inside the promise, but with the status at risk and an alert firing, while half of the disk's time goes unused.
 
 `SlowStoreStoriesTest` has such a store: four lanes, 40 scattered rewrites of 8 KiB a second, and pins for half of each minute. Each cell is the
-range of the worst purge lag of each minute, from the 7th to the 15th, in one seeded run. The test keeps the first eight minutes of the first row.
+range of the worst purge lag of each minute, from the 7th to the 15th, in one seeded run. The test keeps the first twelve minutes of the first row.
 
 | a step of the disk takes, on average | the share is the age over eight minutes | it rises to all between one minute and two (`89942c8`) |
 | --- | --- | --- |

@@ -9,6 +9,7 @@ import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.replica.partition.CopyCalls;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -123,8 +124,15 @@ class HealthStoriesTest {
   void aWipedStoreAddsNoPurgeLag() {
     story.world.runFor(700_000);
     Node wiped = story.fleet.node("store-1");
-    wiped.machine().crash();
-    wiped.machine().disk().wipe();
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request() instanceof CopyCalls.ReadRows && message.reply() == null
+                    ? 2_000
+                    : 0);
+    wiped.wipe();
     wiped.start();
 
     for (int look = 0; look < 300; look++) {

@@ -33,7 +33,7 @@ class SlowStoreStoriesTest {
     story.world.machine(SLOW).setSlowestOffload(200);
     long worstMs = 0;
 
-    for (int second = 0; second < 8 * 60; second++) {
+    for (int second = 0; second < 12 * 60; second++) {
       long endMs = story.world.millis() + 1_000;
       if (second % 60 < 30 - BulkCalls.PIN_MS / 1_000) {
         pin();
@@ -43,7 +43,7 @@ class SlowStoreStoriesTest {
       story.world.runFor(Math.max(0, endMs - story.world.millis()));
     }
 
-    assertThat(worstMs).isBetween(60_000L, 135_000L);
+    assertThat(worstMs).isBetween(60_000L, 125_000L);
   }
 
   private void pin() {
