@@ -21,8 +21,25 @@ newer than ours), the manual of `fallocate`, and PostgreSQL's accounts of failed
 | `ca.pem` is as durable as the secret beside it | It was never fsynced, and a real power loss left it empty | Fsynced | none |
 | 80 MiB bounds an import frame | 20M records of 4 bytes exhausted a 1 GiB heap | 100,000 records a frame | `ImportFileTest` |
 | Netty's threads close their sockets as they end | Not a thread that is told to stop in the middle of a task, when there is no quiet period. A node restarted in one process found its port taken | The sockets are closed first | `SocketThreadsTest` |
+| Ratis changes its term and vote under one lock | A candidate locks a wrapper of the server, and not the server. [Below](#two-writers-of-one-vote) | `VoteFile` | `VoteFileTest` |
 
 The limit on ids was in no library. Each feature had its tests, and it showed only when the runbook's two procedures were set side by side.
+
+### Two writers of one vote
+
+Both readings missed this. A new cluster on a crowded machine lost a member 3 s into its first election: `raft-meta.tmp` was gone when Ratis came to rename it,
+which counts as a failed disk. No fault run had met it. In Ratis 3.3.0, `LeaderElection` synchronizes on its own adapter, so a member can raise its term
+while it answers another candidate. Both write one temporary file. Two threads reproduce the exception at once.
+
+By reading, it cannot make two leaders: the answer ends the member's own candidacy, under the lock that becoming leader needs. But it could stop a second member in
+just the election that follows the loss of a first, or leave the older term on the disk.
+
+| option | why not, or why |
+| --- | --- |
+| Take that one exception for a refused vote | The two writers would still overwrite each other |
+| Take the election's lock in `Gate` | An answer waits for the election's thread to end, which needs that lock |
+| An older Ratis | Everything else was read and tried against this one |
+| **Put the server's lock around the file, and drop a write that was overtaken** | It needs one private field. `VoteFileTest` fails if a later Ratis moves it |
 
 ### A table that goes back
 

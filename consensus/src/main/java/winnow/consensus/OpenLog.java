@@ -74,6 +74,7 @@ final class OpenLog implements Closeable {
       taken.initCause(e);
       throw taken;
     }
+    VoteFile.install(division);
     gate.setRunning(true);
     // A state that was copied, or outlived its log, may be from a term that the log never saw.
     gate.fence(saved.term());
