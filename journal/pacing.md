@@ -45,3 +45,7 @@ So it was bounded, and the fault run had been too short to show it. The steeper 
 - *The same rule for the loop's turns* was not built either. A 50M burst purges for about two minutes, and would end flat out on the lanes that answer reads.
 
 The wrong guess was that the lag might be growing without end.
+
+**A visit now stops repacking after 5 s.** In a later fault run the lag reached 361 s on a machine that had lost 41% of its CPU, with exports pinning its files two thirds of the time
+([finding 21](promise-check.md)). In one gap between exports that store repacked for 34 s before its first punch, since a visit took up to 256 regions, each waiting for a turn on the loop.
+`SpaceTest` has such a gap, in which nothing used to come back. This gives a starved store no more time, so it may not lower that lag by much.

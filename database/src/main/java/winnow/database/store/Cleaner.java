@@ -24,6 +24,9 @@ final class Cleaner {
   /** Moving takes space before it gives any, and the first holes wait for the last move. */
   private static final long MAX_MOVED_BYTES = 4 << 20;
 
+  /** A starved cleaner must still get to its punches before the next export pins the files. */
+  private static final long LONGEST_REPACKING_MS = 5_000;
+
   private static final int FREE_SPACE_SHARE = 256;
 
   private final Replica replica;
@@ -64,14 +67,16 @@ final class Cleaner {
     }
   }
 
-  /** Returns how many of the regions it had room for. */
+  /** Returns how many of the regions it had room and time for. */
   private int clean(List<Deaths.Dead> due) {
     long dueMs = deaths.settledMs(replica.time().clockMs());
     long room = Math.min(MAX_MOVED_BYTES, replica.disk().freeBytes() / FREE_SPACE_SHARE);
     List<Deaths.Dead> visited = new ArrayList<>();
     Ranges.Builder holes = new Ranges.Builder();
     long returned = 0;
-    while (visited.size() < Math.min(due.size(), MAX_REGIONS) && room >= 0) {
+    long endMs = replica.loop().millis() + LONGEST_REPACKING_MS;
+    int most = Math.min(due.size(), MAX_REGIONS);
+    while (visited.size() < most && room >= 0 && replica.loop().millis() < endMs) {
       Deaths.Dead dead = due.get(visited.size());
       Repack repack = repack(dead, dueMs);
       holes.add(repack.holes(dead.resumed));

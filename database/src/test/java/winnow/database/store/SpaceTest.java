@@ -48,6 +48,22 @@ class SpaceTest {
   }
 
   @Test
+  void aStarvedCleanerReturnsSpaceInAShortGapBetweenExports() {
+    stores.fill(400, 100_000);
+    stores.replica().pinned = true;
+    log.reclaim(LongStream.range(0, 400).filter(id -> id % 10 < 5));
+    stores.settle();
+    long before = stores.fileBytes();
+
+    stores.replica().turnMs = 1_000;
+    stores.replica().pinned = false;
+    stores.world.runFor(30_000);
+
+    assertThat(stores.fileBytes()).isLessThan(before - 2_000_000);
+    stores.assertReadsAllBelow(400);
+  }
+
+  @Test
   void sparseDeathsAmongColdSmallBodiesComeBack() {
     stores.fill(20_000, 500);
 
