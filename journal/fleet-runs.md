@@ -16,6 +16,7 @@
 | 16 | `cbfb801` | 1M, at 10,000 and 20,000 commits/s from 3,600 connections | stopped before its check, with the collectors four minutes behind |
 | 64 | `826b1ea` | 200M, with an audit and a rebuild under load | passed its check, but **[the rebuild ended only with help](#an-audit-and-a-rebuild-under-load)** |
 | 64 | `039ead8` | the same | passed; [the rebuild ended by itself](#the-same-run-with-the-fix), but took 463 s, and the burst 84 s |
+| 64 | `e57c464` | the same | passed; [the rebuild took 184 s](#the-same-run-without-the-futile-sweeps), but its p99 stayed high, and the burst took 81 s |
 
 We asked for 1,000 machines and got 788, of which 16 were in a fault run. They took 19 minutes to start, which left 13 minutes of
 machine time: too little for 200M objects.
@@ -119,8 +120,8 @@ operator's pause, so it searches, is refused, and searches again, unpaced, with 
 | index rows that sweeps read | 19,000 a second | 780,000 a second, and up to 1.1M |
 | storage machines over 90% busy | 1 | 5, at 96 to 100% |
 
-Those five were the five whose collectors read the most rows, up to 8.6 times the median, as they also did under ordinary load. We suppose that they hold the most popular objects,
-and that the futile sweeps cause both the slow audit and the p99. No run without them has tested that, and meanwhile the host took 21 to 23% of those machines and 34% of the leader's.
+Those five were the five whose collectors read the most rows, up to 8.6 times the median, as they also did under ordinary load. We supposed that they hold the most popular objects,
+and that the futile sweeps caused both the slow audit and the p99. [The next run](#the-same-run-without-the-futile-sweeps) bore out only the first. Meanwhile the host took 21 to 23% of those machines and 34% of the leader's.
 The run at `826b1ea` had them too: 404,313 retries after five minutes.
 
 ### The burst
@@ -145,6 +146,51 @@ So the objects were reclaimed after 72 s, and the figure of 84 s includes the re
 The run at `bb4614e` also had kills, and took 41 s. Its logs are lost, so why it was twice as fast is still not known, and both slow bursts followed a rebuild.
 
 "Purged" now waits for the slowest copy, so 168 s does not compare with the earlier 124 s. A restarted store was the last to drop its objects.
+
+## The same run without the futile sweeps
+
+One run at `e57c464`, which starts no sweep until a new index has been audited. It had the same command and layout on other machines, and no help. The check passed, with 150,134,349 objects live
+and 55,981,954 reclaimed, and the audits were clean. The import took 192 s, its bootstrap 123 s and the last audit 31 s, all without load.
+
+| 200M objects, 4,000 commits/s | time | commit p50, p99, worst | p99 against that before |
+| --- | --- | --- | --- |
+| editorial | | 29, 67, 143 ms | |
+| hub | | 30, 60, 132 ms | 0.90×, at the same rate |
+| a quarter of the commits re-link | | 33, 97, 319 ms; the re-links' p99 was 115 ms | |
+| audit | 131 s | 28, 71, 350 ms | 1.20× of 59 ms |
+| rebuild | **184 s** | 30, 770, 1,181 ms | 2.18× of 353 ms; but **14×** the 54 ms after its backlog |
+| its backlog | 19 s more | 31, 72, 250 ms | |
+| burst of 50M: reclaimed | **81 s** | 29, 995, 1,598 ms, with the election | 19× of 52 ms, paused |
+| 90% of its bytes back; purged on every copy | 116 s; 178 s | 31, 68, 255 ms | 1.31× |
+
+The rebuild's 2.18× means nothing: the half minute before it was disturbed, and we do not know by what. The other five half minutes without re-links or whole-graph work had a p99 of 52 to 67 ms.
+
+| other figures | |
+| --- | --- |
+| ordinary orphans reclaimed, p99 | 10.2 s in the first half minute and 3.0 s in the second, then 1.1 to 1.8 s; 2.8 s while the burst was reclaimed, and 2.0 s while it was purged |
+| waits at a seal | 742, with a mean of 19 ms; 12 were over 100 ms, and none over 250 |
+| worst lags in the burst | analysis 0.84 s; reclaim and purge 105 s |
+| worst lags in the rebuild | analysis 110 s, reclaim 182 s, purge 33 s |
+| `explain`, slowest of 21 | 985 ms, and two were `UNDECIDED` |
+| cores busy before the rebuild | ledger 3.2, gateways 2.9, relays 1.7, stores 10.4, collectors 8.7 |
+| resident MB at the end, largest | ledger member 2,557, gateway 847, relay 2,026, store 1,779, collector 1,766 |
+
+| the rebuild | at `039ead8` | at `e57c464` |
+| --- | --- | --- |
+| building the copies | 143 s | 110 s |
+| catching up with the log | 40 s | 22 s |
+| the audit | 280 s | 52 s |
+| sweeps retried in that audit; rows that they read | 671,647; over 210M | 0; 0 |
+| storage machines over 90% busy in it | 5 | 0 |
+
+So the fix shortened the audit, and the rebuild now misses its 3 minutes by 4 s. The machines were also less crowded, which may account for the first two rows.
+
+**Wrong guess: the futile sweeps were not needed for the high p99.** It fell only from 966 to 770 ms. By the status's count of commits, nearly all the stalls came in the 18 s in which the 768 new copies
+caught up with 110 s of log, and none in the audit. No machine was saturated then. The ledger's two followers went from 15% to about 40% of their 8 cores, and their memory from under 2 GB to 5.7 and 6.6 GB.
+We suppose that reading the old log for those copies delays their part in commits. That was not tested.
+
+**The burst went as before.** The leader and two storage machines were killed as the window ended. The election and the search took 45 s, condemning to executing 27 s, and the benchmark's probes the rest.
+The sweep was sealed for at most 317 ms. All three slow bursts followed a rebuild, and why `bb4614e` took 41 s is still not known.
 
 ## What else showed
 

@@ -43,6 +43,7 @@ The five promises, the interface and the manual come to these. Each is a line of
 Promised, and read from a separate log of the status, since the checker has no rule for them:
 
 - The promise shows as suspended from a rebuild until a window later, through any restart.
+- Nothing is reclaimed during a build, no sweep searches during its audit, and reclaiming resumes afterwards. A coordinator that dies is replaced 20 s later.
 - The lags keep growing while the collectors are down, and commits go on.
 - The purge lag is that of the slowest open copy on a store that is up. It does not dip and come back while those stay the same.
 - It does not leap to the database's age when stores restart, or are wiped, copied or drained.
@@ -73,6 +74,8 @@ Promised, and left to other tests:
 | Large commits and reads fit small heaps | `LargeCommitsTest`, `LargeReadsTest`, `SmallHeapTest` |
 | Many candidates in one set cost a few rows each | `ShapeCostTest`, `RandomShapeCostTest` |
 | A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
+| The Java client's transactions are serializable | `ClientTest` |
+| A damaged body is never served, and is repaired from a peer | `CopyingTest`, `RepairTest`, `CrashStoriesTest` |
 | Three copies on different racks | `PlannerTest` |
 | A store refuses a file system that cannot punch holes | `FileTest`, for the probe and its message. No test starts a store on one. One trial on ramfs was refused, with status 1 |
 | A node exits with status 1 after an unexpected failure | `NodeProcessTest`, for refusals at the start and for a running store whose folder is taken away; `DamagedLogTest`, that a failed write stops a member |
@@ -515,6 +518,45 @@ It breaks no promise.
 
     In one gap of 40 s the slowest store moved bodies, but punched nothing until the last 8 s. By the code, `Cleaner.clean` repacks up to 256 regions before its first punch, and waits for the loop's budget for each, which 89942c8 does not
     hurry. That this is the cause is an inference. Whether such a store's lag stays under 10 minutes was not shown. The manual now names both conditions.
+
+## The twelfth run: on e57c464, which starts no sweep until a new index has been audited
+
+A model that had written none of the system made one run, with the eighth runs' flags and layout and a new seed. It was asked for 12.5 minutes, and ran on until its sixth burst was due. The record was not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 745335 | 20 s | 13.5 min | 3,431,205 | 4,234/s | 5.2M | 10.6M | 19 | 16 | clean |
+
+34,440 requests had an unanswered attempt, and none had two outcomes. 68,869 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.23 s after its
+window, and the latest of an orphan 131 s. The reclaim lag was at most 76 s, after a pause, and the purge lag 87 s. Commits stopped for 9.9 s when the ledger lost power, 13.3 s when every server did, and otherwise for
+at most 2.1 s. No node stopped by itself, and no export gave up.
+
+**Faults,** on a timetable: four killed leaders and two frozen ones; a one-way and a two-way partition; clock jumps of up to a day; a wiped storage machine; two drains, each with an added node and a burst pending; and
+power losses of one storage machine, the whole ledger and, during the second drain, every server. The status showed health after each fault or group of faults.
+
+**Two rebuilds** each met a detached burst. An undisturbed one can end before anything is due, which would test nothing, so both were made to outlast the window. The status never claimed the promise during either.
+
+| rebuild | took | new copies served while work was due | sweeps retried, and rows read, by the new copies | reclaiming resumed |
+| --- | --- | --- | --- | --- |
+| Four busy loops on each of two storage machines | 38 s | for 15 s | 0, 0 | within 1 s |
+| The leader killed during the build; the next leader and every collector killed as its audit began | 66 s, with a second build 20 s after the collectors were back | for about 15 s | 0, 0 | within 2 s of the end of a hold, which lasted 56 s more |
+
+The old copies retried 125 and 204 sweeps just after the order, before they were replaced.
+
+**Not covered.** a47b09d and cf262ed, which came later. Five ledger members, the default window, a wiped or moved member, and a slow disk. No orphan was old enough to be 10 minutes overdue.
+
+### The manual's long commands
+
+The same model ran 24 of them once each, as written, from the release archive on 8-core machines with 24 GB of free disk: 20 benchmarks, two chaos runs, a second check of one record, and 100,000 seeds.
+All passed but two. `rescue` filled the disk while it loaded its graph. `throughput` met finding 22, and was not run again.
+
+### Findings
+
+Neither breaks a promise.
+
+22. **A new cluster lost a ledger member in its first election,** to [two writers of one vote](library-assumptions.md#two-writers-of-one-vote). It did not happen in 102 further starts. a47b09d is the fix.
+23. **Three of those 102 starts found a port taken.** `--port 0` picks from 15,000 to 32,000, which it takes to be below the ports of outgoing connections. On these machines those were 16,384 to 32,767. That such a
+    connection took the port after it was probed is an inference.
 
 ## Tests that were changed after they failed
 
