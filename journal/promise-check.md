@@ -556,7 +556,7 @@ Neither breaks a promise.
 
 22. **A new cluster lost a ledger member in its first election,** to [two writers of one vote](library-assumptions.md#two-writers-of-one-vote). It did not happen in 102 further starts. a47b09d is the fix.
 23. **Three of those 102 starts found a port taken.** `--port 0` picks from 15,000 to 32,000, which it takes to be below the ports of outgoing connections. On these machines those were 16,384 to 32,767. That such a
-    connection took the port after it was probed is an inference.
+    connection took the port after it was probed is an inference. It now picks below 16,384.
 
 ## Tests that were changed after they failed
 
