@@ -558,6 +558,36 @@ Neither breaks a promise.
 23. **Three of those 102 starts found a port taken.** `--port 0` picks from 15,000 to 32,000, which it takes to be below the ports of outgoing connections. On these machines those were 16,384 to 32,767. That such a
     connection took the port after it was probed is an inference. It now picks below 16,384.
 
+## The thirteenth run: on cf262ed, with many elections
+
+A model that had written none of the system read a47b09d and cf262ed beside Ratis's source, and made one run, with the eighth runs' flags and layout and a new seed. The record was not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 600008 | 20 s | 10 min | 2,336,879 | 3,887/s | 5.1M | 7.6M | 14 | 12 | clean |
+
+29,065 requests had an unanswered attempt, and none had two outcomes. 46,006 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.25 s after its
+window, and the latest of an orphan 79 s. The reclaim lag was at most 78 s. No node stopped by itself, and no export gave up. Seeds 11,000,000 to 11,099,999 of the simulator were clean on the same commit.
+
+**Elections.** Six leaders were killed, five frozen and ten cut off, eight of those by splitting the ledger three ways. For 42 s the members also had slow disks and links. The whole ledger was killed twice, lost power
+once, and lost it again with every server; each stopped commits for 9.6 to 11.5 s. That made 25 new leaders. Each member's `raft-meta` was read every 4 ms, and showed no term that went back and no second vote in a term.
+
+**Other faults,** on the same timetable: two drains, each with an added node, a burst pending and a killed leader; a rebuild with a burst detached, through the ledger's power loss; a one-way partition; a wiped storage machine;
+and a power loss of another. One storage machine was as slow as in the eleventh runs, for 9 minutes. The purge lag had a median of 59 s meanwhile, and peaked at 115 s.
+
+**Not covered.** The pre-vote settled nearly every election: only two terms had rival candidates, one of them the first. So the run shows that a47b09d does no harm, and not that its race occurred. Nothing counts the cleaner's
+visits that end by time, and finding 21's long exports were not repeated. The run had no clock jump, wiped or moved member, fifth member or default window, and no orphan old enough to be 10 minutes overdue. 190ad06 came later.
+
+### Observations
+
+None breaks a promise.
+
+- **`healthy` can flicker while a member catches up.** It allows a member to be 3 s behind. After a cut of 4 s it was true for about 1 s and later for 2.5 s, and false again after each, before that member had finished copying the
+  leader's state. The leader was cut off for 4 s between the two, with the status unhealthy, and commits stopped for 7.0 s.
+- **The rebuild's burst went 71 s after the new index's window.** Three changes of leader, the wipe and the one-way partition fell in that time, and such faults start a sweep again. The status showed the lag. The other bursts took 2 to 12 s.
+- **A new leader's first status can understate the purge lag.** Twice it listed stores that it had not yet heard as down, and left them out: 18 s for 47 s, and 68 s for 101 s. The next status was right.
+- **By reading, `VoteFile` locks the file and not the term in memory.** A candidacy that was overtaken can still raise the term once more. It has been shut down by then, and cannot lead.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
@@ -575,3 +605,4 @@ Neither breaks a promise.
 | `Bench`'s wait for a bootstrap (9cc30b2) | As strict, judged likewise. It waits for health, which is false until the index is built, since a blocker now stays for a window |
 | `Cohort` again (2a450f6) | As strict, judged likewise, by reading. It looked for marked bodies before the stores' first save. It now waits 30 s for one, and fails as before if none comes |
 | `DanglingReferenceTest` (3f006f2) | As strict, judged likewise. It predates finding 11's fix, and now waits out a new index's window. Both assertions are unchanged |
+| The mutant `pin_while_copied` (f421215) | As strict, judged by a model that did not write it. 20,000 seeds no longer caught it, so it now has a story. On seeds 1 to 10 the real code passes and the mutant fails |
