@@ -57,6 +57,7 @@ could also mean a blind judge, which is what [the mutants](mutants.md) are for.
 | `8a45c98`, after changes to memory bounds and the bootstrap | 3,000,000 to 3,099,999 | none |
 | `661dd47`, `5b1d5e5` and `15ea7dc`, around the fix for [kept climbs](kept-climbs.md) | 100,000 each, from 5,000,000, 6,000,000 and 7,000,000 | none |
 | `826b1ea`, `c5b232b` and `0feb47d`, after tidying the search and two last fixes | 100,000 each, from 8,000,000, 9,000,000 and 10,000,000 | none |
+| `e57c464` and `cf262ed`, around the last fixes to lags and cleaning | 100,000 each, from 5,000 and 11,000,000 | none |
 
 The first two rows are 115,000 seeds, 18 virtual days and 4.8 billion tasks, with no wrongful deletion and no lost or repeated commit. A seed took about 0.2 s of CPU on a busy
 machine. An earlier attempt was stopped after 10,000 seeds, because two failed through a mistake in the oracle: it took a
