@@ -61,6 +61,7 @@ Promised, and left to other tests:
 | A node without the secret gets nothing; traffic is encrypted | `MembersOnlyTest` |
 | A request id is recognised for all of 10 minutes (chaos repeats for 4) | `RecentRequestsTest` for the table; the simulator's oracle for the outcome |
 | `up`, `down`, `cluster.json`; a node refuses a foreign folder | `LocalClusterTest`, `NodeProcessTest`, `FormatsTest` |
+| `up --port 0` picks a free range | The fourteenth run's loop of fresh starts |
 | The commit that `explain` names; that `preview` leaves nothing out; the sweep limit | `ExplainTest`, `OperatorCommandsTest` |
 | The status's verdict names its blockers; `/readyz` fails without a leader | `MonitoringTest` |
 | The alert rules fire | `monitoring/alerts.test.yml` |
@@ -76,6 +77,8 @@ Promised, and left to other tests:
 | A frozen gateway delays a Java client only for its first 2 s | `ClientFailoverTest` |
 | The Java client's transactions are serializable | `ClientTest` |
 | A damaged body is never served, and is repaired from a peer | `CopyingTest`, `RepairTest`, `CrashStoriesTest` |
+| A late read goes to a second copy, but at most one in ten does | `RoutingTest` |
+| If every ledger member starts empty, the other nodes stop | `OriginTest` |
 | Three copies on different racks | `PlannerTest` |
 | A store refuses a file system that cannot punch holes | `FileTest`, for the probe and its message. No test starts a store on one. One trial on ramfs was refused, with status 1 |
 | A node exits with status 1 after an unexpected failure | `NodeProcessTest`, for refusals at the start and for a running store whose folder is taken away; `DamagedLogTest`, that a failed write stops a member |
@@ -587,6 +590,27 @@ None breaks a promise.
 - **The rebuild's burst went 71 s after the new index's window.** Three changes of leader, the wipe and the one-way partition fell in that time, and such faults start a sweep again. The status showed the lag. The other bursts took 2 to 12 s.
 - **A new leader's first status can understate the purge lag.** Twice it listed stores that it had not yet heard as down, and left them out: 18 s for 47 s, and 68 s for 101 s. The next status was right.
 - **By reading, `VoteFile` locks the file and not the term in memory.** A candidacy that was overtaken can still raise the term once more. It has been shut down by then, and cannot lead.
+
+## The fourteenth run: on 190ad06, with five members and many fresh starts
+
+A model that had written none of the system made one run, with the eighth runs' flags and a new seed. The layout was theirs too, with two more ledger members. The record was not kept.
+
+| seed | window | under load | commits | rate held, of 4,400/s | live in the end | reclaimed | commits of 32 MiB | exports checked | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 220986 | 20 s | 8 min | 1,943,391 | 4,034/s | 5.2M | 6.0M | 10 | 8 | clean |
+
+22,068 requests had an unanswered attempt, and none had two outcomes. 37,590 commits named a reclaimed or uncreated id, and all were refused. The soonest sight of a reclaimed object was 0.26 s after its
+window, and the latest of an orphan 33 s. The reclaim lag was at most 32 s, after a pause, and the purge lag 99 s. Under load, commits stopped for 9.6 s when the ledger lost power, 10.5 s when every server did,
+and otherwise for at most 1.6 s. No node stopped by itself.
+
+**Faults,** on a timetable: three leaders were killed, two frozen, two cut off (one of them one way), one wiped, and one lost power. One storage machine was wiped, and another lost power. There were three drains, each
+with an added node and a burst pending. The first met a killed leader, the second the loss of the ledger's power, and the third that of every server's. All three ended, and the status showed health after each fault or group of faults.
+
+**Fresh starts.** Meanwhile two more 8-core machines ran `up --port 0` and `down` 94 times, each in a new folder. None failed, and each had all 11 nodes running. Their ports lay between 10,194 and 16,269, and those of
+outgoing connections again began at 16,384. At finding 23's rate, 94 clean starts have a chance of 6%. At finding 22's, about one in 125, they have a chance of 47%, so they say little about that fix.
+
+**Not covered.** A rebuild, a clock jump, a moved member, a slow disk and the default window. No orphan was old enough to be 10 minutes overdue. The timetable slipped while it waited for bursts, so one more freeze and
+one more kill of the leader came after the load. One export gave up, 60 s after every store had lost power.
 
 ## Tests that were changed after they failed
 
