@@ -74,10 +74,11 @@ Time to space gains three times in both. The gains in latency depend on how near
 
 ## Later sets
 
-The comparison was repeated after each late fix, three alternating runs each. From `c5b232b` on, "purged" waits for the slowest copy. The manual has the set of `0feb47d`.
+The comparison was repeated after each late fix, three alternating runs each. From `c5b232b` on, "purged" waits for the slowest copy. The manual has the set of `190ad06`.
 
 | baseline, then ours | 90% of the bytes back, s | all reclaimed, s | purged, s |
 | --- | --- | --- | --- |
 | `15ea7dc` | 33.8, 32.9, 32.5; 10.9, 11.5, 9.9 | 12.2, 12.5, 11.7; 2.4, 2.6, 2.2 | 20.1, 18.7, 18.2; 21.0, 21.2, 21.1 |
 | `826b1ea`; the host withheld 1.5 cores in three of the runs | 30.9, 32.0, 39.8; 12.0, 10.5, 16.3 | 11.8, 10.8, 12.9; 2.7, 2.1, 3.8 | 17.5, 17.8, 26.0; 21.5, 22.0, 22.6 |
 | `c5b232b` | 33.9, 34.4, 33.7; 12.5, 10.0, 10.5 | 12.5, 12.0, 11.0; 2.6, 2.1, 2.4 | 19.9, 20.6, 18.7; 24.4, 23.2, 24.1 |
+| `0feb47d` | 33.5, 32.9, 37.0; 13.5, 11.0, 11.4 | 13.0, 12.0, 9.9; 2.5, 2.7, 2.2 | 18.5, 19.2, 24.2; 22.0, 23.8, 23.1 |
