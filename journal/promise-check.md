@@ -612,6 +612,19 @@ outgoing connections again began at 16,384. At finding 23's rate, 94 clean start
 **Not covered.** A rebuild, a clock jump, a moved member, a slow disk and the default window. No orphan was old enough to be 10 minutes overdue. The timetable slipped while it waited for bursts, so one more freeze and
 one more kill of the leader came after the load. One export gave up, 60 s after every store had lost power.
 
+## The manual's two long runs, again
+
+The author ran both as written, on one saturated machine. Their rates and stops say little.
+
+| seed | commit | commits | rate held | result |
+| --- | --- | --- | --- | --- |
+| 301 | e57c464 | 7,771,931 | 4,295/s | clean. The check took about 15 minutes |
+| 205 | e57c464 | | | **no verdict.** Other jobs' mount namespaces held its disk image, so after a power loss it stayed shut down and no node could start. It was stopped by hand |
+| 205, in a mount namespace of its own | cf262ed | 2,557,889 | 2,386/s | clean. The slower run dealt fewer faults than the one in the manual |
+
+It was a wrong guess that the machine could carry three such clusters at once. Two filled it, so the benchmarks beside these runs count only for their checks, which passed.
+The first `rescue` among them was stopped by hand as the disk filled.
+
 ## Tests that were changed after they failed
 
 | test | verdict |
