@@ -18,6 +18,12 @@ bytes left, so a few hostile bytes cannot allocate much; `BatchTest` fuzzes that
 **The price.** A record has no optional fields. Changing a stored record changes the format, so each stored thing starts
 with a format number, and changing a message changes the protocol version in the handshake.
 
+**Records now gain fields.** The fixes after 0.1.0 needed new fields in a dozen stored records. Three ways were weighed, by
+reasoning: a tag for each field as in protobuf, which costs a byte a field on every write of every commit; a count of fields before
+each record, which costs a byte a record and makes 0.1.0's bytes a second encoding to keep; and one schema version at the start of each
+stored thing, with `@Since` on newer fields. The last was built. It adds no byte, 0.1.0's data is simply version 1, and an encoder that is
+given an older version can later serve rolling upgrades. Its price is that old code cannot skip a field that it does not know.
+
 **Method handles did not pay.** Reflection was 45% of a profile of the leader's loop, so `RecordCodec` was rewritten to compose
 one method handle for each record. Encoding and decoding a commit of three writes went from about 2.2 to 1.7 µs, of some 1,000
 that a commit costs in all, and deriving the log's codecs at start from 124 to 340 ms. Much of what the profile charged to the

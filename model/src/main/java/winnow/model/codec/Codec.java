@@ -3,12 +3,16 @@ package winnow.model.codec;
 /**
  * The binary form of a type, derived from its declaration, for messages and for the disk.
  *
- * <p>A record is its components in order, so changing a stored record changes the disk format. A
- * component may be a long, int, boolean, String, byte[], int[], long[], IdSet, enum, record, sealed
- * interface of {@link Tag tagged} records, or a List of any of these. Nothing may be null, and no
- * type may contain itself.
+ * <p>A record is its components in order. A stored record may only gain components, each marked
+ * with {@link Since}, and must then be stored by {@link #encodeVersioned}. A component may be a
+ * long, int, boolean, String, byte[], int[], long[], IdSet, enum, record, sealed interface of
+ * {@link Tag tagged} records, or a List of any of these. Nothing may be null, and no type may
+ * contain itself.
  */
 public interface Codec<T> {
+  /** The schema version that this release writes. It reads every earlier one. */
+  int SCHEMA = 2;
+
   @SuppressWarnings("unchecked") // The codec was derived from this very class.
   static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) Codecs.of(type);
@@ -25,8 +29,23 @@ public interface Codec<T> {
     return out.toArray();
   }
 
+  /** The schema version, and then the value. */
+  default byte[] encodeVersioned(T value) {
+    Encoder out = new Encoder().number(SCHEMA);
+    write(out, value);
+    return out.toArray();
+  }
+
   default T decode(byte[] bytes) {
-    Decoder in = new Decoder(bytes);
+    return readAll(new Decoder(bytes));
+  }
+
+  /** Reads what any release's {@link #encodeVersioned} wrote. Errors call it {@code what}. */
+  default T decodeVersioned(byte[] bytes, String what) {
+    return readAll(new Decoder(bytes).readSchema(what));
+  }
+
+  private T readAll(Decoder in) {
     T value = read(in);
     if (in.remaining() != 0) {
       throw new Malformed(in.remaining() + " bytes are left over");

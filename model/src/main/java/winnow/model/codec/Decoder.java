@@ -8,20 +8,43 @@ import winnow.model.Ids;
 public final class Decoder {
   private final byte[] buffer;
   private int at;
+  private int schema;
 
   public Decoder(byte[] buffer) {
+    this(buffer, Codec.SCHEMA);
+  }
+
+  /** For bytes that were written in an earlier schema version, and do not say so themselves. */
+  public Decoder(byte[] buffer, int schema) {
     this.buffer = buffer;
+    this.schema = schema;
   }
 
   /** Reads the number that opens a stored record, and refuses any other than {@code known}. */
   public Decoder requireFormat(int known, String what) {
+    format(known, known, what);
+    return this;
+  }
+
+  /** Reads the number that opens a stored record, and refuses one outside the given range. */
+  public int format(int oldest, int newest, String what) {
     long format = number();
-    if (format != known) {
+    if (format < oldest || format > newest) {
       throw new Malformed(
           "%s has format %d and this version reads format %d; upgrade this node"
-              .formatted(what, format, known));
+              .formatted(what, format, newest));
     }
+    return (int) format;
+  }
+
+  /** Reads a schema version, which holds for all that follows. */
+  public Decoder readSchema(String what) {
+    schema = format(1, Codec.SCHEMA, what);
     return this;
+  }
+
+  int schema() {
+    return schema;
   }
 
   public long number() {

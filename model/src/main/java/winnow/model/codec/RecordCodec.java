@@ -8,14 +8,23 @@ import java.util.List;
 
 /** A record: its components in order. */
 final class RecordCodec implements Codec<Object> {
+  /** Every type reads zero bytes as its zero or empty value. */
+  private static final byte[] ZEROS = new byte[64];
+
   private final Constructor<?> constructor;
   private final Method[] accessors;
   private final List<Codec<Object>> codecs;
+  private final int[] since;
 
   RecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
     codecs = Arrays.stream(components).map(part -> Codecs.of(part.getGenericType())).toList();
+    since =
+        Arrays.stream(components)
+            .map(part -> part.getAnnotation(Since.class))
+            .mapToInt(added -> added == null ? 1 : added.value())
+            .toArray();
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -42,7 +51,7 @@ final class RecordCodec implements Codec<Object> {
   public Object read(Decoder in) {
     Object[] values = new Object[accessors.length];
     for (int i = 0; i < values.length; i++) {
-      values[i] = codecs.get(i).read(in);
+      values[i] = codecs.get(i).read(since[i] <= in.schema() ? in : new Decoder(ZEROS));
     }
     try {
       return constructor.newInstance(values);

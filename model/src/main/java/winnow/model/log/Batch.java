@@ -2,7 +2,6 @@ package winnow.model.log;
 
 import java.util.List;
 import winnow.model.codec.Codec;
-import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
@@ -12,7 +11,7 @@ import winnow.model.codec.Encoder;
  * @param entries none in a batch that only confirms the leader
  */
 public record Batch(long previous, List<Entry> entries) {
-  private static final int FORMAT = 1;
+
   private static final Codec<Batch> CODEC = Codec.of(Batch.class);
 
   /** The log's position after this batch. */
@@ -21,13 +20,13 @@ public record Batch(long previous, List<Entry> entries) {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(4096).number(FORMAT);
+    Encoder out = new Encoder(4096).number(Codec.SCHEMA);
     CODEC.write(out, this);
     return out.toArray();
   }
 
   public static Batch decode(byte[] bytes) {
-    return CODEC.read(new Decoder(bytes).requireFormat(FORMAT, "a record in the log"));
+    return CODEC.decodeVersioned(bytes, "a record in the log");
   }
 
   /** The same batch, for readers that need only the graph. */

@@ -6,8 +6,6 @@ import java.util.List;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
 import winnow.model.codec.Codec;
-import winnow.model.codec.Decoder;
-import winnow.model.codec.Encoder;
 import winnow.model.log.Batch;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -22,7 +20,6 @@ public final class LedgerTable {
   /** The interface promises ten minutes. The rest covers a tick that was under way. */
   private static final long REQUEST_LIFE_MS = 605_000;
 
-  private static final int FORMAT = 1;
   private static final char REQUESTS = 'r';
   private static final Codec<Head> HEAD = Codec.of(Head.class);
   private static final Codec<Requests> REQUESTS_ROW = Codec.of(Requests.class);
@@ -42,13 +39,12 @@ public final class LedgerTable {
     }
 
     static Head decode(byte[] row) {
-      return HEAD.read(new Decoder(row).requireFormat(FORMAT, "the ledger's state"));
+      return HEAD.decodeVersioned(row, "the ledger's state");
     }
 
     KeyValues.Change toRow() {
-      Encoder out = new Encoder().number(FORMAT);
-      HEAD.write(out, this);
-      return new KeyValues.Change(HEAD_KEY, out.toArray());
+
+      return new KeyValues.Change(HEAD_KEY, HEAD.encodeVersioned(this));
     }
   }
 

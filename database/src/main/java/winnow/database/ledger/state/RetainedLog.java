@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.Consensus;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.replica.stream.History;
@@ -40,7 +41,14 @@ final class RetainedLog implements History {
     }
 
     KeyValues.Change toRow() {
-      return new KeyValues.Change(Keys.of(ARCHIVE, last()), PAGE.encode(this));
+      return new KeyValues.Change(Keys.of(ARCHIVE, last()), PAGE.encodeVersioned(this));
+    }
+
+    /** A page of schema version 1 has no version, and opens with the 0 or 1 of its flag. */
+    static Page decode(byte[] row) {
+      return row[0] < 2
+          ? PAGE.read(new Decoder(row, 1))
+          : PAGE.decodeVersioned(row, "the log's archive");
     }
   }
 
@@ -163,7 +171,7 @@ final class RetainedLog implements History {
       if (!scan.next()) {
         return null;
       }
-      Page page = PAGE.decode(scan.value());
+      Page page = Page.decode(scan.value());
       List<Batch> batches = page.batches().stream().filter(batch -> batch.last() > after).toList();
       return batches.getFirst().previous() <= after && (page.bodies() || !bodies) ? batches : null;
     }

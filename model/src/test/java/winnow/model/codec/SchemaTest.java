@@ -1,0 +1,45 @@
+package winnow.model.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaTest {
+  record Old(long id, String name) {}
+
+  record Detail(long count, List<String> notes) {}
+
+  record Grown(long id, @Since(2) Detail detail, String name, @Since(2) long[] ids) {}
+
+  private static final Codec<Grown> GROWN = Codec.of(Grown.class);
+
+  @Test
+  void componentsThatOldDataLacksReadAsEmpty() {
+    Encoder out = new Encoder().number(1);
+    Codec.of(Old.class).write(out, new Old(7, "seven"));
+
+    assertThat(GROWN.decodeVersioned(out.toArray(), "a row"))
+        .usingRecursiveComparison()
+        .isEqualTo(new Grown(7, new Detail(0, List.of()), "seven", new long[0]));
+  }
+
+  @Test
+  void newDataKeepsThem() {
+    Grown value = new Grown(7, new Detail(3, List.of("a")), "seven", new long[] {4});
+
+    assertThat(GROWN.decodeVersioned(GROWN.encodeVersioned(value), "a row"))
+        .usingRecursiveComparison()
+        .isEqualTo(value);
+  }
+
+  @Test
+  void dataOfALaterReleaseIsRefusedByName() {
+    byte[] later = new Encoder().number(Codec.SCHEMA + 1).toArray();
+
+    assertThatThrownBy(() -> GROWN.decodeVersioned(later, "a row"))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("a row has format " + (Codec.SCHEMA + 1));
+  }
+}
