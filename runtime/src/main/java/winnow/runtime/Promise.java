@@ -79,10 +79,15 @@ public final class Promise<T> {
   public boolean doneWithin(long millis) {
     if (!isDone()) {
       Promise<Boolean> either = new Promise<>();
-      Loop.Timer timer = Fiber.current().loop().after(millis, () -> either.complete(true));
-      whenDone(() -> either.complete(true));
+      Runnable wake = () -> either.complete(true);
+      Loop.Timer timer = Fiber.current().loop().after(millis, wake);
+      whenDone(wake);
       either.await();
       timer.cancel();
+      if (listeners != null) {
+        // A promise that stays open for months may be waited on many times a second.
+        listeners.remove(wake);
+      }
     }
     return isDone();
   }
