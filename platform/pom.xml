@@ -19,7 +19,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
-      <version>4.2.7.Final</version>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
@@ -34,7 +33,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-      <version>2.20.1</version>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>

@@ -33,12 +33,12 @@
     <dependency>
       <groupId>com.linecorp.armeria</groupId>
       <artifactId>armeria</artifactId>
-      <version>1.35.0</version>
+      <version>1.44.0</version>
     </dependency>
     <dependency>
       <groupId>com.linecorp.armeria</groupId>
       <artifactId>armeria-grpc-protocol</artifactId>
-      <version>1.35.0</version>
+      <version>1.44.0</version>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
