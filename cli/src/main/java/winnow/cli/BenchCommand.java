@@ -87,8 +87,8 @@ final class BenchCommand implements Runnable {
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
-      description = "Unmeasured load before it (30s).")
-  Duration warmUp = Duration.ofSeconds(30);
+      description = "Unmeasured load before it (30s; 16m for leaks).")
+  Optional<Duration> warmUp = Optional.empty();
 
   @Option(
       names = "--patience",
@@ -145,7 +145,7 @@ final class BenchCommand implements Runnable {
         bodies.orElse(scenario.bodies()),
         rate,
         connections,
-        warmUp,
+        warmUp.orElse(scenario.warmUp()),
         duration.orElse(scenario.duration()),
         patience,
         imports,

@@ -15,6 +15,7 @@ public final class Scenario {
           new Scenario("editorial", Everyday::editorial, 0, 300, 30),
           new Scenario("space", Everyday::editorial, 0, 300, 30),
           new Scenario("soak", Everyday::editorial, 0, 2_400, 600),
+          new Scenario("leaks", Leaks::run, 0, 840, 30),
           new Scenario("throughput", Everyday::throughput, 0, 60, 30),
           new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
           new Scenario("burst", Bursts::burst, 1_000_000, 20, 30),
@@ -70,6 +71,11 @@ public final class Scenario {
 
   public Duration window() {
     return window;
+  }
+
+  /** The ledger's tables of request ids stop growing about 16 minutes after the load is steady. */
+  public Duration warmUp() {
+    return name.equals("leaks") ? Duration.ofMinutes(16) : Duration.ofSeconds(30);
   }
 
   /** The fleet's graph is three quarters live. */
