@@ -18,6 +18,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowPromiseBroken"}', value: 1 }
 
+  - name: late erasure warns first, and pages when it breaks the promise
+    interval: 1m
+    input_series:
+      - { series: 'winnow_erasure_lag_seconds{instance="a"}', values: 0+60x12 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x12 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="WinnowErasureLagging"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="WinnowErasureBroken"}', value: 1 }
+
   - name: lost copies and audit findings alert once, however many gateways report them
     interval: 1m
     input_series:
@@ -52,7 +68,7 @@ tests:
     input_series:
       - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x4 }
       - { series: 'winnow_node_figure{node="s",name="store_damaged_reads"}', values: 0 0 3 3 3 }
-      - { series: 'winnow_node_figure{node="s",name="store_lost_bodies"}', values: 0 0 0 1 1 }
+      - { series: 'winnow_lost_bodies{instance="a"}', values: 0 0 0 1 1 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

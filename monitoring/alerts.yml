@@ -25,6 +25,19 @@ groups:
         annotations:
           summary: Orphans are not going within 10 minutes. 'winnow status' names the blocker.
 
+      - alert: WinnowErasureLagging
+        expr: max(winnow_erasure_lag_seconds) > 300
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Deleted bodies have been on disk for over 5 minutes. 'winnow status' says why.
+
+      - alert: WinnowErasureBroken
+        expr: max(winnow_erasure_lag_seconds) >= 600
+        labels: { severity: page }
+        annotations:
+          summary: Deleted bodies are not erased within 10 minutes. 'winnow status' says why.
+
       - alert: WinnowAuditFindings
         expr: max(winnow_audit_findings) > 0
         labels: { severity: page }
@@ -51,10 +64,10 @@ groups:
           summary: "A body on {{ $labels.node }} failed its checksum. Check that disk."
 
       - alert: WinnowBodiesLost
-        expr: max(winnow_node_figure{name="store_lost_bodies"}) > 0
+        expr: max(winnow_lost_bodies) > 0
         labels: { severity: page }
         annotations:
-          summary: A body is damaged in every copy. The stores' logs name the object.
+          summary: A body is damaged in every copy. 'winnow status' names the object.
 
       - alert: WinnowNodeDown
         expr: min by (node) (winnow_node_up) == 0

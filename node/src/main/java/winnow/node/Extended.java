@@ -1,5 +1,6 @@
 package winnow.node;
 
+import java.util.List;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
@@ -8,6 +9,7 @@ import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
+import winnow.runtime.KeyValues;
 
 /** A kind of replica with more services on each copy, from modules that the kind may not know. */
 record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements ReplicaKind<S> {
@@ -31,6 +33,11 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
     PartitionState<S> state = kind.open(replica);
     attach.accept(replica);
     return state;
+  }
+
+  @Override
+  public List<KeyValues.Change> marksOfANewCopy() {
+    return kind.marksOfANewCopy();
   }
 
   @Override

@@ -2,6 +2,7 @@ package winnow.replica;
 
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
+import winnow.model.message.Upkeep;
 
 /**
  * What a role keeps for one partition: a deterministic function of the log, plus background work of
@@ -38,6 +39,11 @@ public interface PartitionState<S> {
    * The log's clock when the oldest unfinished work fell due, or the present one if there is none.
    */
   long settledMs();
+
+  /** The condition of the bodies in its files, if it keeps any. */
+  default Upkeep upkeep() {
+    return Upkeep.NONE;
+  }
 
   /** Closes its files. */
   void close();

@@ -1,8 +1,10 @@
 package winnow.replica;
 
+import java.util.List;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Unavailable;
 
 /**
@@ -30,6 +32,11 @@ public interface ReplicaKind<S> {
    * Opens the state on whatever rows the replica has, starts its fibers and serves its requests.
    */
   PartitionState<S> open(Replica replica);
+
+  /** Rows that are added to those taken from a peer, before the new copy is first opened. */
+  default List<KeyValues.Change> marksOfANewCopy() {
+    return List.of();
+  }
 
   /** Whether no copy may apply this notice: it must come from a peer or be built afresh instead. */
   default boolean isOutdatedBy(Notice notice) {

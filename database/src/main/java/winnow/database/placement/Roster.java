@@ -104,10 +104,18 @@ public final class Roster {
     return progress != null && progress.serving() && isUp(name);
   }
 
+  /** Whether the copy serves, but has yet to check and repair its bodies. */
+  public boolean isUnchecked(String name, int partition) {
+    Progress progress = progress(name, partition);
+    return progress != null && serves(name, partition) && progress.upkeep().unchecked();
+  }
+
+  /** Whether the copy counts toward the three: it is near the log, and its bodies are checked. */
   public boolean caughtUp(String name, int partition, long clockMs) {
     Progress progress = progress(name, partition);
     return progress != null
         && serves(name, partition)
+        && !progress.upkeep().unchecked()
         && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
   }
 

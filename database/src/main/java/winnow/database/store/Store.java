@@ -5,6 +5,7 @@ import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -83,6 +84,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
   @Override
   public long settledMs() {
     return contents.deaths().settledMs(replica.time().clockMs());
+  }
+
+  @Override
+  public Upkeep upkeep() {
+    return new Upkeep(settledMs(), replica.filesPinned(), false, 0, new long[0]);
   }
 
   @Override

@@ -35,7 +35,18 @@ public record Heartbeat(
    *     there is none
    */
   public record Progress(
-      int partition, boolean serving, long position, long durable, long clockMs, long settledMs) {}
+      int partition,
+      boolean serving,
+      long position,
+      long durable,
+      long clockMs,
+      long settledMs,
+      Upkeep upkeep) {
+    public Progress(
+        int partition, boolean serving, long position, long durable, long clockMs, long settledMs) {
+      this(partition, serving, position, durable, clockMs, settledMs, Upkeep.NONE);
+    }
+  }
 
   /** A figure that the node keeps since it started. */
   public record Counter(String name, long value) {}

@@ -10,6 +10,8 @@ import winnow.model.Member;
  * @param analysedTid every index partition has analysed through it
  * @param reclaimLagMs how long the oldest due work of the collector has waited
  * @param purgeLagMs how long the oldest reclaimed object or expired version has waited to be freed
+ * @param erasureLagMs how long the body of one of those has been left in a file of a running node
+ * @param lostBodies how many bodies are damaged in every copy
  * @param healthy every ledger member and every copy of every partition is up and caught up
  * @param pauseReason empty unless reclaiming is paused
  * @param windowsRestarted the index is being built, or was built less than a window ago
@@ -24,6 +26,8 @@ public record Status(
     long analysisLagMs,
     long reclaimLagMs,
     long purgeLagMs,
+    long erasureLagMs,
+    long lostBodies,
     long objectsReclaimed,
     long bytesReclaimed,
     boolean healthy,

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.Rows;
@@ -65,6 +66,10 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   long settledMs() {
     return state().settledMs();
+  }
+
+  Upkeep upkeep() {
+    return state().upkeep();
   }
 
   /** The log holds nothing more for this partition up to {@code tid}. */

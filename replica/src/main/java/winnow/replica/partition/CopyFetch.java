@@ -62,6 +62,7 @@ final class CopyFetch {
     KeyValues table = loop.offload(folder::openTable).await();
     try {
       copyRows(folder, table);
+      loop.awaitOffloaded(() -> table.write(lane.kind().marksOfANewCopy()));
       offer.files().forEach(file -> copyFile(folder, file));
       return loop.offload(() -> folder.finish(table, bookmark)).await();
     } catch (Unavailable | Damaged e) {

@@ -5,10 +5,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Upkeep;
 import winnow.replica.RefillCalls;
 import winnow.replica.partition.LocalReplica.Stop;
 import winnow.replica.partition.Siblings.Sibling;
@@ -93,7 +95,7 @@ final class Keeper<S> {
     // The partition can come back during any wait, even while its folder is being deleted.
     do {
       hold();
-    } while (belongsHere() || !delete() || belongsHere());
+    } while (belongsHere() || !reportAndDelete() || belongsHere());
     lane.membership().stopReporting(partition);
   }
 
@@ -158,13 +160,13 @@ final class Keeper<S> {
     return reason;
   }
 
-  /** Once the copy serves, older generations can go, and known damage is due for repair. */
+  /** Once the copy is checked, older generations can go, and known damage is due for repair. */
   private void tidyUp(LocalReplica<S> running, Folder.Opened opened) {
-    while (!running.isServing()) {
+    while (!running.isServing() || running.isUnchecked()) {
       loop.sleep(RETRY_MS);
     }
     damaged &= opened.bookmark().position() > 0;
-    running.loop().awaitOffloaded(opened.folder()::deleteOthers);
+    running.deleteOlderGenerations();
     while (damaged) {
       loop.sleep(REPAIR_RETRY_MS);
       if (choosePeer(Stop.DAMAGED).isPresent()) {
@@ -265,6 +267,15 @@ final class Keeper<S> {
         .min(Comparator.comparing(peer -> peer.standing().damaged()));
   }
 
+  /** The status counts the wait as late erasure, since nothing cleans these files meanwhile. */
+  private boolean reportAndDelete() {
+    LongAdder waiting = lane.host().counters().get(Upkeep.PARTITIONS_TO_DELETE);
+    waiting.increment();
+    boolean deleted = delete();
+    waiting.decrement();
+    return deleted;
+  }
+
   /** Deletes the partition once two of its new holders serve it. False if it came back first. */
   private boolean delete() {
     if (Folder.all(disk, partition).isEmpty()) {
@@ -290,6 +301,7 @@ final class Keeper<S> {
     long good =
         siblings.serving().stream()
             .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
+            .filter(peer -> !peer.standing().unchecked())
             .count();
     return good >= Math.clamp(siblings.holders().size(), 1, 2);
   }

@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
@@ -56,6 +57,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private final CopySource copies;
   private final Promise<Stop> stopped = new Promise<>();
   private boolean confirmed;
+  private boolean onlyGeneration;
   private boolean behind = true;
 
   /** Throws {@link Damaged} if the replica's own rows cannot be read. */
@@ -63,6 +65,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.lane = lane;
     this.keeper = keeper;
     this.folder = opened.folder();
+    this.onlyGeneration = Folder.all(folder.disk(), folder.partition()).size() == 1;
     this.table = opened.table();
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
     this.rows = new Overlay(scope, table, lane::cacheLimit);
@@ -159,12 +162,29 @@ final class LocalReplica<S> implements Replica, Saver.Source {
                 position(),
                 saver.durable(),
                 time().clockMs(),
-                applier.settledMs()));
+                applier.settledMs(),
+                upkeep()));
   }
 
   private RoutingCalls.Standing standing() {
     boolean keepingUp = !behind && waiters.longestWaitMs() < STALLED_MS;
-    return new RoutingCalls.Standing(position(), time().clockMs(), keepingUp, keeper.isDamaged());
+    return new RoutingCalls.Standing(
+        position(), time().clockMs(), keepingUp, keeper.isDamaged(), isUnchecked());
+  }
+
+  /** Whether it has yet to check and repair its bodies. Until then it replaces no other copy. */
+  boolean isUnchecked() {
+    return applier.upkeep().unchecked();
+  }
+
+  /** In a fiber: removes the partition's other generations, with the bodies that are in them. */
+  void deleteOlderGenerations() {
+    scope.awaitOffloaded(folder::deleteOthers);
+    onlyGeneration = true;
+  }
+
+  private Upkeep upkeep() {
+    return onlyGeneration ? applier.upkeep() : applier.upkeep().withErasureUnknown();
   }
 
   private void damaged(Damaged damage) {

@@ -24,6 +24,8 @@ public final class RoutingCalls {
    *
    * @param keepingUp false if a request for a recent position would have to wait for long
    * @param damaged whether it has met damage that no peer could repair
+   * @param unchecked whether it has yet to check and repair its bodies
    */
-  public record Standing(long position, long clockMs, boolean keepingUp, boolean damaged) {}
+  public record Standing(
+      long position, long clockMs, boolean keepingUp, boolean damaged, boolean unchecked) {}
 }

@@ -39,6 +39,9 @@ final class ClusterMetrics {
     gauge("analysis_lag_seconds", "How far the index is behind.", status.getAnalysisLagMs() / 1e3);
     gauge("reclaim_lag_seconds", "The oldest due work's wait.", status.getReclaimLagMs() / 1e3);
     gauge("purge_lag_seconds", "The oldest unfreed space's wait.", status.getPurgeLagMs() / 1e3);
+    gauge(
+        "erasure_lag_seconds", "The oldest unerased body's wait.", status.getErasureLagMs() / 1e3);
+    gauge("lost_bodies", "Bodies that are damaged in every copy.", (double) status.getLostBodies());
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
     gauge(

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import winnow.model.message.Status;
 import winnow.v1.StatusReply;
@@ -22,6 +23,8 @@ final class StatusReplies {
             .setAnalysisLagMs(status.analysisLagMs())
             .setReclaimLagMs(status.reclaimLagMs())
             .setPurgeLagMs(status.purgeLagMs())
+            .setErasureLagMs(status.erasureLagMs())
+            .setLostBodies(status.lostBodies())
             .setObjectsReclaimed(status.objectsReclaimed())
             .setBytesReclaimed(status.bytesReclaimed())
             .setHealthy(status.healthy())
@@ -58,7 +61,11 @@ final class StatusReplies {
 
   private static void judge(Status status, StatusReply.Builder reply) {
     long lagMs =
-        Math.max(status.analysisLagMs(), Math.max(status.reclaimLagMs(), status.purgeLagMs()));
+        Longs.max(
+            status.analysisLagMs(),
+            status.reclaimLagMs(),
+            status.purgeLagMs(),
+            status.erasureLagMs());
     String waited = "the oldest due work has waited " + lagMs / 1000 + " s";
     String verdict;
     if (lagMs >= PROMISE_MS) {
@@ -81,6 +88,9 @@ final class StatusReplies {
 
   /** The gravest, or none. */
   private static String risk(Status status, String lag) {
+    if (status.lostBodies() > 0) {
+      return "a body is damaged in every copy";
+    }
     if (!status.auditFindings().isEmpty()) {
       return "the last audit found a fault";
     }

@@ -71,6 +71,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         0,
         0,
         0,
+        0,
+        0,
         healthy,
         pause,
         windowsRestarted,

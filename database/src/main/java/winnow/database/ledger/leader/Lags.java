@@ -17,6 +17,7 @@ final class Lags {
 
   private final LedgerState state;
   private final Roster roster;
+  private final StoreErasure stores;
 
   /**
    * For each partition, the log's clock up to which its slowest copy has freed space. With no copy
@@ -27,6 +28,7 @@ final class Lags {
   Lags(LedgerState state, Roster roster) {
     this.state = state;
     this.roster = roster;
+    stores = new StoreErasure(roster);
     purgedMs.defaultReturnValue(state.clockMs());
   }
 
@@ -43,6 +45,19 @@ final class Lags {
   /** Remembers where the stores are, in case they fall silent before the next status. */
   void observe() {
     purgeMs();
+    stores.observe(state.clockMs());
+  }
+
+  /** How long a body that should be gone has been left in a file of a running node. */
+  long erasureMs() {
+    long nowMs = state.clockMs();
+    return Math.max(0, nowMs - stores.observe(nowMs));
+  }
+
+  /** The stores whose erasure is more than this far behind, each with its reason. */
+  Stream<String> storesErasingLaterThan(long lagMs) {
+    stores.observe(state.clockMs());
+    return stores.behind(state.clockMs() - lagMs);
   }
 
   /** A copy counts from when it is open, whether it serves yet or not. */

@@ -1,11 +1,13 @@
 package winnow.database.ledger.leader;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
@@ -16,11 +18,13 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
+import winnow.model.message.Upkeep;
 import winnow.replica.Peers;
 
 /** Puts the leader's knowledge into a status. */
 final class StatusReport {
   private static final long NOTEWORTHY_LAG_MS = 10_000;
+  private static final long LATE_ERASURE_MS = 60_000;
   private static final int MAX_NAMED = 8;
 
   private final LedgerState state;
@@ -42,6 +46,8 @@ final class StatusReport {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
+    note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
+    long lostBodies = findLostBodies();
 
     long now = state.clockMs();
     long tid = state.newest().lastCommit();
@@ -57,6 +63,8 @@ final class StatusReport {
         lags.analysisMs(),
         lags.reclaimMs(),
         lags.purgeMs(),
+        lags.erasureMs(),
+        lostBodies,
         totals.objectsReclaimed(),
         totals.bytesReclaimed(),
         healthy,
@@ -107,17 +115,40 @@ final class StatusReport {
       }
       Set<String> down = new TreeSet<>();
       Set<String> behind = new TreeSet<>();
+      Set<String> unchecked = new TreeSet<>();
       for (int partition = 0; partition < topology.partitions(); partition++) {
         for (Topology.Node copy : topology.copies(role, partition)) {
           String name = copy.member().name();
           if (!roster.caughtUp(name, partition, state.clockMs())) {
-            (roster.isUp(name) ? behind : down).add(name);
+            (roster.isUnchecked(name, partition) ? unchecked : roster.isUp(name) ? behind : down)
+                .add(name);
           }
         }
       }
       note(role.word() + "s that are down", down.stream());
       note(role.word() + "s that are copying or catching up", behind.stream());
+      note(role.word() + "s that are checking or repairing their bodies", unchecked.stream());
     }
+  }
+
+  /** Returns how many there are. Each copy finds them for itself, so the highest count is taken. */
+  private long findLostBodies() {
+    List<Upkeep> worst =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(
+                partition ->
+                    roster.serving(topology, Role.STORE, partition).stream()
+                        .map(Heartbeat.Progress::upkeep)
+                        .max(Comparator.comparingLong(Upkeep::lostBodies))
+                        .orElse(Upkeep.NONE))
+            .toList();
+    note(
+        "objects to write again, since their body is damaged in every copy",
+        worst.stream()
+            .flatMapToLong(copy -> LongStream.of(copy.lostIds()))
+            .sorted()
+            .mapToObj(String::valueOf));
+    return worst.stream().mapToLong(Upkeep::lostBodies).sum();
   }
 
   private void findWhatHoldsBackReclaiming() {
