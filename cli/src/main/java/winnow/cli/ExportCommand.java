@@ -1,16 +1,28 @@
 package winnow.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import winnow.server.backup.Export;
 
-@Command(name = "export", description = "Writes one snapshot of a running cluster to a file.")
+@Command(
+    name = "export",
+    description =
+        "Writes one snapshot of a running cluster to a file, or to standard output for -.")
 final class ExportCommand extends TransferCommand {
   @Mixin ExportTarget target = new ExportTarget();
 
   @Override
   public void run() {
-    Export.Result result = Export.write(visit(), target.file, target.binary(), progress());
-    say("Exported %,d objects as of TID %d.".formatted(result.objects(), result.tid()));
+    boolean piped = target.file.toString().equals("-");
+    Export.Result result =
+        piped
+            ? Export.stream(
+                visit(), new FileOutputStream(FileDescriptor.out), target.binary(), progress())
+            : Export.write(visit(), target.file, target.binary(), progress());
+    PrintWriter notes = piped ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
   }
 }

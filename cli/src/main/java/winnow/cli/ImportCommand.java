@@ -6,6 +6,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.server.backup.ImportFile;
 import winnow.server.backup.Visit;
+import winnow.server.backup.reach.Unreached;
 
 @Command(name = "import", description = "Loads a file, or restores an export, into a new cluster.")
 final class ImportCommand extends TransferCommand {
@@ -18,18 +19,31 @@ final class ImportCommand extends TransferCommand {
   @Override
   public void run() {
     if (checkOnly) {
-      say(
-          "The file is sound, and holds %,d objects."
-              .formatted(ImportFile.check(file, progress()).objects()));
+      ImportFile checked = ImportFile.check(file, progress());
+      say("The file is sound, and holds %,d objects.".formatted(checked.objects()));
+      describe(checked);
       return;
     }
     Visit cluster = visit();
     ImportFile checked = ImportFile.check(file, progress());
     checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
-    say(
-        checked.restores()
-            ? "Reclaiming is paused, as after every restore. Start it with 'winnow resume'."
-            : "Objects that the root does not reach will be reclaimed after one grace window.");
+    describe(checked);
+    say("Reclaiming is paused, as after every import. Start it with 'winnow resume'.");
+  }
+
+  private void describe(ImportFile checked) {
+    if (!checked.dangling().isEmpty()) {
+      say("The exported database had dangling references, which an audit will report:");
+      checked.dangling().forEach(line -> say("  " + line));
+    }
+    Unreached unreached = checked.unreached();
+    say("In this file " + unreached.summary() + ".");
+    if (unreached.objects() > 0) {
+      say("They go once reclaiming is resumed, unless you link them first. The largest tops:");
+      for (Unreached.Top top : unreached.tops()) {
+        say("  object %d: %,d objects, %,d bytes".formatted(top.id(), top.objects(), top.bytes()));
+      }
+    }
   }
 }

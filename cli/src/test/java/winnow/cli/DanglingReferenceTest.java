@@ -31,9 +31,11 @@ class DanglingReferenceTest {
       writer.add(0, new long[] {7}, new byte[0]);
       writer.add(7, new long[] {MISSING}, new byte[0]);
       writer.flush();
-      load.finish(2, 9, new IdSet(), false);
+      load.finish(2, 9, new IdSet());
 
-      await("the first audit pauses reclaiming", () -> !client.status().getPauseReason().isEmpty());
+      await(
+          "the first audit pauses reclaiming",
+          () -> client.status().getPauseReason().contains("audit"));
       cluster.awaitHealthy();
       assertThat(command("audit", "--dir", dir).out()).contains("do not exist: [8]");
       assertThat(command("resume", "--dir", dir).exitCode()).isZero();

@@ -54,6 +54,7 @@ final class FixtureWriter {
   private void fill(Path dir) {
     try (Visit visit = cluster.visit()) {
       load(Import.begin(visit, 1, 0));
+      client.operator().resume();
       leaveHoles();
       leaveWorkPending();
       Export.write(visit, dir.resolve(Fixture.BINARY), true, (_, _, _) -> {});
@@ -72,7 +73,7 @@ final class FixtureWriter {
     writer.add(EDITED, new long[0], body(EDITED, 10).toByteArray());
     writer.add(far, new long[0], body(far, 10).toByteArray());
     writer.flush();
-    load.finish(7, far + 1, IdSet.of(20, 21), false);
+    load.finish(7, far + 1, IdSet.of(20, 21));
   }
 
   /** Two thirds of a wide folder die, in runs, so that the store moves and frees bytes. */

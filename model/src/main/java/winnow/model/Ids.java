@@ -10,6 +10,9 @@ public final class Ids {
   /** The first id that is handed out. */
   public static final long FIRST = 65_536;
 
+  /** How many ids to skip when those that were handed out last are not known. */
+  public static final long LOST = 1L << 40;
+
   private Ids() {}
 
   public static long block(long id) {

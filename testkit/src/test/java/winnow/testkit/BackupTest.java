@@ -3,9 +3,11 @@ package winnow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
@@ -37,12 +39,15 @@ class BackupTest {
     Path text = folder.resolve("backup.jsonl");
     long added;
     long exportedAt;
+    long afterTheExport;
     try (LocalRun first = new LocalRun(folder.resolve("first"))) {
       ImportFile.check(adopted, QUIET).loadInto(first.visit);
+      assertThat(first.client.status().getPauseReason()).contains("imported");
       added = first.client.newId();
       first.client.update(tx -> tx.link(900_000, 7));
       exportedAt = Export.write(first.visit, binary, true, QUIET).tid();
       Export.write(first.visit, text, false, QUIET);
+      afterTheExport = first.client.allocate(1_000_000) + 1_000_000;
 
       assertThat(added).isGreaterThan(900_000);
       assertThatThrownBy(() -> Export.write(first.visit, text, false, QUIET))
@@ -65,9 +70,34 @@ class BackupTest {
       assertThat(document.getVersion()).isGreaterThan(exportedAt);
       assertThat(second.client.read(900_000).getRefsList()).containsExactly(7L);
       assertThat(second.client.read(9).getState().name()).isEqualTo("RECLAIMED");
-      assertThat(second.client.newId()).isGreaterThan(added);
+      assertThat(second.client.newId()).isGreaterThan(afterTheExport);
       assertThat(second.client.status().getPauseReason()).contains("restored");
     }
+  }
+
+  @Test
+  void aChangedChunkOfALargeFileIsNeverLoadedAndTheHighestIdsRestore() throws IOException {
+    long highest = (1L << 62) - 1;
+    // Large enough to be sent before the file's end is read.
+    String sound =
+        "{\"id\": 0, \"refs\": [%d], \"data\": \"%s\"}\n{\"id\": %d}\n"
+            .formatted(highest, "AAAA".repeat(1 << 20), highest);
+    Path file = Files.writeString(folder.resolve("large.jsonl"), sound);
+    Path export = folder.resolve("export");
+
+    try (LocalRun run = new LocalRun(folder.resolve("cluster"))) {
+      ImportFile checked = ImportFile.check(file, QUIET);
+      Files.writeString(file, sound.replaceFirst("AAAA", "BAAA"));
+      assertThatThrownBy(() -> checked.loadInto(run.visit)).hasMessageContaining("changed");
+      Files.writeString(file, sound);
+      ImportFile.check(file, QUIET).loadInto(run.visit);
+      assertThat(run.client.read(0).getData().byteAt(0)).isZero();
+
+      run.client.update(tx -> tx.link(highest, tx.create(List.of(), ByteString.EMPTY)));
+      Export.write(run.visit, export, true, QUIET);
+    }
+
+    assertThat(ImportFile.check(export, QUIET).objects()).isEqualTo(3);
   }
 
   private static final class LocalRun implements AutoCloseable {

@@ -16,7 +16,7 @@ import winnow.runtime.Unavailable;
 /** One loop's patient way to the ledger and the stores. Only its fibers may call. */
 public record Courier(Loop loop, Network network, Cluster cluster) {
   static final long PATIENCE_MS = 60_000;
-  private static final long RETRY_MS = 200;
+  static final long RETRY_MS = 200;
 
   <R> R askLedger(Request<R> request) {
     return cluster.askLedger(request, PATIENCE_MS);

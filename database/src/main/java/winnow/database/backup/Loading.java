@@ -8,6 +8,7 @@ import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.message.Request;
+import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
@@ -32,18 +33,17 @@ public record Loading(long tid) {
 
   /** Makes objects of one partition durable on its copies. */
   public void send(Courier courier, int partition, List<BulkCalls.Item> items) {
-    if (load(courier, partition, items).size() < enough(courier, partition)) {
-      throw new Unavailable("too few stores of partition " + partition + " answer");
-    }
+    load(courier, partition, items);
   }
 
   /**
-   * Opens the database, once every {@link #send} has returned.
+   * Opens the database, with reclaiming paused, once every {@link #send} has returned.
    *
    * @param objects how many were sent, the root included
    * @param reclaimed ids that must stay dead; the set is used up
    */
-  public void finish(Courier courier, long objects, long nextId, IdSet reclaimed, boolean paused) {
+  public void finish(
+      Courier courier, long objects, long nextId, IdSet reclaimed, String pauseReason) {
     List<List<BulkCalls.Loaded>> held = courier.forEachPartition(p -> load(courier, p, List.of()));
     long[] counts = new long[held.size()];
     Arrays.setAll(counts, partition -> agreedCount(courier, partition, held.get(partition)));
@@ -56,7 +56,7 @@ public record Loading(long tid) {
     for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
       order(courier, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
     }
-    order(courier, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), paused));
+    order(courier, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), pauseReason));
   }
 
   /**
@@ -71,8 +71,19 @@ public record Loading(long tid) {
     return most;
   }
 
+  /** In a fiber. Waits for stores that are down, if too few others answer. */
   private List<BulkCalls.Loaded> load(Courier courier, int partition, List<BulkCalls.Item> items) {
-    return courier.askEveryCopy(new BulkCalls.Load(partition, tid, items), Courier.PATIENCE_MS);
+    Loop loop = courier.loop();
+    long deadline = loop.millis() + Courier.PATIENCE_MS;
+    while (loop.millis() < deadline) {
+      List<BulkCalls.Loaded> answers =
+          courier.askEveryCopy(new BulkCalls.Load(partition, tid, items), deadline - loop.millis());
+      if (answers.size() >= enough(courier, partition)) {
+        return answers;
+      }
+      loop.sleep(Courier.RETRY_MS);
+    }
+    throw new Unavailable("too few stores of partition " + partition + " answer");
   }
 
   private static int enough(Courier courier, int partition) {

@@ -19,8 +19,8 @@ public final class ImportCalls {
   /** Marks ids that were never loaded as reclaimed, after {@code before} others. */
   public record Reclaim(long tid, long before, IdSet ids) implements Request<Answer> {}
 
-  /** Opens the database to commits again. */
-  public record Finish(long tid, Notice.Base base, boolean paused) implements Request<Answer> {}
+  /** Opens the database to commits again, and pauses reclaiming. */
+  public record Finish(long tid, Notice.Base base, String pauseReason) implements Request<Answer> {}
 
   /** The TID at which the import began, unless there is a refusal. */
   public record Answer(long tid, String refusal) {}

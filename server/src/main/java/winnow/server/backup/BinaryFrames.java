@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import winnow.model.codec.Malformed;
 /** The compact form: a signature and a version, then frames of (length, CRC-32C, records). */
 final class BinaryFrames implements Format {
   private static final byte[] SIGNATURE = "WINNOW\0".getBytes(StandardCharsets.US_ASCII);
-  private static final int VERSION = 1;
+
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
   /** A record of four bytes takes over a hundred in memory. */
@@ -30,21 +29,13 @@ final class BinaryFrames implements Format {
   private static final Codec<Frame> FRAME = Codec.of(Frame.class);
 
   static boolean begins(BufferedInputStream file) throws IOException {
-    file.mark(SIGNATURE.length);
-    byte[] first = file.readNBytes(SIGNATURE.length);
-    file.reset();
-    return Arrays.equals(first, SIGNATURE);
+    return Format.begins(file, SIGNATURE);
   }
 
   @Override
   public Cutter cut(InputStream file) throws IOException {
     file.skipNBytes(SIGNATURE.length);
-    int version = file.read();
-    if (version != VERSION) {
-      throw new Flaw(
-          SIGNATURE.length,
-          "the file has format %d, and this version reads format %d".formatted(version, VERSION));
-    }
+    Format.requireKnown(file.read(), SIGNATURE.length);
     long[] offset = {SIGNATURE.length + 1};
     return () -> {
       Chunk frame = readFrame(file, offset[0]);

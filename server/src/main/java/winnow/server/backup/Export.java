@@ -1,5 +1,7 @@
 package winnow.server.backup;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Frozen;
+import winnow.database.backup.TransferFailure;
 import winnow.runtime.Loop;
 
 /** Writes one snapshot of a running database to a file. */
@@ -20,6 +23,15 @@ public final class Export {
 
   public static Result write(Visit cluster, Path path, boolean binary, Progress progress) {
     return ExportFile.write(path, binary, progress, file -> fill(file, cluster));
+  }
+
+  /** If it fails, what was written lacks its last record, and no import takes it. */
+  public static Result stream(Visit cluster, OutputStream out, boolean binary, Progress progress) {
+    try {
+      return ExportFile.stream(out, binary, progress, file -> fill(file, cluster));
+    } catch (IOException e) {
+      throw new TransferFailure("cannot write the export: " + e);
+    }
   }
 
   private static Result fill(ExportFile file, Visit cluster) {

@@ -4,9 +4,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,11 +27,14 @@ import winnow.platform.Folders;
  * whole, is readable by its owner alone, and never replaces another.
  */
 final class ExportFile {
+  private static final String PARTIAL = ".winnow-partial";
+
   private final Format format;
   private final OutputStream file;
   private final Progress progress;
   private final AtomicLong objects = new AtomicLong();
   private long bytes;
+  private long digest;
 
   private ExportFile(Format format, OutputStream file, Progress progress) {
     this.format = format;
@@ -35,22 +44,19 @@ final class ExportFile {
 
   /** {@code filler} calls {@link #start} first. */
   static <T> T write(Path path, boolean binary, Progress progress, Function<ExportFile, T> filler) {
-    if (Files.exists(path)) {
-      throw new TransferFailure(path + " exists; choose another name, or remove it");
+    if (path.toString().equals("-")) {
+      throw new TransferFailure("this command cannot write to standard output; name a file");
     }
     Path folder = Folders.parent(path);
-    if (!Files.isDirectory(folder)) {
-      throw new TransferFailure("the folder " + folder + " does not exist; create it first");
-    }
-    Format format = binary ? new BinaryFrames() : new JsonLines();
     try {
-      Path partial = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
+      refuseExisting(path);
+      removeAbandoned(folder);
+      Path partial = Files.createTempFile(folder, path.getFileName() + ".", PARTIAL);
       partial.toFile().deleteOnExit();
       try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-        ExportFile export = new ExportFile(format, Channels.newOutputStream(channel), progress);
-        format.writePreamble(export.file);
-        T result = filler.apply(export);
-        export.append(List.of(new Part.End(export.objects())));
+        // Held until the channel closes or the process dies.
+        var _ = channel.lock();
+        T result = stream(Channels.newOutputStream(channel), binary, progress, filler);
         channel.force(true);
         Files.move(partial, path);
         Folders.sync(folder);
@@ -58,8 +64,46 @@ final class ExportFile {
       } finally {
         Files.deleteIfExists(partial);
       }
+    } catch (NoSuchFileException e) {
+      throw new TransferFailure("the folder " + folder + " does not exist; create it first");
     } catch (IOException e) {
       throw new TransferFailure("cannot write " + path + ": " + e);
+    }
+  }
+
+  /** The same to a stream, which is left open. */
+  static <T> T stream(
+      OutputStream out, boolean binary, Progress progress, Function<ExportFile, T> filler)
+      throws IOException {
+    Format format = binary ? new BinaryFrames() : new JsonLines();
+    ExportFile export = new ExportFile(format, out, progress);
+    format.writePreamble(out);
+    T result = filler.apply(export);
+    export.end();
+    return result;
+  }
+
+  private static void refuseExisting(Path path) throws IOException {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    } catch (NoSuchFileException e) {
+      return;
+    }
+    throw new TransferFailure(path + " exists; choose another name, or remove it");
+  }
+
+  /** An export locks its file before it writes, so one with bytes and no lock was killed. */
+  private static void removeAbandoned(Path folder) throws IOException {
+    try (DirectoryStream<Path> partials = Files.newDirectoryStream(folder, "*" + PARTIAL)) {
+      for (Path partial : partials) {
+        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+          if (channel.size() > 0 && channel.tryLock() != null) {
+            Files.delete(partial);
+          }
+        } catch (OverlappingFileLockException | NoSuchFileException | AccessDeniedException e) {
+          // It is being written, has just been finished, or is another user's.
+        }
+      }
     }
   }
 
@@ -82,7 +126,12 @@ final class ExportFile {
     return objects.get();
   }
 
+  private synchronized void end() {
+    append(List.of(new Part.EndWithDigest(objects(), digest)));
+  }
+
   private void append(List<Part> parts) {
+    long sum = parts.stream().mapToLong(Part::digest).sum();
     byte[] encoded = format.encode(parts);
     synchronized (this) {
       try {
@@ -91,6 +140,7 @@ final class ExportFile {
         throw new TransferFailure("cannot write the export: " + e);
       }
       bytes += encoded.length;
+      digest += sum;
       progress.at("exporting", bytes, 0);
     }
   }

@@ -24,6 +24,8 @@ import winnow.model.Ids;
  * objects again.
  */
 public final class Import {
+  static final String IMPORTED = "the database was imported";
+
   private static final long BATCH_BYTES = 2 << 20;
   private static final long WRITER_BYTES = 32 << 20;
   private static final int IN_FLIGHT_BYTES = 192 << 20;
@@ -59,17 +61,20 @@ public final class Import {
   }
 
   /**
-   * Opens the database to commits.
+   * Opens the database to commits. Reclaiming is paused until an operator resumes it.
    *
    * @param objects how many were added by all writers
    * @param nextId above every id
    * @param reclaimed ids that were not added and must never be used; the set is used up
-   * @param paused whether reclaiming waits for an operator
    */
-  public void finish(long objects, long nextId, IdSet reclaimed, boolean paused) {
+  public void finish(long objects, long nextId, IdSet reclaimed) {
+    finish(objects, nextId, reclaimed, IMPORTED);
+  }
+
+  void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
     cluster.call(
         courier -> {
-          loading.finish(courier, objects, nextId, reclaimed, paused);
+          loading.finish(courier, objects, nextId, reclaimed, pauseReason);
           return true;
         });
   }

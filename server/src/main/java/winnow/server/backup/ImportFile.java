@@ -1,161 +1,131 @@
 package winnow.server.backup;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
-import com.google.common.io.CountingInputStream;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
+import winnow.server.backup.reach.ScratchGraph;
+import winnow.server.backup.reach.Unreached;
 
 /**
  * A file that has been checked whole, and can be loaded. A flaw anywhere in it is a {@link
  * TransferFailure} that names the place, before any database is touched.
  */
 public final class ImportFile {
-  private static final int PARSERS = Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_DANGLING_NAMED = 20;
 
-  private final Path path;
-  private final Progress progress;
-  private final Reading checked;
-
-  /** {@code hash} is of all the file's bytes. */
-  private record Reading(Inventory inventory, long hash) {}
+  private final ImportReader reader;
+  private final Inventory inventory = new Inventory();
+  private final List<String> dangling = new ArrayList<>();
+  private final Unreached unreached;
 
   private ImportFile(Path path, Progress progress) {
-    this.path = path;
-    this.progress = progress;
-    checked = read();
+    reader = new ImportReader(path, progress);
+    try (ScratchGraph graph = new ScratchGraph()) {
+      reader.read(
+          "checking",
+          placed -> {
+            inventory.add(placed);
+            if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
+              graph.add(item.id(), item.refs(), item.body().length);
+            }
+          });
+      IdSet missing = inventory.close();
+      if (!missing.isEmpty()) {
+        findDangling(missing);
+        // An export that its digest vouches for is what the database held, faults included.
+        if (!inventory.hasDigest()) {
+          throw new TransferFailure(path + ", " + String.join("\n", dangling));
+        }
+      }
+      unreached = Unreached.in(graph, inventory.defined);
+    } catch (Format.Flaw flaw) {
+      throw reader.failure(flaw);
+    }
   }
 
   public static ImportFile check(Path path, Progress progress) {
-    if (!Files.isRegularFile(path)) {
-      throw new TransferFailure(
-          path
-              + (Files.exists(path)
-                  ? " must be a plain file, because it is read twice"
-                  : " does not exist"));
+    try {
+      if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
+        throw new TransferFailure(path + " must be a plain file, because it is read twice");
+      }
+    } catch (NoSuchFileException e) {
+      throw new TransferFailure(path + " does not exist");
+    } catch (IOException e) {
+      throw new TransferFailure("cannot read " + path + ": " + e);
     }
     return new ImportFile(path, progress);
   }
 
   public long objects() {
-    return checked.inventory().objects();
+    return inventory.objects();
   }
 
-  /** Whether it is an export, after whose import reclaiming is paused. */
+  /** Whether it is an export. */
   public boolean restores() {
-    return checked.inventory().restores();
+    return inventory.restores();
   }
 
-  /** Loads it, or finishes a load of the same file that was interrupted. */
+  /** What would be reclaimed, once the import's pause is ended. */
+  public Unreached unreached() {
+    return unreached;
+  }
+
+  /** A line for each of the first dangling references that the exported database had. */
+  public List<String> dangling() {
+    return List.copyOf(dangling);
+  }
+
+  /** Loads it, or finishes a load of the same file that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
-    Inventory inventory = checked.inventory();
-    Import load = Import.begin(cluster, checked.hash(), inventory.tid());
+    Import load = Import.begin(cluster, reader.hash(), inventory.tid());
     Import.Writer writer = load.writer();
-    Consumer<Format.Placed> sender =
-        placed -> {
-          if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-            orAgain(() -> writer.add(item.id(), item.refs(), item.body()));
-          }
-        };
-    if (visit("loading", sender, () -> {}) != checked.hash()) {
-      throw new TransferFailure(
-          path
-              + " changed while it was loaded. Delete this cluster, start a new one and import again");
-    }
-    orAgain(
-        () -> {
-          writer.flush();
-          load.finish(objects(), inventory.nextId(), inventory.reclaimed.copy(), restores());
-        });
-  }
-
-  private static void orAgain(Runnable step) {
     try {
-      step.run();
+      reader.read(
+          "loading",
+          placed -> {
+            if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
+              writer.add(item.id(), item.refs(), item.body());
+            }
+          });
+      writer.flush();
+      load.finish(
+          objects(),
+          inventory.nextIdAt(load.tid()),
+          inventory.reclaimed.copy(),
+          (restores() ? "the database was restored from an export" : Import.IMPORTED)
+              + ", and "
+              + unreached.summary());
     } catch (TransferFailure e) {
       throw new TransferFailure(
           e.getMessage()
-              + ". The import is incomplete: run it again, with the same file, once the cluster is healthy");
+              + ". The import is incomplete: run it again, with the file as it was checked, once the cluster is healthy");
     }
   }
 
-  private Reading read() {
-    Inventory inventory = new Inventory();
-    IdSet missing = new IdSet();
-    long hash = visit("checking", inventory::add, () -> missing.addAll(inventory.close()));
-    if (!missing.isEmpty()) {
-      visit(
-          "looking for a dangling reference",
-          placed -> refuseDangling(placed, missing),
-          () -> {
-            throw new TransferFailure(path + " changed while it was read");
-          });
-    }
-    return new Reading(inventory, hash);
-  }
-
-  private static void refuseDangling(Format.Placed placed, IdSet missing) {
-    if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-      for (long ref : item.refs()) {
-        if (missing.contains(ref)) {
-          throw new Format.Flaw(
-              placed.place(),
-              "object %d refers to %d, which is not an object in the file (missing in all: %d)"
-                  .formatted(item.id(), ref, missing.size()));
-        }
-      }
-    }
-  }
-
-  /**
-   * Parses on several threads, and hands the records over in file order on this one. Returns the
-   * file's hash.
-   */
-  private long visit(String stage, Consumer<Format.Placed> receiver, Runnable atEnd) {
-    try (CountingInputStream counted = new CountingInputStream(Files.newInputStream(path));
-        HashingInputStream hashed = new HashingInputStream(Hashing.murmur3_128(), counted);
-        BufferedInputStream file = new BufferedInputStream(hashed)) {
-      long size = Files.size(path);
-      Format format = Format.of(file);
-      try {
-        chunks(format.cut(file))
-            .gather(Gatherers.mapConcurrent(PARSERS, format::parse))
-            .forEachOrdered(
-                records -> {
-                  records.forEach(receiver);
-                  progress.at(stage, counted.getCount(), size);
-                });
-        atEnd.run();
-        return hashed.hash().asLong();
-      } catch (Format.Flaw flaw) {
-        throw new TransferFailure(
-            path + ", " + format.describe(flaw.place) + ": " + flaw.getMessage());
-      }
-    } catch (IOException | UncheckedIOException e) {
-      throw new TransferFailure("cannot read " + path + ": " + e);
-    }
-  }
-
-  private static Stream<Format.Chunk> chunks(Format.Cutter cutter) {
-    return Stream.generate(
-            () -> {
-              try {
-                return Optional.ofNullable(cutter.next());
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
+  /** Names the first object that refers to each missing id. */
+  private void findDangling(IdSet missing) {
+    reader.read(
+        "looking for dangling references",
+        placed -> {
+          if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
+            for (long ref : item.refs()) {
+              if (dangling.size() < MAX_DANGLING_NAMED && missing.remove(ref)) {
+                dangling.add(
+                    "%s: object %d refers to %d, which is not an object in the file"
+                        .formatted(reader.describe(placed.place()), item.id(), ref));
               }
-            })
-        .takeWhile(Optional::isPresent)
-        .map(Optional::orElseThrow);
+            }
+          }
+        });
+    if (!missing.isEmpty()) {
+      dangling.add("%,d more ids are referred to and missing".formatted(missing.size()));
+    }
   }
 }

@@ -9,18 +9,22 @@ import winnow.model.log.Write;
 
 /** What a file holds, gathered in file order, and the rules that it must keep as a whole. */
 final class Inventory {
-  /** A forced recovery moves the id counter up to a TID, so ids need the same range. */
-  static final long ID_LIMIT = 1L << 62;
+  // A database goes on above the ids and the TID that it was given. So the limit for its exports
+  // lies far above that for any file that can be made by hand.
+  private static final long PLAIN_LIMIT = 4L << 60;
+  private static final long LIMIT_WITHOUT_DIGEST = 5L << 60;
+  private static final long EXPORT_LIMIT = 6L << 60;
 
-  private static final long TID_LIMIT = 1L << 62;
   private static final long MAX_RUN = 1 << 20;
 
   final IdSet reclaimed = new IdSet();
-  private final IdSet defined = new IdSet();
+  final IdSet defined = new IdSet();
   private final IdSet referenced = new IdSet();
 
   private Part.@Nullable Start start;
   private boolean ended;
+  private boolean hasDigest;
+  private long digest;
   private long objects;
   private long nextId;
   private long place = -1;
@@ -29,22 +33,29 @@ final class Inventory {
     boolean first = place < 0;
     place = placed.place();
     require(!ended, "more follows the record that ends the export");
+    digest += placed.digest();
     switch (placed.part()) {
       case Part.Start given -> {
         require(first, "the record that starts an export must come first");
-        require(given.tid() >= 0 && given.tid() < TID_LIMIT, "the TID is out of range");
-        require(given.nextId() >= 0 && given.nextId() <= ID_LIMIT, "nextId is out of range");
+        require(given.tid() >= 0 && given.tid() < EXPORT_LIMIT, "the TID is out of range");
+        require(given.nextId() >= 0 && given.nextId() <= EXPORT_LIMIT, "nextId is out of range");
         start = given;
         nextId = given.nextId();
       }
       case Part.Stored(BulkCalls.Item item) -> add(item);
       case Part.Gone gone -> add(gone);
       case Part.End end -> {
+        end(end.objects());
         require(
-            end.objects() == objects,
-            "the export was made with %d objects, but %d are in the file"
-                .formatted(end.objects(), objects));
-        ended = true;
+            Math.max(nextId, tid()) <= LIMIT_WITHOUT_DIGEST,
+            "without a digest, ids and the TID must be below " + LIMIT_WITHOUT_DIGEST);
+      }
+      case Part.EndWithDigest end -> {
+        end(end.objects());
+        require(
+            end.sum() == digest,
+            "the export does not match its digest, so it has changed since it was written. Use another copy or, if you edited it on purpose, remove \"digest\" from this line");
+        hasDigest = true;
       }
     }
   }
@@ -63,8 +74,20 @@ final class Inventory {
     return objects;
   }
 
-  long nextId() {
-    return nextId;
+  /**
+   * The first id to hand out, for an import that began at {@code importTid}.
+   *
+   * <p>Nobody knows which ids the exported database gave out later, so a restore skips far ahead.
+   * It also skips one for each microsecond since the export, so that two restores of one file do
+   * not give out the same ids.
+   */
+  long nextIdAt(long importTid) {
+    return restores() ? Math.max(nextId, tid()) + Ids.LOST + (importTid - tid()) : nextId;
+  }
+
+  /** Whether a digest has shown the file to be as an export wrote it. */
+  boolean hasDigest() {
+    return hasDigest;
   }
 
   /** Whether the file is an export. */
@@ -75,6 +98,13 @@ final class Inventory {
   /** The highest of the database that was exported, or 0. */
   long tid() {
     return start == null ? 0 : start.tid();
+  }
+
+  private void end(long declared) {
+    require(
+        declared == objects,
+        "the export was made with %d objects, but %d are in the file".formatted(declared, objects));
+    ended = true;
   }
 
   private void add(BulkCalls.Item item) {
@@ -112,10 +142,11 @@ final class Inventory {
   }
 
   private long checked(long id) {
-    if (id < 0 || id >= ID_LIMIT) {
+    long limit = restores() ? EXPORT_LIMIT : PLAIN_LIMIT;
+    if (id < 0 || id >= limit) {
       throw flaw(
           "id %s is out of range: imported ids are below %d"
-              .formatted(Long.toUnsignedString(id), ID_LIMIT));
+              .formatted(Long.toUnsignedString(id), limit));
     }
 
     return id;

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,10 @@ final class JsonLine {
               StreamReadConstraints.builder().maxStringLength(Format.MAX_RECORD_BYTES).build())
           .build();
 
-  private static final int VERSION = 1;
   private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
+  private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
 
   private final long line;
   private final JsonParser json;
@@ -64,7 +67,7 @@ final class JsonLine {
     json.writeStartObject();
     switch (part) {
       case Part.Start start -> {
-        json.writeNumberField("export", VERSION);
+        json.writeNumberField("export", Format.VERSION);
         json.writeStringField("tid", Long.toString(start.tid()));
         json.writeStringField("nextId", Long.toString(start.nextId()));
       }
@@ -82,6 +85,10 @@ final class JsonLine {
         json.writeNumberField("count", gone.count());
       }
       case Part.End end -> json.writeStringField("objects", Long.toString(end.objects()));
+      case Part.EndWithDigest end -> {
+        json.writeStringField("objects", Long.toString(end.objects()));
+        json.writeStringField("digest", HexFormat.of().toHexDigits(end.sum()));
+      }
     }
     json.writeEndObject();
   }
@@ -118,6 +125,7 @@ final class JsonLine {
       }
       case "id", "version", "export", "tid", "nextId", "reclaimed", "count", "objects" ->
           repeated = numbers.put(name, number(name)) != null;
+      case "digest" -> repeated = numbers.put(name, digest()) != null;
       default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
     }
     if (repeated) {
@@ -127,18 +135,16 @@ final class JsonLine {
 
   private Part toPart() {
     if (numbers.containsKey("export")) {
-      long version = take("export");
-      if (version != VERSION) {
-        throw flaw(
-            "the file has format %d, and this version reads format %d".formatted(version, VERSION));
-      }
+      Format.requireKnown(take("export"), line);
       return new Part.Start(take("tid"), take("nextId"));
     }
     if (numbers.containsKey("reclaimed")) {
       return new Part.Gone(take("reclaimed"), take("count"));
     }
     if (numbers.containsKey("objects")) {
-      return new Part.End(take("objects"));
+      return numbers.containsKey("digest")
+          ? new Part.EndWithDigest(take("objects"), take("digest"))
+          : new Part.End(take("objects"));
     }
     numbers.remove("version");
     return new Part.Stored(
@@ -171,12 +177,20 @@ final class JsonLine {
   private byte[] base64() throws IOException {
     try {
       if (json.hasToken(JsonToken.VALUE_STRING)) {
-        return Base64.getDecoder().decode(json.getText().replace('-', '+').replace('_', '/'));
+        String text = LINE_BREAKS.removeFrom(json.getText());
+        return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
       }
     } catch (IllegalArgumentException e) {
       // Refused below, like any other value.
     }
     throw flaw("\"data\" must be the body in base64, not " + quote(json.getText()));
+  }
+
+  private long digest() throws IOException {
+    if (!json.getText().matches("[0-9a-f]{16}")) {
+      throw flaw("\"digest\" must be 16 hexadecimal digits, not " + quote(json.getText()));
+    }
+    return HexFormat.fromHexDigitsToLong(json.getText());
   }
 
   private long number(String name) throws IOException {

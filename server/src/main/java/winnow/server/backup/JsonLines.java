@@ -1,12 +1,14 @@
 package winnow.server.backup;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One JSON object on each line, with numbers and bodies spelt as in the HTTP interface. */
@@ -22,6 +24,11 @@ final class JsonLines implements Format {
         return null;
       }
       long first = line[0];
+      if (first == 1 && isWideText(start)) {
+        throw new Flaw(
+            first,
+            "the file is in UTF-16 or UTF-32; convert it, as with 'iconv -f UTF-16 -t UTF-8'");
+      }
       for (byte each : start) {
         line[0] += each == '\n' ? 1 : 0;
       }
@@ -80,5 +87,11 @@ final class JsonLines implements Format {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /** In UTF-16 and UTF-32, of either byte order, a 0 follows the first brace. */
+  private static boolean isWideText(byte[] start) {
+    int brace = Bytes.indexOf(Arrays.copyOf(start, 8), (byte) '{');
+    return brace >= 0 && start.length > brace + 1 && start[brace + 1] == 0;
   }
 }

@@ -1,5 +1,8 @@
 package winnow.server.backup;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import winnow.database.store.BulkCalls;
 import winnow.model.codec.Tag;
 
@@ -19,4 +22,29 @@ sealed interface Part {
   /** Comes last in an export, so that one which was cut short is noticed. */
   @Tag(3)
   record End(long objects) implements Part {}
+
+  /** The end of an export since version 2, with the sum of all other records' digests. */
+  @Tag(4)
+  record EndWithDigest(long objects, long sum) implements Part {}
+
+  /**
+   * The first 8 bytes of the SHA-256 of the record's kind and values. Their sum does not depend on
+   * the file's form, its spelling or the order of its records.
+   */
+  default long digest() {
+    return switch (this) {
+      case Start start -> digest(0, start.tid(), start.nextId(), new long[0], new byte[0]);
+      case Stored(BulkCalls.Item item) ->
+          digest(1, item.id(), item.refs().length, item.refs(), item.body());
+      case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
+      case End _, EndWithDigest _ -> 0;
+    };
+  }
+
+  private static long digest(long kind, long first, long second, long[] refs, byte[] body) {
+    ByteBuffer numbers = ByteBuffer.allocate(Long.BYTES * (3 + refs.length));
+    numbers.asLongBuffer().put(kind).put(first).put(second).put(refs);
+    return Longs.fromByteArray(
+        Hashing.sha256().newHasher().putBytes(numbers).putBytes(body).hash().asBytes());
+  }
 }

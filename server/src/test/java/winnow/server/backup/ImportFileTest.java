@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,13 +16,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
 import winnow.model.codec.Codec;
+import winnow.server.backup.reach.Unreached;
+import winnow.server.backup.reach.Unreached.Top;
 
 class ImportFileTest {
   private static final List<Part> EXPORT =
@@ -31,6 +36,8 @@ class ImportFileTest {
           new Part.Stored(new BulkCalls.Item(7, new long[0], new byte[] {-1, -2, 0, 1})),
           new Part.Gone(4_090, 10),
           new Part.End(2));
+
+  private static final Progress QUIET = (_, _, _) -> {};
 
   @TempDir Path folder;
 
@@ -80,7 +87,7 @@ class ImportFileTest {
           {"id": "7"                             | one JSON object
           [7]                                    | one JSON object
           {"export": 1, "tid": 1, "nextId": 1}   | must come first
-          {"export": 2}                          | format 2
+          {"export": 3}                          | format 3
           {"objects": "5"}                       | made with 5 objects, but 1
           """)
   void aBadLineIsRefusedWithItsNumber(String line, String problem) {
@@ -187,6 +194,104 @@ class ImportFileTest {
   }
 
   @Test
+  void aNewExportWithAnyBitFlippedIsRefusedInEitherForm() throws IOException {
+    for (boolean binary : List.of(false, true)) {
+      byte[] whole = export(binary, 70_000, item(0, 3, 6, 7), item(6, 3), item(7, 3, 6));
+      assertThat(check(whole).objects()).isEqualTo(3);
+      for (int bit = 0; bit < 8 * whole.length; bit++) {
+        byte[] changed = whole.clone();
+        changed[bit / 8] ^= (byte) (1 << (bit % 8));
+        assertThatThrownBy(() -> check(changed), "bit %d", bit).isInstanceOf(TransferFailure.class);
+      }
+    }
+  }
+
+  @Test
+  void anExportMayChangeItsLineEndsButMustLoseItsDigestToBeEdited() throws IOException {
+    String text = new String(export(false, 9, item(0, 0, 7), item(7, 0)), StandardCharsets.UTF_8);
+    String edited = text.replace("[\"7\"]", "[]");
+
+    assertThat(check(text.replace("\n", "\r\n")).objects()).isEqualTo(2);
+    assertThatThrownBy(() -> check(edited)).hasMessageContaining("does not match its digest");
+    assertThat(check(edited.replaceAll(",\"digest\":\"\\w+\"", "")).unreached().objects()).isOne();
+  }
+
+  @Test
+  void whateverIsExportedIsTaken() throws IOException {
+    long high = 1L << 62;
+    assertThat(check(export(false, high + 1, item(0, 0, high), item(high, 0))).objects())
+        .isEqualTo(2);
+    assertThat(check(export(true, 9, item(0, 0, 8))).dangling())
+        .singleElement()
+        .asString()
+        .contains("object 0 refers to 8");
+  }
+
+  @Test
+  void whatTheRootDoesNotReachIsCountedByItsTops() throws IOException {
+    // The top of 3, 4 and 9 has the highest id. 5 and 6 are a cycle, and also refer to a live one.
+    ImportFile file =
+        check(
+            export(
+                true,
+                10,
+                item(0, 1, 1),
+                item(1, 1),
+                item(3, 10, 4),
+                item(4, 20, 3),
+                item(5, 100, 6),
+                item(6, 200, 5, 1),
+                item(7, 1_000, 7),
+                item(9, 40, 4)));
+
+    assertThat(file.unreached())
+        .isEqualTo(
+            new Unreached(
+                6, 1_370, List.of(new Top(9, 3, 70), new Top(5, 2, 300), new Top(7, 1, 1_000))));
+  }
+
+  @Test
+  void everyMissingIdIsNamedOrCounted() {
+    String lines =
+        IntStream.range(0, 25)
+            .mapToObj(id -> "{\"id\": %d, \"refs\": [%d]}\n".formatted(id, 100 + id))
+            .collect(Collectors.joining());
+
+    assertThatThrownBy(() -> check(lines))
+        .hasMessageContainingAll("line 1: object 0", "line 20: object 19 refers to 119", "5 more");
+  }
+
+  @Test
+  void gzipAndWrappedBase64AreReadAndUtf16IsNamed() throws IOException {
+    String text = "{\"id\": 0}\n{\"id\": 1, \"data\": \"aGVs\\r\\nbG8=\\n\"}\n";
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    assertThat(check(text).unreached().bytes()).isEqualTo("hello".length());
+    assertThat(check(packed.toByteArray()).objects()).isEqualTo(2);
+    for (String charset : List.of("UTF-16", "UTF-16LE", "UTF-16BE", "x-UTF-16LE-BOM", "UTF-32")) {
+      assertThatThrownBy(() -> check(text.getBytes(Charset.forName(charset))))
+          .hasMessageContaining("in UTF-16");
+    }
+  }
+
+  @Test
+  void anExportRemovesWhatAKilledOneLeftButNotWhatAnotherIsWriting() throws IOException {
+    Path killed = Files.writeString(folder.resolve("monday.1.winnow-partial"), "WINNOW");
+    Path other = Files.writeString(folder.resolve("download.1.partial"), "not ours");
+    Path slow = folder.resolve("slow");
+
+    ExportFile.write(
+        slow, true, QUIET, _ -> ExportFile.write(folder.resolve("quick"), true, QUIET, _ -> true));
+
+    assertThat(killed).doesNotExist();
+    assertThat(other).exists();
+    assertThat(slow).exists();
+  }
+
+  @Test
   void garbledRecordsAreParsedOrRefusedAndNothingElse() {
     SplittableRandom random = new SplittableRandom(1);
     for (Format format : List.of(new JsonLines(), new BinaryFrames())) {
@@ -206,6 +311,26 @@ class ImportFileTest {
     }
   }
 
+  private static BulkCalls.Item item(long id, int bodyBytes, long... refs) {
+    return new BulkCalls.Item(id, refs, new byte[bodyBytes]);
+  }
+
+  private static byte[] export(boolean binary, long nextId, BulkCalls.Item... items)
+      throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ExportFile.stream(
+        bytes,
+        binary,
+        QUIET,
+        file -> {
+          file.start(99, nextId);
+          file.addObjects(List.of(items));
+          file.addReclaimed(IdSet.of(20, 21));
+          return true;
+        });
+    return bytes.toByteArray();
+  }
+
   private void checkRoot(Format format, int refs, int bodyBytes) throws IOException {
     var root = new BulkCalls.Item(0, new long[refs], new byte[bodyBytes]);
     check(file(format, List.of(new Part.Stored(root))));
@@ -223,6 +348,6 @@ class ImportFileTest {
   }
 
   private ImportFile check(byte[] bytes) throws IOException {
-    return ImportFile.check(Files.write(folder.resolve("file"), bytes), (_, _, _) -> {});
+    return ImportFile.check(Files.write(folder.resolve("file"), bytes), QUIET);
   }
 }

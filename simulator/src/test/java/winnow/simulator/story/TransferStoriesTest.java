@@ -23,10 +23,12 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Write;
+import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.Membership;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 
@@ -46,7 +48,7 @@ class TransferStoriesTest {
     story.restart(story.fleet.nodes(Role.STORE));
     story.restart(story.fleet.nodes(Role.LEDGER));
     send(loading, items.subList(10, 40));
-    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(5, 6, 70_000), true));
+    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(5, 6, 70_000), "restored"));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThat(story.ask(() -> story.client.allocate(1))).isEqualTo(NEXT_ID);
@@ -67,7 +69,7 @@ class TransferStoriesTest {
     send(loading, items.subList(0, 20));
     absent.wipe();
     send(loading, items.subList(20, 40));
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), true));
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
 
     absent.start();
     for (Item item : items) {
@@ -90,7 +92,7 @@ class TransferStoriesTest {
     slow.machine().crash();
     send(loading, items.subList(20, 40));
     slow.start();
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), false));
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
 
     story.settle();
 
@@ -99,11 +101,26 @@ class TransferStoriesTest {
   }
 
   @Test
+  void anImportWaitsForTwoStoresThatAreAwayForHalfAMinute() {
+    Loading loading = begin();
+    List<Node> away = story.fleet.nodes(Role.STORE).subList(0, 2);
+    away.forEach(node -> node.machine().crash());
+    Promise<Boolean> sent = call(() -> courier.loop().fork(() -> sendNow(loading, items)));
+    story.world.runFor(30_000);
+    away.forEach(Node::start);
+    run(sent::await);
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
   void anImportWithObjectsMissingIsNotFinishedAndTakesNoCommits() {
     Loading loading = begin();
     send(loading, items.subList(0, 39));
 
-    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), false)))
+    assertThatThrownBy(
+            () -> run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported")))
         .hasMessageContaining("the stores hold 39");
     assertThatThrownBy(() -> call(() -> courier.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
@@ -119,7 +136,7 @@ class TransferStoriesTest {
 
     Loading again = begin();
     send(again, items);
-    run(() -> again.finish(courier, 40, NEXT_ID, IdSet.of(5), false));
+    run(() -> again.finish(courier, 40, NEXT_ID, IdSet.of(5), "imported"));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThatThrownBy(this::begin).hasMessageContaining("imported already");
@@ -133,8 +150,11 @@ class TransferStoriesTest {
     items.add(new Item(other, new long[] {one, items.get(5).id()}, new byte[10]));
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 42, NEXT_ID, new IdSet(), false));
+    run(() -> loading.finish(courier, 42, NEXT_ID, new IdSet(), "imported"));
+    story.world.runFor(300_000);
+    assertThat(story.present(ids())).hasSize(42);
 
+    story.order(new Order.Resume());
     story.settle();
 
     assertThat(story.present(ids())).hasSize(40).doesNotContain(one, other);
@@ -226,12 +246,18 @@ class TransferStoriesTest {
   }
 
   private void send(Loading loading, List<Item> some) {
-    forEachPartition(
-        partition ->
-            loading.send(
-                courier,
-                partition,
-                some.stream().filter(item -> partitionOf(item) == partition).toList()));
+    run(() -> sendNow(loading, some));
+  }
+
+  private boolean sendNow(Loading loading, List<Item> some) {
+    for (int p = 0; p < Story.PARTITIONS; p++) {
+      int partition = p;
+      loading.send(
+          courier,
+          partition,
+          some.stream().filter(item -> partitionOf(item) == partition).toList());
+    }
+    return true;
   }
 
   private long[] ids() {

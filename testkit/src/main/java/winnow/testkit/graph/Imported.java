@@ -34,7 +34,8 @@ public record Imported(Site site, Archive archive) {
           .forEach(number -> add(writer, region.last(forest, number)));
     }
     writer.flush();
-    load.finish(region.size() + holders.size() + 1, firstId + plan.ids(), new IdSet(), false);
+    load.finish(region.size() + holders.size() + 1, firstId + plan.ids(), new IdSet());
+    session.client().operator().resume();
 
     var site = new Site(session, holders);
     return new Imported(site, site.add(new Archive(session, region, holders.getFirst())));

@@ -10,7 +10,6 @@ import winnow.model.log.SweepRecord;
 
 /** Brackets an import with Loading and Base. The objects themselves never pass through the log. */
 final class Imports {
-  private static final String RESTORED = "the database was restored from an export";
 
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -71,9 +70,7 @@ final class Imports {
       return refuse("no import began at " + request.tid());
     }
     if (current.open()) {
-      if (request.paused()) {
-        sweeps.pause(new Notice.Pause(RESTORED));
-      }
+      sweeps.pause(new Notice.Pause(request.pauseReason()));
       admission.reopen(sequencer.append(request.base()).tid(), request.base().nextId());
       current = new LedgerState.Import(current.load(), current.tid(), false);
     }

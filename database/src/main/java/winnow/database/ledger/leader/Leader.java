@@ -32,7 +32,6 @@ import winnow.runtime.Unavailable;
 /** The ledger's leader for one term. It starts with no memory but the replayed state. */
 public final class Leader {
   private static final long CUT_EVERY_MS = 1_000;
-  private static final long LOST_IDS = 1L << 40;
 
   private final Loop loop;
   private final Sequencer sequencer;
@@ -154,7 +153,7 @@ public final class Leader {
   private static void startEpoch(Sequencer sequencer, LedgerState state) {
     long above = sequencer.epochAbove();
     // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
-    long nextId = Math.max(state.nextId() + LOST_IDS, above);
+    long nextId = Math.max(state.nextId() + Ids.LOST, above);
     sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId));
   }
 
