@@ -51,7 +51,7 @@ class OperatorCommandsTest {
   void aHoldAndThenAPauseKeepAnOrphanPastItsWindow() {
     long folder = cluster.publish();
     succeeds("hold", "add", "backup", "--for", "2h");
-    succeeds("grace", "1s");
+    succeeds("grace", "1s", "--yes");
     long detach = cluster.detach(folder);
 
     assertThat(succeeds("hold", "list")).contains("backup");
@@ -72,10 +72,34 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aShorterWindowAsksBeforeItBringsOrphansForward() {
+    long folder = cluster.publish();
+    cluster.detach(folder);
+
+    Output unasked = cluster.winnow("grace", "1s");
+
+    assertThat(unasked.exitCode()).isOne();
+    assertThat(unasked.err()).contains("objects", "sooner", "--yes");
+    assertThat(cluster.client.status().getGraceMs()).isEqualTo(600_000);
+    succeeds("relink", folder, "--under", 0);
+  }
+
+  @Test
+  void eachPauseIsEndedByItself() {
+    long job = cluster.client.operator().pause("a job");
+    succeeds("pause", "--reason", "looking");
+
+    assertThat(cluster.winnow("resume").err()).contains(job + " (a job)", "looking");
+    assertThat(cluster.winnow("resume", job + 1).err()).contains("no pause has the id");
+    assertThat(succeeds("resume", job)).contains("still paused: looking");
+    assertThat(succeeds("resume")).contains("goes on");
+  }
+
+  @Test
   void aSweepPastTheLimitWaitsForApproval() {
     long folder = cluster.publish();
     succeeds("sweep", "limit", 1);
-    succeeds("grace", "1s");
+    succeeds("grace", "1s", "--yes");
     cluster.detach(folder);
 
     await("a sweep asks for approval", () -> succeeds("status").contains("winnow sweep approve"));

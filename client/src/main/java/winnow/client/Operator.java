@@ -7,6 +7,7 @@ import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
+import winnow.v1.Done;
 import winnow.v1.DrainRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
@@ -20,6 +21,7 @@ import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.SetSweepLimitRequest;
+import winnow.v1.TicketRequest;
 
 /** The calls that need the operator's token. All block, and fail with {@link WinnowException}. */
 public final class Operator {
@@ -44,25 +46,35 @@ public final class Operator {
         gateways.callSlow(OperatorGrpc.getPreviewMethod(), request, SCAN_PATIENCE));
   }
 
-  /** Stops all deletion, durably. Commits and analysis go on. */
-  public void pause(String reason) {
-    call(OperatorGrpc.getPauseMethod(), PauseRequest.newBuilder().setReason(reason).build());
+  /** Stops all deletion, durably, and returns the pause's id. Commits and analysis go on. */
+  public long pause(String reason) {
+    return order(
+        OperatorGrpc.getPauseMethod(), PauseRequest.newBuilder().setReason(reason).build());
   }
 
+  /** Ends the only pause. It fails if there are several. */
   public void resume() {
-    call(OperatorGrpc.getResumeMethod(), ResumeRequest.getDefaultInstance());
+    resume(0);
+  }
+
+  /** Ends the pause with this id, and leaves any others. */
+  public void resume(long pause) {
+    order(OperatorGrpc.getResumeMethod(), ResumeRequest.newBuilder().setPause(pause).build());
   }
 
   /** Starts building the index afresh from the stores. The status says when it is done. */
   public void rebuild() {
-    call(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
+    order(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
   }
 
-  /** Keeps all that can be read now. If the hold exists, gives it a new lifetime. */
+  /** Keeps all that can be read now. If the hold exists, it lasts at least this long from now. */
   public void addHold(String name, Duration lifetime) {
-    call(
-        OperatorGrpc.getAddHoldMethod(),
-        AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
+    addHold(AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
+  }
+
+  /** The same, for a hold that starts at a TID or a renewal that shortens one. */
+  public void addHold(AddHoldRequest request) {
+    order(OperatorGrpc.getAddHoldMethod(), request);
   }
 
   public ListHoldsReply listHolds() {
@@ -70,38 +82,48 @@ public final class Operator {
   }
 
   public void releaseHold(String name) {
-    call(
+    order(
         OperatorGrpc.getReleaseHoldMethod(), ReleaseHoldRequest.newBuilder().setName(name).build());
   }
 
+  /** A shorter window also applies to what is detached already, which may then go at once. */
   public void setGrace(Duration grace) {
-    call(
+    order(
         OperatorGrpc.getSetGraceMethod(),
         SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).build());
   }
 
   /** A sweep of more objects waits for {@link #approveSweep}. */
   public void setSweepLimit(long objects) {
-    call(
+    order(
         OperatorGrpc.getSetSweepLimitMethod(),
         SetSweepLimitRequest.newBuilder().setObjects(objects).build());
   }
 
   public void approveSweep(long sweep) {
-    call(
+    order(
         OperatorGrpc.getApproveSweepMethod(),
         ApproveSweepRequest.newBuilder().setSweep(sweep).build());
   }
 
   /** Starts moving the node's partitions elsewhere. The status shows how many are left. */
   public void drain(String node) {
-    call(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
+    order(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
   }
 
   /** Undoes a detach. Returns the TID of a version of the parent that refers to the object. */
   public long relink(long id, long parent) {
     RelinkRequest request = RelinkRequest.newBuilder().setId(id).setUnder(parent).build();
     return call(OperatorGrpc.getRelinkMethod(), request).getTid();
+  }
+
+  /** Every attempt carries one ticket, so that an attempt which arrives late changes nothing. */
+  @SuppressWarnings("unchecked") // A message's builder builds that kind of message.
+  private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {
+    String ticket =
+        call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance()).getTicket();
+    var field = request.getDescriptorForType().findFieldByName("ticket");
+    return call(method, (Q) request.toBuilder().setField(field, ticket).build()).getTid();
   }
 
   private <Q extends Message, R> R call(MethodDescriptor<Q, R> method, Q request) {

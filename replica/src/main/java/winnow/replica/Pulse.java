@@ -48,7 +48,7 @@ final class Pulse {
                     membership.peers().self(),
                     incarnation,
                     ++sequence,
-                    disk.isFull(),
+                    disk.space(),
                     disk.freeBytes(),
                     membership.progress(),
                     host.counters().read())));

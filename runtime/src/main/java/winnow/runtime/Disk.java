@@ -1,6 +1,7 @@
 package winnow.runtime;
 
 import java.util.List;
+import winnow.model.message.Heartbeat;
 
 /**
  * A node's folder. Paths are relative, with "/" between names. Thread-safe, as is all that it
@@ -26,8 +27,16 @@ public interface Disk {
 
   long totalBytes();
 
-  /** Whether only the reserve is left, which is kept for the records and work that free space. */
+  default Heartbeat.Space space() {
+    long reserve = Math.min(totalBytes() / 20, 4L << 30);
+    long free = freeBytes();
+    if (free < reserve) {
+      return Heartbeat.Space.FULL;
+    }
+    return free < 2 * reserve ? Heartbeat.Space.LOW : Heartbeat.Space.AMPLE;
+  }
+
   default boolean isFull() {
-    return freeBytes() < Math.min(totalBytes() / 20, 4L << 30);
+    return space() == Heartbeat.Space.FULL;
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -56,7 +57,7 @@ public final class Rest {
    * releases the hold.
    */
   public void checkNothingIsLate() {
-    order(new Order.Hold(STANDSTILL, 2 * PATIENCE_MS));
+    await("a hold at the floor", this::holdAtFloor);
     await(
         "all that is due to be settled under a hold",
         () -> {
@@ -107,22 +108,22 @@ public final class Rest {
     return result.await();
   }
 
-  private void order(Order order) {
-    await(
-        order.toString(),
-        () -> {
-          client.order(order);
-          return true;
-        });
+  /** The floor may move on before the order arrives, which is then refused. */
+  private boolean holdAtFloor() {
+    long from = Math.max(1, oracle.window().time().floor());
+    try {
+      client.order(new Order.Hold(STANDSTILL, 2 * PATIENCE_MS, from, false));
+      return true;
+    } catch (Refusal _) {
+      return false;
+    }
   }
 
-  /** A late copy of an order can undo a later one, so the operator may have to repeat that. */
+  /** Ends what an order that was refused, or a story, has left standing. */
   private Status unblock() {
     Status now = client.status();
     status = now;
-    if (!now.pauseReason().isEmpty()) {
-      client.order(new Order.Resume());
-    }
+    now.pauses().forEach(pause -> client.order(new Order.Resume(pause.id())));
     if (now.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
       client.order(new Order.SetSweepLimit(Long.MAX_VALUE));
     }

@@ -27,7 +27,7 @@ public final class DrainCommand extends ClusterCommand {
       return screen.done(node + " is draining; 'winnow status' shows how far it is.");
     }
     screen.whileWaiting("Draining " + node, () -> awaitEmpty(client, screen));
-    return screen.done(node + " holds nothing, and can be stopped.");
+    return screen.done(node + " holds nothing that is needed, and can be stopped.");
   }
 
   private StatusReply awaitEmpty(WinnowClient client, Screen screen) {
@@ -35,8 +35,8 @@ public final class DrainCommand extends ClusterCommand {
       StatusReply status = client.status();
       Optional<Node> listed =
           status.getNodesList().stream().filter(each -> each.getName().equals(node)).findAny();
-      // A node that has not reported to a new leader shows no copies, but may well have some.
-      if (listed.isEmpty() || (listed.get().getUp() && listed.get().getCopies() == 0)) {
+      // These are the copies that the placement gives it. It loses each once three others serve.
+      if (listed.isEmpty() || listed.get().getCopies() == 0) {
         return status;
       }
       int left = listed.get().getCopies();

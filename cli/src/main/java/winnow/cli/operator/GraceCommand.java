@@ -2,16 +2,40 @@ package winnow.cli.operator;
 
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 
 @Command(name = "grace", description = "Changes the grace window, online.")
 public final class GraceCommand extends ClusterCommand {
   @Parameters(paramLabel = "TIME", description = "Such as 30s or 10m.")
   Duration grace = Duration.ZERO;
 
+  @Option(
+      names = "--yes",
+      description = "Shortens the window even for objects that are detached already.")
+  boolean confirmed;
+
   @Override
   int run(WinnowClient client, Screen screen) {
+    long soonerMs = client.status().getGraceMs() - grace.toMillis();
+    if (soonerMs > 0 && !confirmed) {
+      PreviewReply waiting =
+          screen.whileWaiting(
+              "Looking for detached objects",
+              () -> client.operator().preview(PreviewRequest.getDefaultInstance()));
+      if (waiting.getTotalObjects() > 0 || !waiting.getComplete()) {
+        return screen.refuse(
+            "what is detached already (%s%s, %s) would be reclaimed up to %s sooner, perhaps at once. See 'winnow preview', then repeat with --yes"
+                .formatted(
+                    waiting.getComplete() ? "" : "at least ",
+                    Figures.objects(waiting.getTotalObjects()),
+                    Figures.bytes(waiting.getTotalBytes()),
+                    Figures.time(soonerMs)));
+      }
+    }
     client.operator().setGrace(grace);
     return screen.done("The grace window is " + Figures.time(grace.toMillis()) + ".");
   }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
-import winnow.v1.Failure;
+import winnow.v1.AddHoldRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.StatusReply.Hold;
 
@@ -20,16 +20,18 @@ public final class HoldCommand {
 
   static void print(List<Hold> holds, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("HOLD", "KEEPS FROM TID", "EXPIRES IN"));
+    rows.add(List.of("HOLD", "KEEPS", "EXPIRES IN"));
     for (Hold hold : holds) {
       rows.add(
           List.of(
-              hold.getName(), Long.toString(hold.getFloor()), Figures.time(hold.getRemainingMs())));
+              hold.getName(),
+              hold.getFromTid() ? "from TID " + hold.getFloor() : "everything",
+              Figures.time(hold.getRemainingMs())));
     }
     screen.table(rows);
   }
 
-  @Command(name = "add", description = "Adds a hold, or gives one a new lifetime.")
+  @Command(name = "add", description = "Adds a hold, or makes one last longer.")
   static final class Add extends ClusterCommand {
     @Parameters(paramLabel = "NAME")
     String name = "";
@@ -37,11 +39,33 @@ public final class HoldCommand {
     @Option(names = "--for", paramLabel = "TIME", description = "When it expires (1h).")
     Duration lifetime = Duration.ofHours(1);
 
+    @Option(
+        names = "--from",
+        paramLabel = "TID",
+        converter = WholeNumber.class,
+        description = "Keeps only what is reachable at this TID or later. Older orphans still go.")
+    long from;
+
+    @Option(names = "--shorten", description = "Lets a renewal bring the hold's end forward.")
+    boolean shorten;
+
     @Override
     int run(WinnowClient client, Screen screen) {
-      client.operator().addHold(name, lifetime);
-      return screen.done(
-          "The hold '" + name + "' expires in " + Figures.time(lifetime.toMillis()) + ".");
+      client
+          .operator()
+          .addHold(
+              AddHoldRequest.newBuilder()
+                  .setName(name)
+                  .setLifetimeMs(lifetime.toMillis())
+                  .setFrom(from)
+                  .setShorten(shorten)
+                  .build());
+      long leftMs =
+          client.operator().listHolds().getHoldsList().stream()
+              .filter(hold -> hold.getName().equals(name))
+              .mapToLong(Hold::getRemainingMs)
+              .reduce(lifetime.toMillis(), Math::max);
+      return screen.done("The hold '" + name + "' expires in " + Figures.time(leftMs) + ".");
     }
   }
 
@@ -73,12 +97,7 @@ public final class HoldCommand {
       // The API takes an unknown name, so that a call can be repeated. Here it is a typing mistake.
       if (client.operator().listHolds().getHoldsList().stream()
           .noneMatch(hold -> hold.getName().equals(name))) {
-        screen.failure(
-            Failure.newBuilder()
-                .setError(Failure.Error.INVALID)
-                .setMessage("no hold is named '" + name + "'; see 'winnow hold list'")
-                .build());
-        return 1;
+        return screen.refuse("no hold is named '" + name + "'; see 'winnow hold list'");
       }
       client.operator().releaseHold(name);
       return screen.done("The hold '" + name + "' is released.");

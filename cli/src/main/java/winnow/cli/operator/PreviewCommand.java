@@ -28,7 +28,7 @@ public final class PreviewCommand extends ClusterCommand {
   int run(WinnowClient client, Screen screen) {
     PreviewRequest.Builder request = PreviewRequest.newBuilder().setCandidates(candidates);
     if (last != null) {
-      request.setSince(Math.max(0, (System.currentTimeMillis() - last.toMillis()) * 1000));
+      request.setLastMs(last.toMillis());
     }
     PreviewReply reply =
         screen.whileWaiting("Previewing", () -> client.operator().preview(request.build()));

@@ -1,13 +1,41 @@
 package winnow.cli.operator;
 
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReply.Pause;
 
-@Command(name = "resume", description = "Lets deletion go on after a pause.")
+@Command(name = "resume", description = "Ends a pause. Deletion goes on once none is left.")
 public final class ResumeCommand extends ClusterCommand {
+  @Parameters(
+      paramLabel = "PAUSE",
+      arity = "0..1",
+      converter = WholeNumber.class,
+      description = "Its id, as 'status' shows it. Needed when several stand.")
+  long pause;
+
+  static void print(List<Pause> pauses, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("PAUSE", "REASON"));
+    pauses.forEach(each -> rows.add(List.of(Long.toString(each.getId()), each.getReason())));
+    screen.table(rows);
+  }
+
   @Override
   int run(WinnowClient client, Screen screen) {
-    client.operator().resume();
-    return screen.done("Reclaiming goes on. Orphans whose window has ended go now.");
+    // The API takes an unknown id, so that a script can be run again. Here it is a typing mistake.
+    if (pause != 0
+        && client.status().getPausesList().stream().noneMatch(each -> each.getId() == pause)) {
+      return screen.refuse("no pause has the id " + pause + "; see 'winnow status'");
+    }
+    client.operator().resume(pause);
+    StatusReply status = client.status();
+    return screen.done(
+        status.getPausesCount() > 0
+            ? "That pause has ended, but reclaiming is still paused: " + status.getPauseReason()
+            : "Reclaiming goes on. Orphans whose window has ended go now.");
   }
 }

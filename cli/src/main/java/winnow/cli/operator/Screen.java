@@ -1,5 +1,6 @@
 package winnow.cli.operator;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,6 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import winnow.server.api.JsonWriter;
-import winnow.v1.Done;
 import winnow.v1.Failure;
 
 /**
@@ -48,8 +48,14 @@ final class Screen {
 
   /** The result of an order, which has no reply. Returns the exit code. */
   int done(String sentence) {
-    result(Done.getDefaultInstance(), () -> line(sentence));
+    result(Empty.getDefaultInstance(), () -> line(sentence));
     return 0;
+  }
+
+  /** A command that is not carried out as it was typed. Returns the exit code. */
+  int refuse(String reason) {
+    failure(Failure.newBuilder().setError(Failure.Error.INVALID).setMessage(reason).build());
+    return 1;
   }
 
   void failure(Failure failure) {

@@ -41,6 +41,9 @@ public final class StatusCommand extends ClusterCommand {
                 Figures.objects(status.getObjectsReclaimed())
                     + ", "
                     + Figures.bytes(status.getBytesReclaimed()))));
+    if (status.getPausesCount() > 0) {
+      ResumeCommand.print(status.getPausesList(), screen);
+    }
     if (status.getHoldsCount() > 0) {
       HoldCommand.print(status.getHoldsList(), screen);
     }

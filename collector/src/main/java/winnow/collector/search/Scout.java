@@ -37,7 +37,7 @@ public record Scout(
 
   /** Ends a long search whose result could not be used. */
   void checkStillWanted() {
-    if (!replica.leads() || replica.paused()) {
+    if (!replica.leads() || replica.paused() || replica.time().held()) {
       throw new Unavailable("this copy no longer sweeps, or reclaiming is paused");
     }
   }

@@ -66,7 +66,7 @@ public final class Sweeper {
   }
 
   private boolean maySweep() {
-    return replica.leads() && !replica.paused();
+    return replica.leads() && !replica.paused() && !replica.time().held();
   }
 
   private void gatherOnceBuilt() {

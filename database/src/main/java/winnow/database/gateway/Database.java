@@ -42,10 +42,16 @@ public interface Database {
   /** How much is left of the window that began at each TID. Holds are not counted. */
   long[] windowsLeftMs(long... tids);
 
+  /** A position that the log had passed so long ago, on its own clock. */
+  long positionAgo(long ageMs);
+
   Status status();
 
-  /** Carries out an operator's order, durably. */
-  void order(Order order);
+  /** A ticket for one order that is made now. */
+  Order.Ticket newTicket();
+
+  /** Carries out an operator's order, durably. Returns the TID at which it took effect. */
+  long order(Optional<Order.Ticket> ticket, Order order);
 
   /** Runs a full audit and waits for it. */
   AuditCalls.Findings audit();

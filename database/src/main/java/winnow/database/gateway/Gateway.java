@@ -21,6 +21,7 @@ public final class Gateway implements Database {
   private final Cluster cluster;
   private final SnapshotReads reads;
   private final Commits commits;
+  private final OrderForwarder orders;
   private final CollectorQuestions collectors;
 
   public Gateway(Loop loop, Network network, Cluster cluster, Sightings sightings) {
@@ -29,6 +30,7 @@ public final class Gateway implements Database {
     NewestPosition newestPosition = new NewestPosition(loop, cluster);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings);
     commits = new Commits(loop, cluster, newestPosition, sightings);
+    orders = new OrderForwarder(loop, cluster);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
 
@@ -75,16 +77,27 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public long positionAgo(long ageMs) {
+    return refusing(
+        () -> {
+          long nowMs = cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs();
+          return cluster.askLedger(new LedgerCalls.GetMoment(nowMs - ageMs)).position();
+        });
+  }
+
+  @Override
   public Status status() {
     return refusing(() -> cluster.askLedger(new Status.Get()));
   }
 
   @Override
-  public void order(Order order) {
-    String refusal = refusing(() -> cluster.askLedger(new Order.Give(order))).refusal();
-    if (!refusal.isEmpty()) {
-      throw new Refusal(Refusal.Code.INVALID, refusal);
-    }
+  public Order.Ticket newTicket() {
+    return refusing(orders::newTicket);
+  }
+
+  @Override
+  public long order(Optional<Order.Ticket> ticket, Order order) {
+    return refusing(() -> orders.give(ticket, order));
   }
 
   @Override

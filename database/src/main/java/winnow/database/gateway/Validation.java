@@ -61,6 +61,7 @@ final class Validation {
     List<Write> writes = new ArrayList<>(puts.size());
     LongArrayList added = new LongArrayList();
     boolean drops = false;
+    boolean keepsBodySizes = true;
     long writtenBytes = 0;
     long replacedBytes = 0;
     long replacedRefs = 0;
@@ -74,6 +75,7 @@ final class Validation {
       ReferenceDiff diff = ReferenceDiff.of(put.id(), head.refs(), put.refs());
       added.addElements(added.size(), diff.added());
       drops |= diff.dropped().length > 0;
+      keepsBodySizes &= put.version() != 0 && put.body().length == head.size();
       replacedRefs += head.refs().length;
       writtenBytes += Write.bytes(put.refs(), put.body().length) + (put.version() == 0 ? 1 : 0);
       replacedBytes += Write.bytes(head.refs(), head.size());
@@ -94,9 +96,15 @@ final class Validation {
     }
     refuseOnFaults();
     // A replaced version stays for a window, so even a rewrite of the same size takes space.
-    boolean grows = writtenBytes > (drops ? replacedBytes : replacedBytes / 2);
+    boolean shrinks = writtenBytes <= (drops ? replacedBytes : replacedBytes / 2);
+    boolean relinks = keepsBodySizes && !added.isEmpty();
     return new CommitCalls.Propose(
-        new Commit(key, writes), inspector.position(), expected, versions, linked, grows);
+        new Commit(key, writes),
+        inspector.position(),
+        expected,
+        versions,
+        linked,
+        !shrinks && !relinks);
   }
 
   /**

@@ -16,7 +16,8 @@ public final class CommitCalls {
    * @param expected the written and the checked ids
    * @param versions the version of each of those, 0 if it did not exist
    * @param linked the older objects that gain a referrer
-   * @param grows false only if it gives space back, and so is taken on a full disk
+   * @param grows false only if it gives space back or undoes a detach, and so is taken on a full
+   *     disk
    */
   public record Propose(
       Commit commit,

@@ -1,6 +1,7 @@
 package winnow.database.placement;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord.Cut;
@@ -9,32 +10,40 @@ import winnow.model.message.Heartbeat;
 /**
  * How far the log may be cut. Two fsynced copies of every partition are the rule. Beyond it, the
  * cut waits for any other copy that could still catch up from the log, which is cheaper than
- * copying. Distances between TIDs are roughly microseconds; they bear only on that cost.
+ * copying.
+ *
+ * @param ageMs how long ago the log passed a position, on its own clock
+ * @param shortOfSpace whether some ledger member's disk is about to fill. Only the rule then holds
+ *     the cut back, and an index that is far behind is given up, since it can be built again
  */
-public final class Truncation {
+public record Truncation(
+    Topology topology, Roster roster, LongUnaryOperator ageMs, boolean shortOfSpace) {
   private static final int SAFE_COPIES = 2;
 
   /** How long the log waits for a node that is down, and how much of it is kept for one. */
   private static final long PATIENCE_MS = 60_000;
 
   /** How far a copy that is up, or being made, may hold the log back. */
-  private static final long MAX_PIN_MICROS = 3_600_000_000L;
+  private static final long MAX_PIN_MS = 3_600_000;
 
-  private Truncation() {}
-
-  /** With {@code shortOfSpace}, only the rule itself holds the cut back. */
-  public static Cut next(Cut last, Topology topology, Roster roster, boolean shortOfSpace) {
-    long stores = advance(last.stores(), topology, Role.STORE, roster, shortOfSpace);
-    long index = advance(last.index(), topology, Role.COLLECTOR, roster, shortOfSpace);
-    // Cutting past the index means archiving, which is wasted on an index that is nearly there.
-    if (!shortOfSpace && stores - index < PATIENCE_MS * 1_000) {
+  public Cut next(Cut last) {
+    long stores = advance(last.stores(), Role.STORE);
+    long index = advance(last.index(), Role.COLLECTOR);
+    boolean indexIsNear = spanMs(index, stores) < PATIENCE_MS;
+    if (indexIsNear && !shortOfSpace) {
+      // Cutting past the index means archiving, which is wasted on an index that is nearly there.
       stores = Math.max(last.stores(), Math.min(stores, index));
+    } else if (!indexIsNear && shortOfSpace) {
+      index = stores;
     }
     return new Cut(stores, Math.min(index, stores));
   }
 
-  private static long advance(
-      long last, Topology topology, Role role, Roster roster, boolean shortOfSpace) {
+  private long spanMs(long from, long to) {
+    return ageMs.applyAsLong(from) - ageMs.applyAsLong(to);
+  }
+
+  private long advance(long last, Role role) {
     long cut = Long.MAX_VALUE;
     for (int partition = 0; partition < topology.partitions(); partition++) {
       List<Topology.Node> copies = topology.copies(role, partition);
@@ -55,11 +64,11 @@ public final class Truncation {
         // When all are down, the cut would gain a second or two by leaving the slowest behind.
         boolean awaited =
             roster.silentMs(copy.member().name()) < PATIENCE_MS
-                || (progress != null && safe - needs < PATIENCE_MS * 1_000);
+                || (progress != null && spanMs(needs, safe) < PATIENCE_MS);
         if (!shortOfSpace
             && awaited
             && needs >= last
-            && (needs == 0 || safe - needs < MAX_PIN_MICROS)) {
+            && (needs == 0 || spanMs(needs, safe) < MAX_PIN_MS)) {
           cut = Math.min(cut, needs);
         }
       }

@@ -193,7 +193,8 @@ class LedgerTest {
     var heap = new Heartbeat.Counter(CommitMemory.HEAP_COUNTER, (80 + 18 * 2) << 20);
     ledger.ask(
         new LedgerCalls.Heartbeats(
-            List.of(new Heartbeat(store, 1, 1, false, 0, List.of(), List.of(heap)))));
+            List.of(
+                new Heartbeat(store, 1, 1, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
     ledger.world.runFor(2 * Heartbeat.INTERVAL_MS);
     int most = (2 << 20) - 200;
     long[] none = {};
@@ -222,7 +223,9 @@ class LedgerTest {
   }
 
   private void order(Order order) {
-    assertThat(ledger.ask(new Order.Give(order)).refusal()).isEmpty();
+    var ticket = new Order.Ticket(ledger.newest().position(), ++requests);
+    assertThat(ledger.ask(new Order.Give(ticket, true, order)))
+        .isInstanceOf(Order.CarriedOut.class);
   }
 
   private long condemn(long sweep, long... ids) {

@@ -2,10 +2,12 @@ package winnow.database.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.replica.Peers;
@@ -20,6 +22,7 @@ import winnow.world.World;
 /** A ledger of one member, whose log is a list that outlives its crashes. */
 final class LoneLedger {
   static final long GRACE_MS = 2_000;
+  private static final int PARTITIONS = 4;
   private static final String ADDRESS = "ledger";
 
   final World world = new World(1);
@@ -34,7 +37,33 @@ final class LoneLedger {
     Host client = world.host("client");
     loop = client.newLoop("client");
     network = client.network(loop);
+    loop.execute(() -> loop.repeat(50, this::reportAsGatewayAndStores));
     boot();
+    world.runFor(2 * Heartbeat.INTERVAL_MS);
+  }
+
+  /** The window's clock runs only while a gateway is up and every partition is served. */
+  private void reportAsGatewayAndStores() {
+    List<Heartbeat.Progress> served =
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(partition -> new Heartbeat.Progress(partition, true, 0, 0, world.millis(), 0))
+            .toList();
+    network.call(
+        ADDRESS,
+        new LedgerCalls.Heartbeats(
+            List.of(beat("gateway", Role.GATEWAY, List.of()), beat("store", Role.STORE, served))),
+        1_000);
+  }
+
+  private Heartbeat beat(String name, Role role, List<Heartbeat.Progress> replicas) {
+    return new Heartbeat(
+        new Member(name, role, name, ""),
+        1,
+        world.millis(),
+        Heartbeat.Space.AMPLE,
+        0,
+        replicas,
+        List.of());
   }
 
   void crashAndRestart() {
@@ -85,7 +114,7 @@ final class LoneLedger {
                 own,
                 new ListLog(own, ++term),
                 peers,
-                new Founding(4, GRACE_MS, 3, 3),
+                new Founding(PARTITIONS, GRACE_MS, 1, 3),
                 _ -> new NoStream()));
     world.runFor(50);
   }

@@ -144,7 +144,9 @@ class PlannerTest {
   }
 
   private long cut() {
-    LedgerRecord.Cut cut = Truncation.next(new LedgerRecord.Cut(0, 0), topology, roster, false);
+    LedgerRecord.Cut cut =
+        new Truncation(topology, roster, position -> -position / 1_000, false)
+            .next(new LedgerRecord.Cut(0, 0));
     assertThat(cut.index()).as("no collector has reported").isZero();
     return cut.stores();
   }
@@ -196,7 +198,7 @@ class PlannerTest {
                     member,
                     1,
                     world.millis(),
-                    false,
+                    Heartbeat.Space.AMPLE,
                     0,
                     IntStream.range(0, PARTITIONS)
                         .filter(partition -> names(lastReady, partition).contains(name))

@@ -1,6 +1,7 @@
 package winnow.model.log;
 
 import winnow.model.Topology;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** A record that changes only the ledger's own state. No partition receives it. */
@@ -16,9 +17,34 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(42)
   record Cut(long stores, long index) implements LedgerRecord {}
 
-  /** Keeps the floor at {@code floor} until the log's clock reaches {@code untilMs}. */
+  /**
+   * Keeps the floor from passing {@code floor} until the log's clock reaches {@code untilMs}.
+   *
+   * @param oldestSnapshot the last commit at or below {@code floor}
+   * @param fromTid whether orphans below {@code floor} still go. Otherwise nothing is reclaimed
+   */
   @Tag(43)
-  record Hold(String name, long floor, long untilMs) implements LedgerRecord {}
+  record Hold(
+      String name,
+      long floor,
+      long untilMs,
+      @Since(2) long oldestSnapshot,
+      @Since(2) boolean fromTid)
+      implements LedgerRecord {}
+
+  /** Ends one pause, while others still stand. */
+  @Tag(90)
+  record EndPause(long id) implements LedgerRecord {}
+
+  /**
+   * An operator's order was carried out, by records in the same batch.
+   *
+   * @param nonce from the order's ticket
+   * @param tid what the operator is told
+   * @param effect names what it did, so that an older order does not undo it
+   */
+  @Tag(91)
+  record Ordered(long nonce, long tid, String effect) implements LedgerRecord {}
 
   @Tag(44)
   record ReleaseHold(String name) implements LedgerRecord {}

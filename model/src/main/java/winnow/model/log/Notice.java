@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** A record that every replica of every partition receives. */
@@ -15,20 +16,50 @@ public sealed interface Notice extends LogRecord {
    * @param floor the newest TID that is older than the grace window and than every hold
    * @param oldestSnapshot the last commit at or below the floor; older snapshots are refused
    * @param commitMicros how long the slowest recent batch took to commit, for pacing
+   * @param stoppedMs the part of {@code clockMs} in which no re-link could commit
+   * @param lostMs the leaders' time that {@code clockMs} missed, because ticks came too late
+   * @param held whether a hold stops all reclaiming
    */
   @Tag(11)
-  record Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) implements Notice {
+  record Tick(
+      long clockMs,
+      long floor,
+      long oldestSnapshot,
+      long commitMicros,
+      @Since(2) long stoppedMs,
+      @Since(2) long lostMs,
+      @Since(2) boolean held)
+      implements Notice {
     public static final Tick START = new Tick(0, 0, 0, 0);
+
+    /** A tick of a clock that has never stopped, under no hold. */
+    public Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) {
+      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false);
+    }
+
+    /** The time that has counted toward windows. */
+    public long windowClockMs() {
+      return clockMs - stoppedMs;
+    }
   }
 
   /** A leader's first record. It ends every open sweep. */
   @Tag(12)
   record NewLeader() implements Notice {}
 
-  /** Ends every open sweep. None may start until {@link Resume}. */
+  /**
+   * Ends every open sweep. None may start until every pause has ended. Its TID is its id.
+   *
+   * @param separate false for a pause of 0.1.0, which replaces any earlier one
+   */
   @Tag(13)
-  record Pause(String reason) implements Notice {}
+  record Pause(String reason, @Since(2) boolean separate) implements Notice {
+    public Pause(String reason) {
+      this(reason, true);
+    }
+  }
 
+  /** Ends the last pause. One of several is ended by {@link LedgerRecord.EndPause}. */
   @Tag(14)
   record Resume() implements Notice {}
 

@@ -8,7 +8,7 @@ import winnow.model.Member;
  *
  * @param incarnation random for each start of the node
  * @param sequence rises within an incarnation
- * @param full whether the disk is down to its reserve
+ * @param space how near the disk is to its reserve
  * @param replicas the partitions that the node holds or is copying. A ledger member reports its
  *     copy of the log, as partition {@link Request#NODE}, serving once it is proven
  */
@@ -16,12 +16,25 @@ public record Heartbeat(
     Member member,
     long incarnation,
     long sequence,
-    boolean full,
+    Space space,
     long freeBytes,
     List<Progress> replicas,
     List<Counter> counters) {
 
   public static final long INTERVAL_MS = 250;
+
+  /** How much of a disk is left. */
+  public enum Space {
+    AMPLE,
+    /** Less than twice the reserve. */
+    LOW,
+    /** Only the reserve, which is kept for the records and work that free space. */
+    FULL
+  }
+
+  public boolean full() {
+    return space == Space.FULL;
+  }
 
   /**
    * How far one replica is.

@@ -40,6 +40,16 @@ public final class LedgerCalls {
       boolean rebuilding,
       long rebuildMarker) {}
 
+  /** Asks where the log ended when its clock showed this, or where it ends now if that is later. */
+  public record GetMoment(long clockMs) implements Request<Moment> {
+    public static final GetMoment NOW = new GetMoment(Long.MAX_VALUE);
+  }
+
+  /**
+   * A position, and the log's clock there. In the past it may be a little before what was asked.
+   */
+  public record Moment(long position, long clockMs) {}
+
   /** Asks how much is left of the windows that began at these TIDs. */
   public record GetWindows(long[] tids) implements Request<Windows> {}
 

@@ -4,21 +4,59 @@ import winnow.model.codec.Tag;
 
 /** An operator's change to the cluster. */
 public sealed interface Order {
-  /** Asks the ledger's leader to carry out an order. */
-  record Give(Order order) implements Request<Answer> {}
+  /**
+   * Makes an order act once, and never on a state that is newer than the order.
+   *
+   * @param position where the log ended when the order was made
+   * @param nonce random, and the same in every repeat of the order
+   */
+  record Ticket(long position, long nonce) {}
 
-  /** {@code refusal} is empty if the order is carried out. */
-  record Answer(String refusal) {}
+  /**
+   * Asks the ledger's leader to carry out an order.
+   *
+   * @param ownTicket whether the caller brought the ticket. If not, its repeats have other nonces
+   */
+  record Give(Ticket ticket, boolean ownTicket, Order order) implements Request<Answer> {}
 
+  /** What became of an order. */
+  sealed interface Answer {}
+
+  /** It took effect at this TID, which for a pause is its id. */
+  @Tag(0)
+  record CarriedOut(long tid) implements Answer {}
+
+  @Tag(1)
+  record Refused(String reason) implements Answer {}
+
+  /** It would undo something that was done after it was made. */
+  @Tag(2)
+  record Outdated(String reason) implements Answer {}
+
+  /** Adds a pause, beside any others. */
   @Tag(0)
   record Pause(String reason) implements Order {}
 
+  /** Ends the pause with this id, or with 0 the only one. */
   @Tag(1)
-  record Resume() implements Order {}
+  record Resume(long pause) implements Order {
+    public Resume() {
+      this(0);
+    }
+  }
 
-  /** Adds a hold, or gives the one with this name a new lifetime. */
+  /**
+   * Adds a hold, or renews the one with this name.
+   *
+   * @param from keeps only what is reachable at this TID or later; 0 keeps all that can be read
+   * @param shorten whether a renewal may bring the hold's end forward
+   */
   @Tag(2)
-  record Hold(String name, long lifetimeMs) implements Order {}
+  record Hold(String name, long lifetimeMs, long from, boolean shorten) implements Order {
+    public Hold(String name, long lifetimeMs) {
+      this(name, lifetimeMs, 0, false);
+    }
+  }
 
   @Tag(3)
   record ReleaseHold(String name) implements Order {}

@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import winnow.model.Member;
 
 /**
@@ -13,7 +14,10 @@ import winnow.model.Member;
  * @param erasureLagMs how long the body of one of those has been left in a file of a running node
  * @param lostBodies how many bodies are damaged in every copy
  * @param healthy every ledger member and every copy of every partition is up and caught up
- * @param pauseReason empty unless reclaiming is paused
+ * @param pauses oldest first; reclaiming is paused while there is one
+ * @param windowStopped why the window's clock stands still, or nothing
+ * @param windowDelayMs how much longer than the window the oldest orphans have had to wait, because
+ *     the clock stood still or ran slow
  * @param windowsRestarted the index is being built, or was built less than a window ago
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life
@@ -31,7 +35,9 @@ public record Status(
     long objectsReclaimed,
     long bytesReclaimed,
     boolean healthy,
-    String pauseReason,
+    List<Pause> pauses,
+    String windowStopped,
+    long windowDelayMs,
     boolean windowsRestarted,
     List<String> blockers,
     long commits,
@@ -43,10 +49,15 @@ public record Status(
     List<Sweep> sweeps,
     String auditFindings) {
 
+  /** The reasons of all pauses. Empty unless reclaiming is paused. */
+  public String pauseReason() {
+    return pauses.stream().map(Pause::reason).collect(Collectors.joining("; "));
+  }
+
   /** Asks the ledger's leader. */
   public record Get() implements Request<Status> {}
 
-  /** One node. {@code serving} of its {@code copies} are caught up. */
+  /** One node. The placement gives it {@code copies}, of which {@code serving} are caught up. */
   public record Node(
       Member member,
       boolean up,
@@ -56,8 +67,13 @@ public record Status(
       long freeBytes,
       List<Heartbeat.Counter> counters) {}
 
-  /** An operator's hold on the floor. */
-  public record Hold(String name, long floor, long remainingMs) {}
+  /** One reason why reclaiming is paused. */
+  public record Pause(long id, String reason) {}
+
+  /**
+   * An operator's hold on the floor. Unless it is {@code fromTid}, nothing is reclaimed under it.
+   */
+  public record Hold(String name, long floor, long remainingMs, boolean fromTid) {}
 
   /** A sweep that has condemned something. */
   public record Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {}

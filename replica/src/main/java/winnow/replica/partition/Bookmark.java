@@ -1,8 +1,6 @@
 package winnow.replica.partition;
 
 import winnow.model.codec.Codec;
-import winnow.model.codec.Decoder;
-import winnow.model.codec.Encoder;
 import winnow.model.log.Notice;
 import winnow.runtime.Keys;
 
@@ -13,7 +11,7 @@ import winnow.runtime.Keys;
  * @param placedAt the version of the newest topology known to give this node the partition
  */
 record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) {
-  private static final int FORMAT = 1;
+
   private static final Codec<Bookmark> CODEC = Codec.of(Bookmark.class);
 
   static byte[] key() {
@@ -25,12 +23,10 @@ record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) 
   }
 
   static Bookmark decode(byte[] row) {
-    return CODEC.read(new Decoder(row).requireFormat(FORMAT, "a partition"));
+    return CODEC.decodeVersioned(row, "a partition");
   }
 
   byte[] encode() {
-    Encoder out = new Encoder().number(FORMAT);
-    CODEC.write(out, this);
-    return out.toArray();
+    return CODEC.encodeVersioned(this);
   }
 }

@@ -42,6 +42,9 @@ final class ClusterMetrics {
     gauge(
         "erasure_lag_seconds", "The oldest unerased body's wait.", status.getErasureLagMs() / 1e3);
     gauge("lost_bodies", "Bodies that are damaged in every copy.", (double) status.getLostBodies());
+    flag(
+        "window_stopped", "The window's clock stands still.", !status.getWindowStopped().isEmpty());
+    gauge("window_delay_seconds", "How late windows end.", status.getWindowDelayMs() / 1e3);
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
     gauge(

@@ -5,7 +5,9 @@ import static winnow.database.gateway.RequestChecks.inRange;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,6 +26,7 @@ import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.TicketReply;
 
 /** Translates the calls of the service {@code Operator} for the database. */
 final class OperatorCalls {
@@ -45,12 +48,20 @@ final class OperatorCalls {
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
+        Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
         order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
-        order(OperatorGrpc.getResumeMethod(), _ -> new Order.Resume()),
+        order(
+            OperatorGrpc.getResumeMethod(),
+            resume -> new Order.Resume(inRange(resume.getPause(), "pause"))),
         order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
         order(
             OperatorGrpc.getAddHoldMethod(),
-            hold -> new Order.Hold(hold.getName(), hold.getLifetimeMs())),
+            hold ->
+                new Order.Hold(
+                    hold.getName(),
+                    hold.getLifetimeMs(),
+                    inRange(hold.getFrom(), "from"),
+                    hold.getShorten())),
         order(OperatorGrpc.getReleaseHoldMethod(), hold -> new Order.ReleaseHold(hold.getName())),
         order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
         order(
@@ -71,12 +82,31 @@ final class OperatorCalls {
             throw Rejection.tooLarge("an order may have at most " + MAX_ORDER_BYTES + " bytes");
           }
           Order order = translation.apply(request);
+          Optional<Order.Ticket> ticket = ticketOf(request);
           return lanes.run(
-              database -> {
-                database.order(order);
-                return Done.getDefaultInstance();
-              });
+              database -> Done.newBuilder().setTid(database.order(ticket, order)).build());
         });
+  }
+
+  private static TicketReply ticket(Database database) {
+    Order.Ticket ticket = database.newTicket();
+    return TicketReply.newBuilder()
+        .setTicket("%016x%016x".formatted(ticket.position(), ticket.nonce()))
+        .build();
+  }
+
+  private static Optional<Order.Ticket> ticketOf(Message order) {
+    String text = (String) order.getField(order.getDescriptorForType().findFieldByName("ticket"));
+    if (text.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!text.matches("[0-9a-f]{32}")) {
+      throw Rejection.invalid("this is no ticket; get one from /v1/ticket");
+    }
+    return Optional.of(
+        new Order.Ticket(
+            HexFormat.fromHexDigitsToLong(text, 0, 16),
+            HexFormat.fromHexDigitsToLong(text, 16, 32)));
   }
 
   private static ListHoldsReply holds(Database database) {
@@ -105,7 +135,13 @@ final class OperatorCalls {
       throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
     }
     int candidates = request.getCandidates() == 0 ? DEFAULT_CANDIDATES : request.getCandidates();
-    return lanes.run(database -> Explanations.preview(database, since, candidates));
+    long lastMs = inRange(request.getLastMs(), "lastMs");
+    return lanes.run(
+        database ->
+            Explanations.preview(
+                database,
+                lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs)),
+                candidates));
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {

@@ -30,6 +30,8 @@ final class StatusReplies {
             .setHealthy(status.healthy())
             .addAllBlockers(status.blockers())
             .setPauseReason(status.pauseReason())
+            .setWindowStopped(status.windowStopped())
+            .setWindowDelayMs(status.windowDelayMs())
             .setCommits(status.commits())
             .setPartitions(status.partitions())
             .setSweepLimit(status.sweepLimit())
@@ -44,8 +46,12 @@ final class StatusReplies {
           .addHoldsBuilder()
           .setName(hold.name())
           .setFloor(hold.floor())
-          .setRemainingMs(hold.remainingMs());
+          .setRemainingMs(hold.remainingMs())
+          .setFromTid(hold.fromTid());
     }
+    status
+        .pauses()
+        .forEach(pause -> reply.addPausesBuilder().setId(pause.id()).setReason(pause.reason()));
     for (Status.Sweep sweep : status.sweeps()) {
       reply
           .addSweepsBuilder()
@@ -73,7 +79,9 @@ final class StatusReplies {
     } else if (!status.pauseReason().isEmpty()) {
       verdict = "is suspended: reclaiming is paused";
     } else if (!status.holds().isEmpty()) {
-      verdict = "is suspended: a hold keeps all that was detached since it began";
+      verdict = "is suspended: a hold keeps orphans";
+    } else if (!status.windowStopped().isEmpty()) {
+      verdict = "is suspended: the window's clock stands still, because " + status.windowStopped();
     } else if (status.windowsRestarted()) {
       verdict = "is suspended: a new index starts every orphan's window again";
     } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
@@ -93,6 +101,9 @@ final class StatusReplies {
     }
     if (!status.auditFindings().isEmpty()) {
       return "the last audit found a fault";
+    }
+    if (lag.isEmpty() && status.windowDelayMs() >= WORRYING_MS) {
+      return "windows end " + status.windowDelayMs() / 1000 + " s late";
     }
     return lag.isEmpty() && !status.healthy() ? "the cluster is not healthy" : lag;
   }

@@ -40,7 +40,7 @@ class MonitoringTest {
 
   @Test
   void theVerdictOnThePromiseNamesWhatStandsInItsWay() {
-    var hold = List.of(new Status.Hold("backup", 1, 1));
+    var hold = List.of(new Status.Hold("backup", 1, 1, false));
     var sweep = List.of(new Status.Sweep(1, 9, 1, false, true));
 
     assertThat(verdict(900, true, "", List.of(), List.of())).endsWith("is being kept.");

@@ -74,7 +74,9 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         0,
         0,
         healthy,
-        pause,
+        pause.isEmpty() ? List.of() : List.of(new Status.Pause(5, pause)),
+        "",
+        0,
         windowsRestarted,
         List.of(),
         3,
@@ -162,14 +164,25 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public long positionAgo(long ageMs) {
+    return 0;
+  }
+
+  @Override
   public Status status() {
     enter();
     return status;
   }
 
   @Override
-  public void order(Order order) {
+  public Order.Ticket newTicket() {
+    return new Order.Ticket(tid, -7);
+  }
+
+  @Override
+  public long order(Optional<Order.Ticket> ticket, Order order) {
     orders.add(order);
+    return ticket.map(Order.Ticket::position).orElse(0L);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.simulator.cluster;
 
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.database.gateway.Api;
@@ -106,14 +107,18 @@ public final class Client {
     return status;
   }
 
-  public void order(Order order) {
+  public Order.Ticket newTicket() {
+    return call(TIMEOUT_MS, Database::newTicket);
+  }
+
+  /** Gives an order as a caller does that brings no ticket. */
+  public long order(Order order) {
+    return order(Optional.empty(), order);
+  }
+
+  public long order(Optional<Order.Ticket> ticket, Order order) {
     fleet.trace().note(() -> "an operator orders " + order);
-    call(
-        TIMEOUT_MS,
-        database -> {
-          database.order(order);
-          return true;
-        });
+    return call(TIMEOUT_MS, database -> database.order(ticket, order));
   }
 
   /** Runs an audit, which must be clean. */

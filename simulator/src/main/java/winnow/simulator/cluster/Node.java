@@ -110,7 +110,7 @@ public final class Node {
         : List.of();
   }
 
-  List<Database> lanes() {
+  public List<Database> lanes() {
     return lanes;
   }
 

@@ -1,14 +1,23 @@
 package winnow.simulator.fault;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import winnow.database.gateway.Refusal;
 import winnow.model.Role;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.runtime.Promise;
 import winnow.simulator.Dice;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Violation;
 
 /** Gives orders at awkward times. */
 final class Operator {
@@ -18,6 +27,9 @@ final class Operator {
   private final Dice dice;
   private final Client client;
   private final Set<Role> drained = new TreeSet<>();
+  private final Set<String> ended = new HashSet<>();
+  private final Set<Long> nonces = new HashSet<>();
+  private int pauses;
   private int newNodes;
   private int unanswered;
 
@@ -25,22 +37,36 @@ final class Operator {
     this.fleet = fleet;
     this.client = client;
     dice = fleet.dice();
+    fleet.oracle().watch(this::checkActsOnce);
   }
 
   boolean isIdle() {
     return unanswered == 0;
   }
 
-  /** Half of the holds are released, and the others expire. */
+  /** Half of the holds are released, and the others expire. Half start at a recent commit. */
   Runnable hold(long lastsMs) {
     String name = "hold-" + dice.below(2);
-    give(new Order.Hold(name, 1 + lastsMs));
+    List<Long> recent = fleet.oracle().window().recentCommits();
+    long from = dice.chance(0.5) && !recent.isEmpty() ? dice.among(recent) : 0;
+    give(new Order.Hold(name, 1 + lastsMs, from, dice.chance(0.5)));
     return dice.chance(0.5) ? () -> give(new Order.ReleaseHold(name)) : () -> {};
   }
 
+  /** Once the pause has been ended, no late copy of its order may bring it back. */
   Runnable pause() {
-    give(new Order.Pause(Alarms.OPERATOR));
-    return () -> give(new Order.Resume());
+    String reason = Alarms.OPERATOR + " " + ++pauses;
+    Promise<Boolean> paused = give(new Order.Pause(reason));
+    return () ->
+        work(
+            () -> {
+              paused.await();
+              for (Status.Pause pause : client.insist(client::status).pauses()) {
+                if (pause.reason().equals(reason) && insistOn(new Order.Resume(pause.id()))) {
+                  ended.add(reason);
+                }
+              }
+            });
   }
 
   Runnable limitSweeps() {
@@ -76,22 +102,41 @@ final class Operator {
     }
   }
 
-  private void give(Order order) {
+  private Promise<Boolean> give(Order order) {
+    return work(() -> insistOn(order));
+  }
+
+  private Promise<Boolean> work(Runnable task) {
     unanswered++;
-    client
+    return client
         .loop()
-        .spawn(
+        .fork(
             () -> {
-              try {
-                client.insist(
-                    () -> {
-                      client.order(order);
-                      return true;
-                    });
-              } catch (Refusal refusal) {
-                fleet.trace().note(() -> order + " is refused: " + refusal.getMessage());
-              }
+              task.run();
               unanswered--;
+              return true;
             });
+  }
+
+  /** In a fiber. Half of the orders go without a ticket. Returns whether it was carried out. */
+  private boolean insistOn(Order order) {
+    Optional<Order.Ticket> ticket =
+        dice.chance(0.5) ? Optional.of(client.insist(client::newTicket)) : Optional.empty();
+    try {
+      client.insist(() -> client.order(ticket, order));
+      return true;
+    } catch (Refusal refusal) {
+      fleet.trace().note(() -> order + " is refused: " + refusal.getMessage());
+      return false;
+    }
+  }
+
+  private void checkActsOnce(Entry entry) {
+    if (entry.record() instanceof LedgerRecord.Ordered order && !nonces.add(order.nonce())) {
+      throw new Violation(Violation.Kind.WRONG_ANSWER, "an order acted twice: " + order);
+    }
+    if (entry.record() instanceof Notice.Pause pause && ended.contains(pause.reason())) {
+      throw new Violation(Violation.Kind.WRONG_ANSWER, "a late order brought back " + pause);
+    }
   }
 }

@@ -203,6 +203,9 @@ public final class Oracle {
   }
 
   private void judgeExecute(SweepRecord.Execute execute, Set<Long> members) {
+    if (window.isHeld()) {
+      throw new Violation(Violation.Kind.SHORT_WINDOW, execute + " comes under a hold");
+    }
     openSweeps.remove(execute.sweep());
     lag.progressAbove(members);
     graph.reclaim(position, members, window.time().floor());

@@ -30,6 +30,7 @@ public final class Window {
   private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
   private Notice.Tick time = Notice.Tick.START;
   private long graceMs;
+  private long heldUntilMs;
 
   Window(World world) {
     this.world = world;
@@ -78,6 +79,17 @@ public final class Window {
     holds.put(hold.name(), hold);
   }
 
+  /** Whether a hold that does not start at a TID stands, so that nothing may be reclaimed. */
+  boolean isHeld() {
+    return holds.values().stream()
+        .anyMatch(hold -> !hold.fromTid() && time.clockMs() < hold.untilMs());
+  }
+
+  /** The log's clock when such a hold last stood. */
+  long heldUntilMs() {
+    return heldUntilMs;
+  }
+
   void releaseHold(String name) {
     holds.remove(name);
   }
@@ -96,6 +108,9 @@ public final class Window {
       checkStep(next);
       floors.put(tid, next.floor());
       floorClocks.put(next.floor(), next.clockMs());
+    }
+    if (isHeld()) {
+      heldUntilMs = next.clockMs();
     }
     time = next;
   }

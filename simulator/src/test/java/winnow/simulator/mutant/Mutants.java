@@ -14,6 +14,7 @@ final class Mutants {
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
   private static final String LEADER = "database/ledger/leader/Leader";
   private static final String SEQUENCER = "database/ledger/leader/Sequencer";
+  private static final String ORDERS = "database/ledger/leader/Orders";
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
@@ -237,6 +238,10 @@ final class Mutants {
                   "Heartbeat.Progress::durable",
                   "Heartbeat.Progress::position"),
               never("database/placement/Truncation", "needs >= last")),
+          new Mutant("order_once", never(ORDERS, "earlier.nonce() == ticket.nonce()")),
+          new Mutant(
+              "hold_stops_sweeps",
+              swap(SWEEPS, "state.held() || state.position() < heldAt", "false")),
           new Mutant(
               "silent_lag",
               swap("database/ledger/leader/Lags", "fresh ? reportedAtMs", "true ? reportedAtMs")));
@@ -247,6 +252,20 @@ final class Mutants {
   /** Rules that random seeds hardly ever need, each with the story that does. */
   static final List<Told> TOLD =
       List.of(
+          new Told(
+              new Mutant(
+                  "backdated_ticket",
+                  never("database/gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
+              "OrderStoriesTest",
+              "aResumeThatWaitedInAFrozenGatewayDoesNotEndALaterPause",
+              "second"),
+          new Told(
+              new Mutant(
+                  "window_stops",
+                  swap("database/ledger/leader/Timekeeper", "runs && ranAtLastTick", "true")),
+              "OutageStoriesTest",
+              "anUploadOutlivesAnOutageOfEveryGateway",
+              "to contain exactly"),
           new Told(
               new Mutant(
                   "save_before_punch",

@@ -50,6 +50,50 @@ class HoldStoriesTest {
   }
 
   @Test
+  void aHoldKeepsWhatWasOverdueWhenItWasTaken() {
+    long x = story.child(ROOT);
+    story.order(new Order.Pause("looking"));
+    story.runUntilFloorPasses(story.unlink(ROOT, x));
+    story.order(new Order.Hold("legal", 3_600_000));
+    story.order(new Order.Resume());
+    story.world.runFor(60_000);
+
+    assertThat(story.present(x)).containsExactly(x);
+    assertThat(story.status().reclaimLagMs()).isZero();
+    story.order(new Order.ReleaseHold("legal"));
+    story.settle();
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  @Test
+  void aRenewalShortensAHoldOnlyWhenAskedTo() {
+    story.order(new Order.Hold("legal", 3_600_000));
+    story.order(new Order.Hold("legal", 1_000));
+    assertThat(story.status().holds().getFirst().remainingMs()).isGreaterThan(3_000_000);
+
+    story.order(new Order.Hold("legal", 1_000, 0, true));
+    assertThat(story.status().holds().getFirst().remainingMs()).isLessThan(2_000);
+  }
+
+  @Test
+  void overlappingHoldsThatStartAtTidsLetOlderGarbageGo() {
+    long older = story.child(ROOT);
+    long newer = story.child(ROOT);
+    story.order(new Order.Hold("monday", 3_600_000, story.oracle.lastCommit(), false));
+    story.unlink(ROOT, older);
+    story.world.runFor(10_000);
+    long tuesday = story.commit(draft -> draft.write(ROOT));
+    story.order(new Order.Hold("tuesday", 3_600_000, tuesday, false));
+    story.unlink(ROOT, newer);
+    story.world.runFor(10_000);
+    assertThat(story.present(older, newer)).containsExactly(older, newer);
+
+    story.order(new Order.ReleaseHold("monday"));
+    story.world.runFor(10_000);
+    assertThat(story.present(older, newer)).containsExactly(newer);
+  }
+
+  @Test
   void aHoldThatIsTakenJustBeforeATickLastsItsWholeLifetime() {
     story.runUntil(record -> record instanceof Notice.Tick);
     story.world.runFor(90);

@@ -69,9 +69,14 @@ final class Backpressure {
         () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
   }
 
+  /** Whether the stores are so far behind that no commit is taken. */
+  boolean refusesAll() {
+    return storeLagMs > REFUSE_AT_LAG_MS;
+  }
+
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
   String awaitStores() {
-    if (storeLagMs > REFUSE_AT_LAG_MS) {
+    if (refusesAll()) {
       return "stores are " + storeLagMs + " ms behind the log";
     }
     if (storeLagMs > SLOW_AT_LAG_MS) {
@@ -85,7 +90,7 @@ final class Backpressure {
     if (proposal.grows() && !fullNode.isEmpty()) {
       return "the disk of "
           + fullNode
-          + " is full; only commits that detach or empty objects are taken until space is reclaimed or added";
+          + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added";
     }
     return sequencer.overloaded() ? "the ledger's queue is full" : "";
   }

@@ -38,8 +38,10 @@ final class Lags {
     return done ? 0 : state.clockMs() - analysed.clockMs();
   }
 
+  /** Nothing is due under a hold that stops all reclaiming. */
   long reclaimMs() {
-    return lag(state.analysed().clockMs(), state.analysed().settledMs());
+    long dueMs = Math.max(state.analysed().settledMs(), state.clock().heldUntilMs());
+    return lag(state.analysed().clockMs(), dueMs);
   }
 
   /** Remembers where the stores are, in case they fall silent before the next status. */

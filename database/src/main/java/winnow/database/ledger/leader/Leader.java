@@ -43,6 +43,7 @@ public final class Leader {
   private final ReadAnswers reads;
   private final Steward steward;
   private final Lags lags;
+  private final RelinkWatch relinks;
   private final Orders orders;
   private final Imports imports;
   private final Sequencer.Appended firstRecord;
@@ -57,6 +58,7 @@ public final class Leader {
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, Leader::windows);
+    router.serve(LedgerCalls.GetMoment.class, Leader::moment);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
@@ -100,13 +102,16 @@ public final class Leader {
     }
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
-    Timekeeper timekeeper = new Timekeeper(loop, sequencer, state);
+
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent, new SealWaits(host.counters()));
     if (forced) {
       sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
     }
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    relinks = new RelinkWatch(state, roster, backpressure);
+    Timekeeper timekeeper =
+        new Timekeeper(loop, sequencer, state, () -> relinks.obstacle().isEmpty());
     admission = new Admission(sequencer, state, recent, sweeps, backpressure);
     Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
@@ -211,8 +216,16 @@ public final class Leader {
     return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
   }
 
+  private LedgerCalls.Moment moment(LedgerCalls.GetMoment request) {
+    sequencer.confirm();
+    return request.clockMs() > state.clockMs()
+        ? new LedgerCalls.Moment(state.position(), state.clockMs())
+        : state.history().at(request.clockMs());
+  }
+
   private Status status() {
     steward.recordAnalysis();
-    return new StatusReport(state, roster, peers, sweeps.describe()).build(lags);
+    return new StatusReport(state, roster, peers, sweeps.describe())
+        .build(lags, relinks.obstacle());
   }
 }

@@ -12,6 +12,7 @@ import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
@@ -29,7 +30,7 @@ import winnow.runtime.Promise;
  * <pre>
  * (none) -Condemn-> open -Seal-> sealed -Execute-> (none)
  *                   open <-Unseal, Condemn or time- sealed
- * open, sealed -End, Pause or the lease-> (none)
+ * open, sealed -End, Pause, a hold or the lease-> (none)
  * </pre>
  */
 final class OpenSweeps {
@@ -67,7 +68,10 @@ final class OpenSweeps {
   private final Set<Sweep> sealed = new LinkedHashSet<>();
 
   private Promise<Boolean> sealChange = new Promise<>();
-  private boolean paused;
+  private final Pauses pauses;
+
+  /** The TID of the last hold that stops all reclaiming, which the state may not show yet. */
+  private long heldAt;
 
   OpenSweeps(
       Loop loop, Sequencer sequencer, LedgerState state, RecentChanges recent, SealWaits waits) {
@@ -76,12 +80,13 @@ final class OpenSweeps {
     this.state = state;
     this.recent = recent;
     this.waits = waits;
-    paused = !state.pauseReason().isEmpty();
+    pauses = new Pauses(sequencer, state.pauses(), this::closeAll);
   }
 
   Outcome step(SweepStep request) {
     Sweep sweep = open.get(request.sweep());
-    if (paused || state.rebuild().wanted()) {
+    boolean held = state.held() || state.position() < heldAt;
+    if (!pauses.standing().isEmpty() || held || state.rebuild().wanted()) {
       return new Outcome.Refused(Reason.PAUSED);
     }
     if (sweep == null
@@ -155,19 +160,27 @@ final class OpenSweeps {
   }
 
   Sequencer.Appended pause(Notice.Pause pause) {
-    paused = true;
-    closeAll();
-    return sequencer.append(pause);
+    return pauses.addOnce(pause.reason());
+  }
+
+  Pauses pauses() {
+    return pauses;
+  }
+
+  /** Appends the hold. Unless it starts at a TID, it ends every open sweep, and none may start. */
+  Sequencer.Appended hold(LedgerRecord.Hold hold) {
+    if (hold.fromTid()) {
+      return sequencer.append(hold);
+    }
+    List.copyOf(open.values()).forEach(sweep -> sequencer.append(end(sweep)));
+    Sequencer.Appended appended = sequencer.append(hold);
+    heldAt = appended.tid();
+    return appended;
   }
 
   Sequencer.Appended rebuild() {
     closeAll();
     return sequencer.append(new Notice.Rebuild());
-  }
-
-  Sequencer.Appended resume() {
-    paused = false;
-    return sequencer.append(new Notice.Resume());
   }
 
   /** Returns whether such a sweep is open. */

@@ -1,17 +1,51 @@
 package winnow.database.ledger.leader;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import winnow.database.ledger.state.GraceClock;
 import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Planner;
 import winnow.model.log.LedgerRecord;
-import winnow.model.log.Notice;
+import winnow.model.log.LedgerRecord.Ordered;
 import winnow.model.message.Order;
+import winnow.model.message.Order.Answer;
+import winnow.model.message.Status;
 
-/** Carries out operators' orders. Giving one twice is the same as giving it once. */
+/**
+ * Carries out operators' orders. An order may arrive twice, or long after its sender gave up. So
+ * each acts once, and is turned away if it would undo something that was done after it was made.
+ */
 final class Orders {
   private static final int MAX_TEXT_CHARS = 200;
   private static final int MAX_HOLDS = 1_000;
+  private static final int MAX_PAUSES = 100;
   private static final long MAX_HOLD_MS = 365L * 24 * 3_600_000;
-  private static final String DONE = "";
+
+  /**
+   * An order that is fit to be carried out.
+   *
+   * @param effect names what it does
+   * @param undoes the effects of other orders that it would reverse
+   * @param action appends its records, without waiting
+   */
+  private record Change(String effect, Set<String> undoes, Runnable action) {
+    /** A change to a setting, which any later change to that setting outdates. */
+    static Change ofSetting(String effect, Runnable action) {
+      return new Change(effect, Set.of(effect), action);
+    }
+  }
+
+  /** Ends the checking of an order with this answer. */
+  private static final class Objection extends RuntimeException {
+    private final transient Answer answer;
+
+    Objection(Answer answer) {
+      super(null, null, false, false);
+      this.answer = answer;
+    }
+  }
 
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -32,70 +66,195 @@ final class Orders {
     this.steward = steward;
   }
 
-  Order.Answer carryOut(Order.Give request) {
+  /** In a fiber. */
+  Answer carryOut(Order.Give request) {
     sequencer.confirm();
-    return new Order.Answer(
-        switch (request.order()) {
-          case Order.Pause pause -> pause(pause.reason());
-          case Order.Resume _ -> done(sweeps.resume());
-          case Order.Hold hold -> hold(hold);
-          case Order.ReleaseHold release ->
-              done(sequencer.append(new LedgerRecord.ReleaseHold(release.name())));
-          case Order.SetGrace grace -> setGrace(grace.graceMs());
-          case Order.SetSweepLimit limit ->
-              limit.objects() < 1
-                  ? "the sweep limit must be at least 1 object"
-                  : done(sequencer.append(new LedgerRecord.SetSweepLimit(limit.objects())));
-          case Order.Approve approve ->
-              sweeps.approve(approve.sweep())
-                  ? DONE
-                  : "no sweep " + approve.sweep() + " is open; status lists those that are";
-          case Order.Rebuild _ ->
-              state.lastImport().open()
-                  ? "an import is under way; the index is built when it ends"
-                  : done(
-                      sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
-          case Order.Drain drain -> steward.drain(drain.node());
-        });
+    do {
+      steward.awaitPlaced();
+      timekeeper.awaitTurn();
+    } while (steward.isPlacing());
+    try {
+      return carryOutOnce(request);
+    } catch (Objection e) {
+      return e.answer;
+    }
   }
 
-  private String pause(String reason) {
-    if (reason.length() > MAX_TEXT_CHARS) {
-      return "a pause's reason may have at most " + MAX_TEXT_CHARS + " characters";
+  private Answer carryOutOnce(Order.Give request) {
+    Order.Ticket ticket = request.ticket();
+    require(ticket.position() <= state.position(), "the order's ticket is not of this database");
+    List<Ordered> since =
+        state
+            .orders()
+            .after(ticket.position())
+            .orElseThrow(() -> outdated("it is too old to tell what has been ordered since"));
+    for (Ordered earlier : since) {
+      if (earlier.nonce() == ticket.nonce()) {
+        return new Order.CarriedOut(earlier.tid());
+      }
     }
-    return done(
-        sweeps.pause(new Notice.Pause(reason.isBlank() ? "paused by an operator" : reason)));
+    if (ticket.position() < state.epochAbove()) {
+      throw outdated("recovery was forced after it was made");
+    }
+    Change change = check(ticket, request.order());
+    for (Ordered newer : since) {
+      boolean mayBeARepeat = !request.ownTicket() && newer.effect().equals(change.effect());
+      if (mayBeARepeat || change.undoes().contains(newer.effect())) {
+        throw outdated("after it was made, another order " + newer.effect());
+      }
+    }
+    change.action().run();
+    long tid = sequencer.newest();
+    timekeeper.endTurn(sequencer.append(new Ordered(ticket.nonce(), tid, change.effect())));
+    return new Order.CarriedOut(tid);
   }
 
-  private String hold(Order.Hold hold) {
-    if (hold.name().isBlank() || hold.name().length() > MAX_TEXT_CHARS) {
-      return "a hold needs a name of 1 to " + MAX_TEXT_CHARS + " characters";
-    }
-    if (hold.lifetimeMs() < 1 || hold.lifetimeMs() > MAX_HOLD_MS) {
-      return "a hold must last between 1 ms and 365 days";
-    }
-    if (state.holds().stream().filter(other -> !other.name().equals(hold.name())).count()
-        >= MAX_HOLDS) {
-      return "there are " + MAX_HOLDS + " holds already; release one first";
-    }
-    timekeeper.inTurn(
-        () ->
-            new LedgerRecord.Hold(
-                hold.name(), state.clock().time().floor(), timekeeper.nowMs() + hold.lifetimeMs()));
-    return DONE;
+  private Change check(Order.Ticket ticket, Order order) {
+    return switch (order) {
+      case Order.Pause pause -> pause(pause.reason());
+      case Order.Resume resume -> resume(ticket, resume.pause());
+      case Order.Hold hold -> hold(hold);
+      case Order.ReleaseHold(String name) ->
+          new Change(
+              released(name),
+              Set.of(held(name)),
+              () -> sequencer.append(new LedgerRecord.ReleaseHold(name)));
+      case Order.SetGrace(long graceMs) -> {
+        requireNone(GraceClock.objectionToGrace(graceMs));
+        yield Change.ofSetting(
+            "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)));
+      }
+      case Order.SetSweepLimit(long objects) -> {
+        require(objects >= 1, "the sweep limit must be at least 1 object");
+        yield Change.ofSetting(
+            "set the sweep limit", () -> sequencer.append(new LedgerRecord.SetSweepLimit(objects)));
+      }
+      case Order.Approve(long sweep) ->
+          new Change(
+              "approved " + sweep,
+              Set.of(),
+              () ->
+                  require(
+                      sweeps.approve(sweep),
+                      "no sweep " + sweep + " is open; status lists those that are"));
+      case Order.Rebuild _ -> {
+        require(
+            !state.lastImport().open(), "an import is under way; the index is built when it ends");
+        yield Change.ofSetting(
+            "began a rebuild",
+            () -> sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
+      }
+      case Order.Drain(String node) -> {
+        requireNone(Planner.objectionToDraining(state.topology(), node));
+        yield Change.ofSetting("drained " + node, () -> steward.drain(node));
+      }
+    };
   }
 
-  private String setGrace(long graceMs) {
-    String objection = GraceClock.objectionToGrace(graceMs);
-    if (!objection.isEmpty()) {
-      return objection;
-    }
-    timekeeper.inTurn(() -> new LedgerRecord.SetGrace(graceMs));
-    return DONE;
+  private Change pause(String given) {
+    require(
+        given.length() <= MAX_TEXT_CHARS,
+        "a pause's reason may have at most " + MAX_TEXT_CHARS + " characters");
+    require(
+        sweeps.pauses().standing().size() < MAX_PAUSES,
+        "there are " + MAX_PAUSES + " pauses already; resume some first");
+    String reason = given.isBlank() ? "paused by an operator" : given;
+    return new Change(
+        "paused for '" + reason + "'", Set.of(resumed(reason)), () -> sweeps.pauses().add(reason));
   }
 
-  private static String done(Sequencer.Appended record) {
-    record.await();
-    return DONE;
+  /** Ending a pause that does not stand changes nothing, so that scripts can be run again. */
+  private Change resume(Order.Ticket ticket, long id) {
+    List<Status.Pause> meant =
+        sweeps.pauses().standing().stream().filter(pause -> id == 0 || pause.id() == id).toList();
+    if (meant.isEmpty()) {
+      return new Change("resumed nothing", Set.of(), () -> {});
+    }
+    require(
+        meant.size() == 1,
+        meant.stream()
+            .map(pause -> pause.id() + " (" + pause.reason() + ")")
+            .collect(Collectors.joining(", ", "several pauses stand; name the one to end: ", "")));
+    Status.Pause pause = meant.getFirst();
+    if (pause.id() > ticket.position()) {
+      throw outdated("after it was made, reclaiming was paused: " + pause.reason());
+    }
+    return new Change(resumed(pause.reason()), Set.of(), () -> sweeps.pauses().end(pause));
+  }
+
+  private Change hold(Order.Hold order) {
+    String name = order.name();
+    require(
+        !name.isBlank() && name.length() <= MAX_TEXT_CHARS,
+        "a hold needs a name of 1 to " + MAX_TEXT_CHARS + " characters");
+    require(
+        order.lifetimeMs() >= 1 && order.lifetimeMs() <= MAX_HOLD_MS,
+        "a hold must last between 1 ms and 365 days");
+    Optional<LedgerRecord.Hold> renewed =
+        state.holds().stream().filter(hold -> hold.name().equals(name)).findAny();
+    require(
+        renewed.isPresent() || state.holds().size() < MAX_HOLDS,
+        "there are " + MAX_HOLDS + " holds already; release one first");
+    LedgerRecord.Hold asked = newHold(order);
+    LedgerRecord.Hold hold = renewed.map(old -> renew(old, asked, order.shorten())).orElse(asked);
+    return new Change(
+        held(name),
+        order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
+        () -> sweeps.hold(hold));
+  }
+
+  private LedgerRecord.Hold newHold(Order.Hold order) {
+    GraceClock clock = state.clock();
+    boolean fromTid = order.from() != 0;
+    require(
+        !fromTid || order.from() >= clock.floor().oldestSnapshot(),
+        "TID " + order.from() + " has left the grace window, so a hold cannot start there");
+    GraceClock.Floor floor = fromTid ? clock.floorKeeping(order.from()) : clock.floor();
+    return new LedgerRecord.Hold(
+        order.name(),
+        floor.tid(),
+        timekeeper.nowMs() + order.lifetimeMs(),
+        floor.oldestSnapshot(),
+        fromTid);
+  }
+
+  /** A renewal keeps all that the hold kept, and for as long unless it is asked to shorten it. */
+  private static LedgerRecord.Hold renew(
+      LedgerRecord.Hold old, LedgerRecord.Hold asked, boolean shorten) {
+    LedgerRecord.Hold lower = old.floor() < asked.floor() ? old : asked;
+    return new LedgerRecord.Hold(
+        old.name(),
+        lower.floor(),
+        shorten ? asked.untilMs() : Math.max(old.untilMs(), asked.untilMs()),
+        lower.oldestSnapshot(),
+        old.fromTid() && asked.fromTid());
+  }
+
+  private static String resumed(String reason) {
+    return "ended the pause '" + reason + "'";
+  }
+
+  private static String held(String name) {
+    return "added or renewed the hold '" + name + "'";
+  }
+
+  private static String released(String name) {
+    return "released the hold '" + name + "'";
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new Objection(new Order.Refused(otherwise));
+    }
+  }
+
+  private static void requireNone(String objection) {
+    require(objection.isEmpty(), objection);
+  }
+
+  private static Objection outdated(String why) {
+    return new Objection(
+        new Order.Outdated(
+            "the order was not carried out: " + why + ". Give it again if it is still wanted"));
   }
 }

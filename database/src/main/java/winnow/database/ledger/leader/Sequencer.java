@@ -9,6 +9,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.SweepRecord;
 import winnow.runtime.Loop;
@@ -119,7 +120,12 @@ public final class Sequencer {
    * In a fiber: waits for all appended so far, and for proof that this member led after the call.
    */
   void confirm() {
-    room(0).durable.await();
+    barrier().await();
+  }
+
+  /** Adds no record, and is durable once all appended so far is. */
+  Appended barrier() {
+    return new Appended(newest, room(0).durable);
   }
 
   boolean overloaded() {
@@ -178,6 +184,9 @@ public final class Sequencer {
   }
 
   private static long roughSize(LogRecord record) {
+    if (record instanceof LedgerRecord.Ordered) {
+      return 0; // It never opens a batch, so it commits together with the order's own record.
+    }
     return 64
         + switch (record) {
           case Commit commit -> commit.bytes();

@@ -1,8 +1,11 @@
 package winnow.database.ledger.leader;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -42,10 +45,11 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  Status build(Lags lags) {
+  Status build(Lags lags, Optional<String> windowStopped) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
+    findWhatDelaysWindows(windowStopped);
     note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
     long lostBodies = findLostBodies();
 
@@ -54,7 +58,10 @@ final class StatusReport {
     LedgerState.Totals totals = state.totals();
     List<Status.Hold> holds =
         state.holds().stream()
-            .map(hold -> new Status.Hold(hold.name(), hold.floor(), hold.untilMs() - now))
+            .map(
+                hold ->
+                    new Status.Hold(
+                        hold.name(), hold.floor(), hold.untilMs() - now, hold.fromTid()))
             .toList();
     return new Status(
         tid,
@@ -68,14 +75,16 @@ final class StatusReport {
         totals.objectsReclaimed(),
         totals.bytesReclaimed(),
         healthy,
-        state.pauseReason(),
+        state.pauses(),
+        windowStopped.orElse(""),
+        state.clock().delayMs(),
         state.windowsRestarted(),
         blockers,
         totals.commits(),
         topology.partitions(),
         state.sweepLimit(),
         peers.self().name(),
-        topology.nodes().stream().map(this::describe).toList(),
+        describeNodes(),
         holds,
         sweeps,
         state.lastAudit().findings());
@@ -152,9 +161,7 @@ final class StatusReport {
   }
 
   private void findWhatHoldsBackReclaiming() {
-    if (!state.pauseReason().isEmpty()) {
-      blockers.add("reclaiming is paused: " + state.pauseReason());
-    }
+    state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
       blockers.add("the index was built anew, which started every orphan's window again");
     }
@@ -194,12 +201,26 @@ final class StatusReport {
         partitions(
             partition ->
                 roster.serving(topology, Role.COLLECTOR, partition).stream()
-                        .mapToLong(progress -> state.clockMs() - progress.settledMs())
+                        .mapToLong(
+                            progress ->
+                                state.clockMs()
+                                    - Math.max(progress.settledMs(), state.clock().heldUntilMs()))
                         .min()
                         .orElse(0)
                     > NOTEWORTHY_LAG_MS));
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
+    }
+  }
+
+  private void findWhatDelaysWindows(Optional<String> stopped) {
+    stopped.ifPresent(why -> blockers.add("the window's clock stands still, because " + why));
+    long delayMs = state.clock().delayMs();
+    if (delayMs > NOTEWORTHY_LAG_MS) {
+      blockers.add(
+          "windows end "
+              + delayMs / 1_000
+              + " s late, because their clock stood still or ran slow");
     }
   }
 
@@ -224,23 +245,38 @@ final class StatusReport {
     }
   }
 
-  private Status.Node describe(Topology.Node node) {
+  /**
+   * A node's copies are those of the placement: what it reports may be nothing yet, or too much.
+   */
+  private List<Status.Node> describeNodes() {
+    ListMultimap<String, Integer> placed = ArrayListMultimap.create();
+    topology.nodes(Role.LEDGER).forEach(node -> placed.put(node.member().name(), Request.NODE));
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
+        for (Topology.Node node : topology.copies(role, partition)) {
+          placed.put(node.member().name(), partition);
+        }
+      }
+    }
+    return topology.nodes().stream()
+        .map(node -> describe(node, placed.get(node.member().name())))
+        .toList();
+  }
+
+  private Status.Node describe(Topology.Node node, List<Integer> partitions) {
     String name = node.member().name();
     Heartbeat last = roster.last(name);
-    if (last == null) {
-      return new Status.Node(node.member(), false, node.draining(), 0, 0, 0, List.of());
-    }
     long serving =
-        last.replicas().stream()
-            .filter(progress -> roster.caughtUp(name, progress.partition(), state.clockMs()))
+        partitions.stream()
+            .filter(partition -> roster.caughtUp(name, partition, state.clockMs()))
             .count();
     return new Status.Node(
         node.member(),
         roster.isUp(name),
         node.draining(),
-        last.replicas().size(),
+        partitions.size(),
         (int) serving,
-        last.freeBytes(),
-        last.counters());
+        last == null ? 0 : last.freeBytes(),
+        last == null ? List.of() : last.counters());
   }
 }

@@ -9,6 +9,7 @@ import winnow.database.placement.Truncation;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Promise;
 
@@ -32,25 +33,35 @@ final class Steward {
   /** In a fiber. */
   void place() {
     awaitPlaced();
-    place(Set.of());
+    propose(Set.of());
+    awaitPlaced();
   }
 
-  /** In a fiber. Returns why the node cannot be drained, or nothing. */
-  String drain(String node) {
-    awaitPlaced();
-    String objection = Planner.objectionToDraining(state.topology(), node);
-    if (objection.isEmpty()) {
-      place(Set.of(node));
-    }
-    return objection;
+  /** Whether a new topology is on its way, so that none can be derived from the state's. */
+  boolean isPlacing() {
+    return !placing.succeeded();
+  }
+
+  /** Appends the topology in which the node drains. No other may be on its way. */
+  void drain(String node) {
+    propose(Set.of(node));
   }
 
   /** In a fiber. */
   void cut() {
     awaitPlaced();
     boolean shortOfSpace =
-        roster.up().stream().anyMatch(node -> node.full() && node.member().role() == Role.LEDGER);
-    LedgerRecord.Cut cut = Truncation.next(state.cut(), state.topology(), roster, shortOfSpace);
+        roster.up().stream()
+            .anyMatch(
+                node ->
+                    node.member().role() == Role.LEDGER && node.space() != Heartbeat.Space.AMPLE);
+    LedgerRecord.Cut cut =
+        new Truncation(
+                state.topology(),
+                roster,
+                position -> state.history().ageMs(position, state.clockMs()),
+                shortOfSpace)
+            .next(state.cut());
     if (!cut.equals(state.cut())) {
       sequencer.append(cut);
     }
@@ -71,18 +82,18 @@ final class Steward {
     sequencer.confirm();
   }
 
-  private void awaitPlaced() {
-    while (!placing.succeeded()) {
+  /** In a fiber. */
+  void awaitPlaced() {
+    while (isPlacing()) {
       placing.await();
     }
   }
 
-  private void place(Set<String> drain) {
+  private void propose(Set<String> drain) {
     Topology next = planner.next(state.topology(), state.clockMs(), drain);
     if (next != null) {
       placing =
           sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid))).durable();
-      placing.await();
     }
   }
 }

@@ -1,8 +1,8 @@
 package winnow.database.ledger.leader;
 
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import winnow.database.ledger.state.GraceClock;
 import winnow.database.ledger.state.LedgerState;
-import winnow.model.log.LogRecord;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -16,10 +16,14 @@ final class Timekeeper {
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
+  private final BooleanSupplier windowRuns;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
+  private boolean ranAtLastTick;
 
-  Timekeeper(Loop loop, Sequencer sequencer, LedgerState state) {
+  /** Time counts toward windows only while {@code windowRuns}. */
+  Timekeeper(Loop loop, Sequencer sequencer, LedgerState state, BooleanSupplier windowRuns) {
+    this.windowRuns = windowRuns;
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -33,24 +37,30 @@ final class Timekeeper {
 
   /** In a fiber. */
   void tick() {
-    inTurn(
-        () -> {
-          long now = loop.millis();
-          long step = Math.min(now - lastTickMs, MAX_STEP_MS);
-          lastTickMs = now;
-          return state.clock().next(step, !state.holds().isEmpty(), sequencer.takeSlowestMicros());
-        });
+    awaitTurn();
+    long now = loop.millis();
+    long step = Math.min(now - lastTickMs, MAX_STEP_MS);
+    boolean runs = windowRuns.getAsBoolean();
+    var passed = new GraceClock.Step(step, now - lastTickMs - step, runs && ranAtLastTick);
+    lastTickMs = now;
+    ranAtLastTick = runs;
+    endTurn(
+        sequencer.append(state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros())));
   }
 
-  /**
-   * In a fiber: commits a record that is made from a state in which all earlier ones are applied.
-   */
-  void inTurn(Supplier<LogRecord> record) {
+  /** In a fiber: waits until the state has every earlier tick and order applied. */
+  void awaitTurn() {
     while (!newestRecord.succeeded()) {
       newestRecord.await();
     }
-    Sequencer.Appended appended = sequencer.append(record.get());
-    newestRecord = appended.durable();
-    appended.await();
+  }
+
+  /**
+   * In a fiber: waits for the turn's last record. Nothing may wait between the turn's start and
+   * this.
+   */
+  void endTurn(Sequencer.Appended last) {
+    newestRecord = last.durable();
+    last.await();
   }
 }

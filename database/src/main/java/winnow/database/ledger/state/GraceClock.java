@@ -5,10 +5,13 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import winnow.model.codec.Since;
+import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice.Tick;
 
 /**
- * Remembers when TIDs were committed, on the log's clock, to tell when each leaves the window.
+ * Remembers when TIDs were committed, to tell when each leaves the window. It counts only the time
+ * in which a re-link could commit.
  *
  * <p>A tick is proposed only after the one before it has committed. So all up to tick k was
  * committed before the clock read what tick k+1 says, and that reading is the one that it is given.
@@ -21,11 +24,32 @@ public final class GraceClock {
   private static final long MARKS_PER_WINDOW = 6_000;
   private static final long MAX_MARK_SPACING_MS = 60_000;
 
-  /** Everything through {@code tid} was committed by {@code clockMs}. */
-  record Mark(long clockMs, long tid, long lastCommit) {}
+  /**
+   * Everything through {@code tid} was committed by {@code clockMs} of the window's clock.
+   *
+   * @param uncountedMs the time that the window's clock had left out by then
+   */
+  record Mark(long clockMs, long tid, long lastCommit, @Since(2) long uncountedMs) {}
 
-  record Saved(long graceMs, Tick time, long tickTid, long commitBeforeTick, List<Mark> marks) {
-    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of());
+  /** A place where the floor can stand, and the last commit at or below it. */
+  public record Floor(long tid, long oldestSnapshot) {}
+
+  /**
+   * The time between two ticks.
+   *
+   * @param lostMs what passed beyond {@code ms}, and is left out of every clock
+   * @param counts whether it counts toward windows
+   */
+  public record Step(long ms, long lostMs, boolean counts) {}
+
+  record Saved(
+      long graceMs,
+      Tick time,
+      long tickTid,
+      long commitBeforeTick,
+      List<Mark> marks,
+      @Since(2) long heldUntilMs) {
+    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0);
   }
 
   private final ArrayDeque<Mark> marks;
@@ -33,6 +57,7 @@ public final class GraceClock {
   private Tick time;
   private long tickTid;
   private long commitBeforeTick;
+  private long heldUntilMs;
 
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
@@ -40,6 +65,7 @@ public final class GraceClock {
     time = saved.time();
     tickTid = saved.tickTid();
     commitBeforeTick = saved.commitBeforeTick();
+    heldUntilMs = saved.heldUntilMs();
   }
 
   /** Why a window cannot have this length, or nothing if it can. */
@@ -69,24 +95,63 @@ public final class GraceClock {
   private long ageMs(long tid, List<Mark> inOrder) {
     int found = Collections.binarySearch(Lists.transform(inOrder, Mark::tid), tid);
     int covering = found < 0 ? -found - 1 : found;
-    return covering == inOrder.size() ? 0 : time.clockMs() - inOrder.get(covering).clockMs();
+    return covering == inOrder.size() ? 0 : time.windowClockMs() - inOrder.get(covering).clockMs();
   }
 
-  /** The tick that follows {@code stepMs} after the last. While {@code held}, the floor stays. */
-  public Tick next(long stepMs, boolean held, long commitMicros) {
-    long now = time.clockMs() + stepMs;
-    long floor = time.floor();
-    long oldestSnapshot = time.oldestSnapshot();
+  /** The log's clock when a hold last stopped all reclaiming. Nothing was due before then. */
+  public long heldUntilMs() {
+    return heldUntilMs;
+  }
+
+  /** How much time has been left out of the windows that end next. */
+  public long delayMs() {
+    return marks.stream()
+        .filter(mark -> !expired(mark, time.windowClockMs()))
+        .findFirst()
+        .map(mark -> time.stoppedMs() + time.lostMs() - mark.uncountedMs())
+        .orElse(0L);
+  }
+
+  public Floor floor() {
+    return new Floor(time.floor(), time.oldestSnapshot());
+  }
+
+  /** The highest place for the floor that keeps this TID, which is not below the floor. */
+  public Floor floorKeeping(long tid) {
+    return marks.stream()
+        .filter(mark -> mark.tid() > time.floor() && mark.tid() <= tid)
+        .reduce((_, newer) -> newer)
+        .map(mark -> new Floor(mark.tid(), mark.lastCommit()))
+        .orElse(floor());
+  }
+
+  /** The tick that follows the last. The floor passes none of the holds. */
+  public Tick next(Step step, List<Hold> holds, long commitMicros) {
+    long clockMs = time.clockMs() + step.ms();
+    long stoppedMs = time.stoppedMs() + (step.counts() ? 0 : step.ms());
+    Floor floor = floor();
     for (Mark mark : marks) {
-      if (held || !expired(mark, now)) {
+      if (!expired(mark, clockMs - stoppedMs)) {
         break;
       }
-      if (mark.tid() > floor) {
-        floor = mark.tid();
-        oldestSnapshot = mark.lastCommit();
+      floor = new Floor(mark.tid(), mark.lastCommit());
+    }
+    for (Hold hold : holds) {
+      if (hold.floor() < floor.tid()) {
+        floor = new Floor(hold.floor(), hold.oldestSnapshot());
       }
     }
-    return new Tick(now, floor, oldestSnapshot, commitMicros);
+    if (floor.tid() <= time.floor()) {
+      floor = floor();
+    }
+    return new Tick(
+        clockMs,
+        floor.tid(),
+        floor.oldestSnapshot(),
+        commitMicros,
+        stoppedMs,
+        time.lostMs() + step.lostMs(),
+        holds.stream().anyMatch(hold -> !hold.fromTid()));
   }
 
   void setGrace(long graceMs) {
@@ -95,22 +160,26 @@ public final class GraceClock {
 
   void apply(long tid, Tick tick, long lastCommit) {
     long spacing = Math.min(graceMs / MARKS_PER_WINDOW, MAX_MARK_SPACING_MS);
-    if (marks.isEmpty() || tick.clockMs() - marks.getLast().clockMs() >= spacing) {
-      marks.add(new Mark(tick.clockMs(), tickTid, commitBeforeTick));
+    long now = tick.windowClockMs();
+    if (marks.isEmpty() || now - marks.getLast().clockMs() >= Math.max(1, spacing)) {
+      marks.add(new Mark(now, tickTid, commitBeforeTick, tick.stoppedMs() + tick.lostMs()));
+    }
+    if (time.held() || tick.held()) {
+      heldUntilMs = tick.clockMs();
     }
     time = tick;
     tickTid = tid;
     commitBeforeTick = lastCommit;
     // The newest expired mark stays, for the floor to move to when a hold ends.
     Mark oldest = marks.remove();
-    while (!marks.isEmpty() && expired(marks.getFirst(), tick.clockMs())) {
+    while (!marks.isEmpty() && expired(marks.getFirst(), now)) {
       oldest = marks.remove();
     }
     marks.addFirst(oldest);
   }
 
   Saved save() {
-    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks));
+    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), heldUntilMs);
   }
 
   private boolean expired(Mark mark, long now) {

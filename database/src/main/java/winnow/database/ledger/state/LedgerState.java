@@ -1,12 +1,14 @@
 package winnow.database.ledger.state;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import winnow.model.Ids;
 import winnow.model.Topology;
+import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
@@ -18,10 +20,14 @@ import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Status;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
 public final class LedgerState {
   private static final long DEFAULT_SWEEP_LIMIT = 500_000_000;
+
+  /** The id of a pause of 0.1.0, which kept one reason and no TID. */
+  private static final long OLD_PAUSE = 1;
 
   /** Counts over the database's life. */
   public record Totals(long commits, long objectsReclaimed, long bytesReclaimed) {}
@@ -56,14 +62,17 @@ public final class LedgerState {
       long epochAbove,
       GraceClock.Saved clock,
       List<Hold> holds,
-      String pauseReason,
+      String reasonOfOldPause,
       long sweepLimit,
       Totals totals,
       Import lastImport,
       Topology topology,
       Cut cut,
       Analysed analysed,
-      LastAudit lastAudit) {
+      LastAudit lastAudit,
+      @Since(2) List<Status.Pause> pauses,
+      @Since(2) RecentOrders.Saved orders,
+      @Since(2) List<LedgerCalls.Moment> history) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -80,11 +89,17 @@ public final class LedgerState {
             Topology.unplaced(0, 0),
             new Cut(0, 0),
             new Analysed(0, 0, 0),
-            new LastAudit(0, ""));
+            new LastAudit(0, ""),
+            List.of(),
+            RecentOrders.Saved.START,
+            List.of());
   }
 
   private final RecentRequests requests;
   private final GraceClock clock;
+  private final ClockHistory history;
+  private final RecentOrders orders;
+  private final List<Status.Pause> pauses;
   private final Map<String, Hold> holds = new TreeMap<>();
 
   /** The log's clock when each node went down. It is not saved: a restart counts from the save. */
@@ -94,7 +109,7 @@ public final class LedgerState {
   private long lastCommit;
   private long nextId;
   private long epochAbove;
-  private String pauseReason;
+
   private long sweepLimit;
   private Totals totals;
   private Import lastImport;
@@ -112,7 +127,12 @@ public final class LedgerState {
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
     epochAbove = saved.epochAbove();
-    pauseReason = saved.pauseReason();
+    history = new ClockHistory(saved.history());
+    orders = new RecentOrders(saved.orders());
+    pauses = new ArrayList<>(saved.pauses());
+    if (!saved.reasonOfOldPause().isEmpty()) {
+      pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
+    }
     sweepLimit = saved.sweepLimit();
     totals = saved.totals();
     lastImport = saved.lastImport();
@@ -133,14 +153,17 @@ public final class LedgerState {
         epochAbove,
         clock.save(),
         holds(),
-        pauseReason,
+        "",
         sweepLimit,
         totals,
         lastImport,
         topology,
         cut,
         analysed,
-        lastAudit);
+        lastAudit,
+        pauses(),
+        orders.save(),
+        history.save());
   }
 
   void apply(Batch batch) {
@@ -179,10 +202,17 @@ public final class LedgerState {
       case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
       case Notice.Tick tick -> {
         clock.apply(position, tick, lastCommit);
+        history.tick(position, tick.clockMs());
+        orders.expire(tick.clockMs());
         holds.values().removeIf(hold -> hold.untilMs() <= tick.clockMs());
       }
-      case Notice.Pause pause -> pauseReason = pause.reason();
-      case Notice.Resume _ -> pauseReason = "";
+      case Notice.Pause pause -> {
+        if (!pause.separate()) {
+          pauses.clear();
+        }
+        pauses.add(new Status.Pause(pause.separate() ? position : OLD_PAUSE, pause.reason()));
+      }
+      case Notice.Resume _ -> pauses.clear();
       case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
       case Notice.Rebuild _ ->
           rebuild =
@@ -211,6 +241,8 @@ public final class LedgerState {
         noteWhoIsDown();
       }
       case Cut next -> cut = next;
+      case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
+      case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
       case Hold hold -> holds.put(hold.name(), hold);
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
@@ -289,9 +321,22 @@ public final class LedgerState {
     return List.copyOf(holds.values());
   }
 
-  /** Empty unless reclaiming is paused. */
-  public String pauseReason() {
-    return pauseReason;
+  /** Whether some hold stops all reclaiming. */
+  public boolean held() {
+    return holds.values().stream().anyMatch(hold -> !hold.fromTid());
+  }
+
+  /** Oldest first. */
+  public List<Status.Pause> pauses() {
+    return List.copyOf(pauses);
+  }
+
+  public RecentOrders orders() {
+    return orders;
+  }
+
+  public ClockHistory history() {
+    return history;
   }
 
   public long sweepLimit() {

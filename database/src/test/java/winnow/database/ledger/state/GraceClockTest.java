@@ -2,6 +2,7 @@ package winnow.database.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GraceClockTest {
@@ -10,7 +11,7 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
-      clock.apply(tid, clock.next(100, false, 0), tid - 1);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), List.of(), 0), tid - 1);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);

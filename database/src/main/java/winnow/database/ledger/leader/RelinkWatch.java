@@ -1,0 +1,45 @@
+package winnow.database.ledger.leader;
+
+import java.util.Optional;
+import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Roster;
+import winnow.model.Role;
+import winnow.model.Topology;
+
+/**
+ * Notices when no re-link could commit. The window is the time to undo a detach, so its clock
+ * stands still meanwhile. A node that a new leader has not heard from counts as down.
+ */
+final class RelinkWatch {
+  private final LedgerState state;
+  private final Roster roster;
+  private final Backpressure backpressure;
+
+  RelinkWatch(LedgerState state, Roster roster, Backpressure backpressure) {
+    this.state = state;
+    this.roster = roster;
+    this.backpressure = backpressure;
+  }
+
+  /** What would stop a re-link now. */
+  Optional<String> obstacle() {
+    Topology topology = state.topology();
+    if (topology.nodes(Role.GATEWAY).stream()
+        .noneMatch(node -> roster.isUp(node.member().name()))) {
+      return Optional.of("no gateway is up");
+    }
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      if (!isServed(topology, partition)) {
+        return Optional.of("no store serves partition " + partition);
+      }
+    }
+    return backpressure.refusesAll()
+        ? Optional.of("the stores are too far behind to take commits")
+        : Optional.empty();
+  }
+
+  private boolean isServed(Topology topology, int partition) {
+    return topology.copies(Role.STORE, partition).stream()
+        .anyMatch(node -> roster.serves(node.member().name(), partition));
+  }
+}

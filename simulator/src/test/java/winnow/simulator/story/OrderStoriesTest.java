@@ -1,0 +1,147 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Node;
+
+/** Orders that come late, twice or on top of each other. */
+class OrderStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void aResumeThatWaitedInAFrozenGatewayDoesNotEndALaterPause() {
+    long x = story.child(ROOT);
+    story.order(new Order.Pause("first"));
+    Node frozen = story.fleet.nodes(Role.GATEWAY).getFirst();
+    frozen.machine().pause();
+    Database lane = frozen.lanes().getFirst();
+    Promise<Optional<Throwable>> late =
+        lane.loop()
+            .fork(
+                () ->
+                    Optional.ofNullable(
+                        catchThrowable(() -> lane.order(Optional.empty(), new Order.Resume()))));
+    story.world.runFor(4_000);
+    story.order(new Order.Resume());
+    story.order(new Order.Pause("second"));
+    story.unlink(ROOT, x);
+
+    frozen.machine().resume();
+    story.world.runFor(10_000);
+
+    assertThat(story.status().pauseReason()).isEqualTo("second");
+    assertThat(story.present(x)).containsExactly(x);
+    assertThat(late.await()).containsInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aRepeatWithTheSameTicketActsOnceAcrossARestartOfTheLedger() {
+    Order.Ticket ticket = ticket();
+    long pause = give(ticket, new Order.Pause("job"));
+    story.order(new Order.Resume(pause));
+    story.world.runFor(2_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(give(ticket, new Order.Pause("job"))).isEqualTo(pause);
+    assertThat(story.status().pauses()).isEmpty();
+  }
+
+  static Stream<Arguments> lateAndNewerOrders() {
+    return Stream.of(
+        arguments(new Order.Resume(), new Order.Pause("newer")),
+        arguments(new Order.ReleaseHold("legal"), new Order.Hold("legal", 60_000)),
+        arguments(new Order.Hold("legal", 60_000), new Order.ReleaseHold("legal")),
+        arguments(new Order.Hold("legal", 1, 0, true), new Order.Hold("legal", 60_000)),
+        arguments(new Order.SetGrace(100), new Order.SetGrace(600_000)),
+        arguments(new Order.SetSweepLimit(1_000_000), new Order.SetSweepLimit(10)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lateAndNewerOrders")
+  void anOrderNeverUndoesANewerOne(Order late, Order newer) {
+    Order.Ticket ticket = ticket();
+    story.order(newer);
+
+    assertThatThrownBy(() -> give(ticket, late))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT));
+  }
+
+  @Test
+  void anOrderThatOutlivesTheMemoryOfNewerOnesIsTurnedAway() {
+    Order.Ticket ticket = ticket();
+    story.order(new Order.SetGrace(600_000));
+    story.world.runFor(610_000);
+
+    assertThatThrownBy(() -> give(ticket, new Order.SetGrace(100))).hasMessageContaining("too old");
+  }
+
+  @Test
+  void aJobsResumeLeavesAnOperatorsPause() {
+    long x = story.child(ROOT);
+    story.order(new Order.Pause("the operator is looking"));
+    long job = give(ticket(), new Order.Pause("nightly job"));
+    story.unlink(ROOT, x);
+
+    assertThatThrownBy(() -> story.order(new Order.Resume()))
+        .hasMessageContainingAll("the operator is looking", job + " (nightly job)");
+    story.order(new Order.Resume(job));
+    story.restart(story.fleet.nodes());
+    story.world.runFor(20_000);
+
+    assertThat(story.status().pauseReason()).isEqualTo("the operator is looking");
+    assertThat(story.present(x)).containsExactly(x);
+  }
+
+  @Test
+  void aDrainingStoreShowsItsCopiesThoughItHasJustRestarted() {
+    story.folder(50, 1_000);
+    Node draining = story.fleet.nodes(Role.STORE).getFirst();
+    Node newcomer = story.fleet.add(Role.STORE);
+    story.world.runUntil(() -> story.oracle.topology().orElseThrow().nodes(Role.STORE).size() == 4);
+    newcomer.machine().pause();
+    story.order(new Order.Drain(draining.name()));
+    draining.machine().setSlowestOffload(500);
+    story.restart(List.of(draining));
+
+    for (long end = story.world.millis() + 3_000; story.world.millis() < end; ) {
+      assertThat(copiesOf(draining)).isPositive();
+    }
+    newcomer.machine().resume();
+    draining.machine().setSlowestOffload(1);
+    story.world.runFor(60_000);
+    assertThat(copiesOf(draining)).isZero();
+  }
+
+  private int copiesOf(Node node) {
+    return story.status().nodes().stream()
+        .filter(each -> each.member().name().equals(node.name()))
+        .findAny()
+        .orElseThrow()
+        .copies();
+  }
+
+  private Order.Ticket ticket() {
+    return story.ask(story.client::newTicket);
+  }
+
+  private long give(Order.Ticket ticket, Order order) {
+    return story.ask(() -> story.client.order(Optional.of(ticket), order));
+  }
+}

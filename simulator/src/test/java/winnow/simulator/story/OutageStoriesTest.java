@@ -1,0 +1,121 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+import winnow.world.MemoryDisk;
+
+/** The window is the time to undo a detach, and the log must not outgrow its disk meanwhile. */
+class OutageStoriesTest {
+  private final Story story = new Story();
+
+  @ParameterizedTest
+  @EnumSource(names = {"GATEWAY", "STORE"})
+  void theWindowStandsStillWhileNoRelinkCouldCommit(Role role) {
+    story.order(new Order.SetGrace(20_000));
+    long x = story.child(ROOT);
+    story.unlink(ROOT, x);
+    story.fleet.nodes(role).forEach(node -> node.machine().crash());
+    story.world.runFor(60_000);
+    if (role == Role.STORE) {
+      assertThat(story.status().windowStopped()).contains("no store serves");
+    }
+    story.fleet.nodes(role).forEach(Node::start);
+    story.world.runFor(5_000);
+
+    assertThat(story.present(x)).containsExactly(x);
+    assertThat(story.status().windowDelayMs()).isBetween(55_000L, 65_000L);
+    story.world.runFor(30_000);
+    assertThat(story.present(x)).isEmpty();
+    assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @Test
+  void anUploadOutlivesAnOutageOfEveryGateway() {
+    story.order(new Order.SetGrace(20_000));
+    long upload = story.newId();
+    story.commit(draft -> draft.create(upload));
+    story.fleet.nodes(Role.GATEWAY).forEach(node -> node.machine().crash());
+    story.world.runFor(60_000);
+    story.fleet.nodes(Role.GATEWAY).forEach(Node::start);
+
+    assertThat(story.present(upload)).containsExactly(upload);
+  }
+
+  @Test
+  void aDetachIsUndoneOnAFullDisk() {
+    long[] folder = story.folder(100, 1_000);
+    story.order(new Order.SetGrace(60_000));
+    story.settle();
+    leaveFree(story.fleet.nodes(Role.STORE).getFirst(), 2);
+    story.world.runFor(2_000);
+    story.commit(1_000, draft -> draft.unlink(ROOT, folder[0]));
+
+    story.tryOnce(story.transaction(1_000, draft -> draft.link(ROOT, folder[0])));
+
+    story.world.runFor(90_000);
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  void theArchiveGivesWayBeforeTheLedgersDiskFillsAndNoSooner() {
+    long x = story.child(ROOT);
+    story.settle();
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    story.unlink(ROOT, x);
+    LedgerRecord.Cut[] cut = followCut();
+    story.world.runFor(120_000);
+    assertThat(cut[0].index()).isLessThan(story.oracle.lastCommit());
+    assertThat(cut[0].stores()).isGreaterThan(story.oracle.lastCommit());
+
+    Node member = story.fleet.nodes(Role.LEDGER).getFirst();
+    long before = member.machine().disk().allocatedBytes("");
+    leaveFree(member, 9);
+    story.world.runFor(3_000);
+    assertThat(member.machine().disk().allocatedBytes("")).isLessThan(before);
+    assertThat(cut[0].index()).isGreaterThan(story.oracle.lastCommit());
+
+    member.machine().disk().setTotalBytes(1L << 40);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.settle();
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  @Test
+  void theLogWaitsOnlyAMinuteForANodeThatIsDownThoughAClockWasAhead() {
+    story.fleet.nodes().forEach(node -> node.machine().jumpClock(86_400_000));
+    story.world.runFor(1_000);
+    story.fleet.nodes().forEach(node -> node.machine().jumpClock(-86_400_000));
+    story.settle();
+    story.fleet.nodes(Role.STORE).getFirst().machine().crash();
+    story.child(ROOT);
+    LedgerRecord.Cut[] cut = followCut();
+
+    story.world.runFor(90_000);
+
+    assertThat(cut[0].stores()).isGreaterThan(story.oracle.lastCommit());
+  }
+
+  private LedgerRecord.Cut[] followCut() {
+    LedgerRecord.Cut[] newest = {new LedgerRecord.Cut(0, 0)};
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof LedgerRecord.Cut cut) {
+            newest[0] = cut;
+          }
+        });
+    return newest;
+  }
+
+  private static void leaveFree(Node node, int percent) {
+    MemoryDisk disk = node.machine().disk();
+    disk.setTotalBytes(disk.allocatedBytes("") * 100 / (100 - percent));
+  }
+}
