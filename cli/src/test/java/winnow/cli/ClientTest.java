@@ -116,6 +116,49 @@ class ClientTest {
     cluster.client.operator().setGrace(Duration.ofMinutes(10));
   }
 
+  @Test
+  void anUploadOutlastsTheWindowHoweverSlowItsSourceIs() throws IOException {
+    WinnowClient client = cluster.client;
+    // Ends once an orphan that is younger than the upload's first chunks has been reclaimed.
+    InputStream slow =
+        new InputStream() {
+          @Override
+          public int read() {
+            for (int window = 0; window < 2; window++) {
+              long orphan = client.transact(it -> it.create(List.of(), body(1))).value();
+              SharedCluster.await(
+                  "a window passes",
+                  () -> client.read(orphan).getState() == StoredObject.State.RECLAIMED);
+            }
+            return -1;
+          }
+        };
+    client.operator().setGrace(Duration.ofSeconds(3));
+    try {
+      long id =
+          client
+              .attachments()
+              .write(new SequenceInputStream(new ByteArrayInputStream(new byte[5 << 20]), slow));
+      client.update(transaction -> transaction.link(0, id));
+
+      assertThat(client.attachments().read(id).readAllBytes()).hasSize(5 << 20);
+    } finally {
+      client.operator().setGrace(Duration.ofMinutes(10));
+    }
+  }
+
+  @Test
+  void aParentThatWasNeverCreatedIsAnError() {
+    long parent = cluster.client.newId();
+    long child = cluster.publish();
+
+    assertThatThrownBy(() -> cluster.client.update(it -> it.link(parent, child)))
+        .hasMessageContaining("INVALID: object " + parent + " was never created");
+    assertThatThrownBy(() -> cluster.client.update(it -> it.unlink(parent, child)))
+        .hasMessageContaining("never created");
+    assertThat(cluster.client.read(parent).getState()).isEqualTo(StoredObject.State.ABSENT);
+  }
+
   private static long count(WinnowClient client, long counter, AtomicBoolean going) {
     long commits = 0;
     for (; going.get(); commits++) {

@@ -1,5 +1,6 @@
 package winnow.client;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -14,8 +15,8 @@ import winnow.v1.Write;
  * Bodies of up to a million MiB. An attachment is a manifest object that refers to its chunks, so
  * it is linked and reclaimed like any other subtree.
  *
- * <p>The manifest is created first and rewritten with each chunk. That keeps it in use, so an
- * upload may outlast the grace window, and an abandoned one goes a window after its last chunk.
+ * <p>An upload may outlast the grace window, however slow its source is. One that fails is
+ * reclaimed a window later.
  */
 public final class Attachments {
   private static final int CHUNK_BYTES = 1 << 20;
@@ -32,26 +33,24 @@ public final class Attachments {
 
   /** Stores all of the stream and returns the manifest's id. Link it within the grace window. */
   public long write(InputStream source) throws IOException {
-    Write.Builder manifest = Write.newBuilder().setId(client.newId());
-    long length = 0;
-    for (boolean ended = false; !ended; ) {
-      CommitRequest.Builder commit = CommitRequest.newBuilder();
-      while (!ended && commit.getWritesCount() < CHUNKS_PER_CALL) {
+    try (UploadManifest manifest = new UploadManifest(client)) {
+      List<Write> chunks = new ArrayList<>();
+      for (long length = 0; ; ) {
         byte[] chunk = source.readNBytes(CHUNK_BYTES);
-        ended = chunk.length < CHUNK_BYTES;
+        length += chunk.length;
         if (chunk.length > 0) {
-          long id = client.newId();
-          commit.addWritesBuilder().setId(id).setData(UnsafeByteOperations.unsafeWrap(chunk));
-          manifest.addRefs(id);
-          length += chunk.length;
+          ByteString body = UnsafeByteOperations.unsafeWrap(chunk);
+          chunks.add(Write.newBuilder().setId(client.newId()).setData(body).build());
+        }
+        if (chunk.length < CHUNK_BYTES) {
+          return manifest.finish(chunks, ByteString.copyFromUtf8(MANIFEST + length));
+        }
+        if (chunks.size() == CHUNKS_PER_CALL) {
+          manifest.append(chunks);
+          chunks.clear();
         }
       }
-      if (ended) {
-        manifest.setData(ByteString.copyFromUtf8(MANIFEST + length));
-      }
-      manifest.setVersion(client.commit(commit.addWrites(manifest).build()));
     }
-    return manifest.getId();
   }
 
   /** Streams an attachment. The stream fails, and never ends early, if a chunk cannot be read. */

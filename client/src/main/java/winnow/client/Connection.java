@@ -23,11 +23,11 @@ final class Connection {
   private final long attemptMs;
   private @Nullable Pipe pipe;
 
-  Connection(String target, ChannelCredentials credentials, WinnowClient.Builder settings) {
+  Connection(String host, int port, ChannelCredentials credentials, WinnowClient.Builder settings) {
     token = settings.token;
     attemptMs = settings.attemptTimeout.toMillis();
     channel =
-        Grpc.newChannelBuilder(target, credentials)
+        Grpc.newChannelBuilderForAddress(host, port, credentials)
             .directExecutor()
             .disableRetry()
             .maxInboundMessageSize(Integer.MAX_VALUE)

@@ -57,9 +57,9 @@ final class Gateway {
     ChannelCredentials credentials =
         secure ? tls(settings.trustedCertificates) : InsecureChannelCredentials.create();
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-    String target = "dns:///" + url.getHost() + ":" + port;
+    
     connections =
-        Stream.generate(() -> new Connection(target, credentials, settings))
+        Stream.generate(() -> new Connection(url.getHost(), port, credentials, settings))
             .limit(settings.connectionsPerGateway)
             .toList();
   }

@@ -1,5 +1,6 @@
 package winnow.client;
 
+import winnow.v1.Failure;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,9 +57,9 @@ public final class Transaction {
     writes.put(id, write.addAllRefs(refs).setData(data).build());
   }
 
-  /** Appends a reference to {@code child}. */
+  /** Appends a reference to {@code child}. The parent must exist. */
   public void link(long parent, long child) {
-    StoredObject object = read(parent);
+    StoredObject object = readParent(parent);
     List<Long> refs = new ArrayList<>(object.getRefsList());
     refs.add(child);
     write(parent, refs, object.getData());
@@ -66,7 +67,7 @@ public final class Transaction {
 
   /** Drops every reference to {@code child}. */
   public void unlink(long parent, long child) {
-    StoredObject object = read(parent);
+    StoredObject object = readParent(parent);
     write(
         parent,
         object.getRefsList().stream().filter(ref -> ref != child).toList(),
@@ -87,6 +88,20 @@ public final class Transaction {
       }
     }
     return client.commit(request.build());
+  }
+
+  /** Writing an absent parent would create it, as an orphan that takes its children with it. */
+  private StoredObject readParent(long id) {
+    StoredObject parent = read(id);
+    if (parent.getState() == StoredObject.State.ABSENT) {
+      throw new WinnowException(
+          Failure.newBuilder()
+              .setError(Failure.Error.INVALID)
+              .setMessage("object " + id + " was never created, so it cannot be a parent; create it first")
+              .addIds(id)
+              .build());
+    }
+    return parent;
   }
 
   private StoredObject current(long id) {

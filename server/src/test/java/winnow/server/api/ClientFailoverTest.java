@@ -157,4 +157,16 @@ class ClientFailoverTest {
         .attemptTimeout(Duration.ofMillis(500))
         .connect();
   }
+
+  @Test
+  void aGatewayMayHaveAnIpv6Address() {
+    // It names the IPv4 loopback, so the test also runs on a machine without IPv6.
+    try (TestGateway gateway = new TestGateway();
+        WinnowClient client =
+            WinnowClient.connect(
+                List.of("http://[::ffff:127.0.0.1]:" + gateway.server.port()),
+                TestGateway.OPERATOR)) {
+      assertThat(client.allocate(1)).isPositive();
+    }
+  }
 }
