@@ -121,9 +121,9 @@ class ClientTest {
     WinnowClient client = cluster.client;
     // Ends once an orphan that is younger than the upload's first chunks has been reclaimed.
     InputStream slow =
-        new InputStream() {
+        new ByteArrayInputStream(new byte[0]) {
           @Override
-          public int read() {
+          public synchronized int read(byte[] into, int offset, int wanted) {
             for (int window = 0; window < 2; window++) {
               long orphan = client.transact(it -> it.create(List.of(), body(1))).value();
               SharedCluster.await(

@@ -1,12 +1,11 @@
 package winnow.client;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
-import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;

@@ -57,7 +57,7 @@ final class Gateway {
     ChannelCredentials credentials =
         secure ? tls(settings.trustedCertificates) : InsecureChannelCredentials.create();
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-    
+
     connections =
         Stream.generate(() -> new Connection(url.getHost(), port, credentials, settings))
             .limit(settings.connectionsPerGateway)

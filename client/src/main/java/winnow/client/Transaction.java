@@ -1,6 +1,5 @@
 package winnow.client;
 
-import winnow.v1.Failure;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
@@ -97,7 +97,8 @@ public final class Transaction {
       throw new WinnowException(
           Failure.newBuilder()
               .setError(Failure.Error.INVALID)
-              .setMessage("object " + id + " was never created, so it cannot be a parent; create it first")
+              .setMessage(
+                  "object " + id + " was never created, so it cannot be a parent; create it first")
               .addIds(id)
               .build());
     }

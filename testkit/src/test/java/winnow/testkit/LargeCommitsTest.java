@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -56,6 +57,43 @@ class LargeCommitsTest {
       assertThat(cluster.nodes())
           .allMatch(node -> cluster.local().process(node.name()).isPresent());
     }
+  }
+
+  @Test
+  void aSmallGatewayNeverSaysThatNothingWasStoredOfACommitThatWas(@TempDir Path folder) {
+    var options =
+        TestCluster.smallest()
+            .memoryMib(1024)
+            .gateways(2)
+            .wrappers(
+                name ->
+                    name.equals("gateway-2")
+                        ? List.of("env", "_JAVA_OPTIONS=-Xmx200m")
+                        : List.of());
+    try (TestCluster cluster = TestCluster.throwaway(folder, options);
+        WinnowClient large = only(cluster, 0);
+        WinnowClient small = only(cluster, 1)) {
+      cluster.awaitHealthy();
+      CommitRequest commit = creating(large.newId(), ByteString.copyFrom(new byte[10 * MIB]));
+
+      // The first copy of the request could be on its way through the other gateway.
+      assertThatExceptionOfType(WinnowException.class)
+          .isThrownBy(() -> small.commit(commit))
+          .matches(refusal -> refusal.error() == Failure.Error.UNAVAILABLE)
+          .withMessageContaining("gateway-1 has enough");
+      large.commit(commit);
+      assertThatExceptionOfType(WinnowException.class)
+          .isThrownBy(() -> small.commit(commit))
+          .matches(refusal -> refusal.error() == Failure.Error.UNAVAILABLE)
+          .withMessageContaining("has committed");
+    }
+  }
+
+  private static WinnowClient only(TestCluster cluster, int gateway) {
+    TestCluster.Access access = cluster.access();
+    return WinnowClient.builder(List.of(access.gateways().get(gateway)), access.token())
+        .timeout(Duration.ofSeconds(6))
+        .connect();
   }
 
   private static CommitRequest creating(long id, ByteString body) {

@@ -74,6 +74,13 @@ final class Commits {
     throw new Unavailable("the commit could not be validated in time");
   }
 
+  /** In a fiber. */
+  boolean hasCommitted(String requestId) {
+    RequestKey anyContent = keyOf(new Api.Transaction(requestId, List.of(), List.of()));
+    return !(cluster.askLedger(new CommitCalls.Recall(anyContent))
+        instanceof CommitCalls.NotCommitted);
+  }
+
   /**
    * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
    * that is behind a version that the client has seen there, which would report a false conflict.

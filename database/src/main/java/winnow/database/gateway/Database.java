@@ -30,6 +30,9 @@ public interface Database {
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 
+  /** Whether a commit with this request id is remembered, whatever its content. */
+  boolean hasCommitted(String requestId);
+
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
   IndexCalls.Referrers referrers(long id, long from, long limit);
 

@@ -56,6 +56,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public boolean hasCommitted(String requestId) {
+    return refusing(() -> commits.hasCommitted(requestId));
+  }
+
+  @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
     RequestChecks.checkReferrers(id, from, limit);
     return refusing(() -> collectors.referrers(id, from, (int) limit));

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Database;
+import winnow.server.api.clients.OtherRequests;
 
 /** A gateway's public port: gRPC, HTTP/JSON, monitoring and the web page. */
 public final class ApiServer implements AutoCloseable {
@@ -24,7 +25,9 @@ public final class ApiServer implements AutoCloseable {
   /** The gateway's key and certificate. */
   public record Tls(KeyManagerFactory keys) {}
 
-  private static final int HTTP2_WINDOW_BYTES = 8 << 20;
+  static final int HTTP2_WINDOW_BYTES = 8 << 20;
+
+  private static final int HTTP2_STREAMS = 1_024;
 
   private final Server server;
   private final Bulk bulk;
@@ -48,11 +51,12 @@ public final class ApiServer implements AutoCloseable {
     List<Call> calls = new ArrayList<>(application.calls());
     calls.addAll(new OperatorCalls(lanes).calls());
 
-    ServerBuilder builder = transport(settings);
-    new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder);
-    WebPage.serveOn(builder);
-    builder.service(Pipes.PATH, new Pipes(application, tokens, budget, metrics));
-    builder.serviceUnder("/", new CallService(calls, tokens, budget, bulk, metrics));
+    OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
+    ServerBuilder builder = transport(settings).childChannelPipelineCustomizer(budget::watch);
+    new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
+    WebPage.serveOn(builder, others);
+    builder.service(Pipes.PATH, new Pipes(application, tokens, budget, others, metrics));
+    builder.serviceUnder("/", new CallService(calls, tokens, budget, others, bulk, metrics));
     ApiServer api = new ApiServer(builder.build(), bulk);
     try {
       api.server.start().join();
@@ -90,10 +94,13 @@ public final class ApiServer implements AutoCloseable {
             .unloggedExceptionsReportInterval(Duration.ZERO)
             // Upload enforces the limit, and keeps reading so that the refusal gets through.
             .maxRequestLength(0)
-            .requestAutoAbortDelay(Duration.ofSeconds(30))
+            // The server's own timer for a request that outlasts its reply cannot be cancelled, and
+            // would keep each one in memory. ClientConnection limits their time instead.
+            .requestAutoAbortDelayMillis(-1)
             .requestTimeout(Duration.ofMinutes(2))
             .idleTimeout(Duration.ofHours(1))
-            .maxNumConnections(20_000)
+            .maxNumConnections(Budget.maxConnections())
+            .http2MaxStreamsPerConnection(HTTP2_STREAMS)
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)
             .http2InitialStreamWindowSize(HTTP2_WINDOW_BYTES)

@@ -37,12 +37,13 @@ final class ApplicationCalls {
 
   private final Lanes lanes;
   private final Bulk bulk;
-  private final LargeCommits largeCommits = new LargeCommits(Heap.ofThisJvm().bytes());
+  private final LargeCommits largeCommits;
   private final ReadMemory readMemory = new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
   ApplicationCalls(Lanes lanes, Bulk bulk) {
     this.lanes = lanes;
     this.bulk = bulk;
+    largeCommits = new LargeCommits(Heap.ofThisJvm().bytes(), lanes);
   }
 
   List<Call> calls() {

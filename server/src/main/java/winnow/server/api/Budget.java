@@ -1,8 +1,10 @@
 package winnow.server.api;
 
+import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;
+import winnow.server.api.clients.ClientConnection;
 
 /**
  * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are
@@ -17,13 +19,27 @@ final class Budget {
   /** Two for each connection: a client opens the next before the last has ended. */
   private static final int MAX_PIPES = 40_000;
 
+  private static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_OTHER_REQUESTS = 2_048;
+
+  /** The heap for each call, each pipe and each connection, which take up to a quarter of this. */
+  private static final int HEAP_BYTES_EACH = 24 << 10;
+
   private final int maxCalls;
+  private final int maxPipes = withinHeap(MAX_PIPES);
   private final long maxBytes;
+  private final ClientConnection.Patience patience;
+  private final AtomicLong refusals = new AtomicLong();
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicInteger pipes = new AtomicInteger();
   private final AtomicLong bytes = new AtomicLong();
 
   Budget(int maxCalls, long maxBytes) {
+    this(maxCalls, maxBytes, ClientConnection.Patience.STANDARD);
+  }
+
+  Budget(int maxCalls, long maxBytes, ClientConnection.Patience patience) {
+    this.patience = patience;
     this.maxCalls = maxCalls;
     this.maxBytes = maxBytes;
   }
@@ -31,7 +47,24 @@ final class Budget {
   /** A message takes a few times its size while it is decoded. The largest fits in 768 MiB. */
   static Budget forThisHeap() {
     Heap heap = Heap.ofThisJvm();
-    return new Budget(MAX_CALLS, Math.clamp(192L << 20, heap.part(8), heap.part(4)));
+    return new Budget(withinHeap(MAX_CALLS), Math.clamp(192L << 20, heap.part(8), heap.part(4)));
+  }
+
+  static int maxConnections() {
+    return withinHeap(MAX_CONNECTIONS);
+  }
+
+  static int maxOtherRequests() {
+    return withinHeap(8 * MAX_OTHER_REQUESTS) / 8;
+  }
+
+  private static int withinHeap(int most) {
+    return (int) Math.min(most, Heap.ofThisJvm().bytes() / HEAP_BYTES_EACH);
+  }
+
+  /** Cuts a new connection off if it ever stalls with memory that others need. */
+  void watch(ChannelPipeline connection) {
+    ClientConnection.watch(connection, patience, refusals::get);
   }
 
   /** Admits a call, which must close its share. */
@@ -41,12 +74,13 @@ final class Budget {
 
   /** The same for a pipe, whose calls are admitted one by one. */
   Share admitPipe() {
-    return admit(pipes, MAX_PIPES, "pipes");
+    return admit(pipes, maxPipes, "pipes");
   }
 
   private Share admit(AtomicInteger open, int most, String what) {
     if (open.incrementAndGet() > most) {
       open.decrementAndGet();
+      refusals.incrementAndGet();
       throw Rejection.unavailable("the gateway is overloaded, with %,d %s".formatted(most, what));
     }
     return new Share(open);
@@ -79,6 +113,7 @@ final class Budget {
       }
       if (bytes.addAndGet(more) > limit) {
         bytes.addAndGet(-more);
+        refusals.incrementAndGet();
         throw Rejection.unavailable("the gateway is overloaded: its buffers are full");
       }
       held += more;

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.clients.OtherRequests;
+import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 
 /**
@@ -28,16 +31,24 @@ final class CallService implements HttpService {
   private final Map<String, Call> byPath = new HashMap<>();
   private final Tokens tokens;
   private final Budget budget;
+  private final OtherRequests others;
   private final Bulk bulk;
   private final Metrics metrics;
 
-  CallService(List<Call> calls, Tokens tokens, Budget budget, Bulk bulk, Metrics metrics) {
+  CallService(
+      List<Call> calls,
+      Tokens tokens,
+      Budget budget,
+      OtherRequests others,
+      Bulk bulk,
+      Metrics metrics) {
     for (Call call : calls) {
       byPath.put(call.jsonPath(), call);
       byPath.put(call.grpcPath(), call);
     }
     this.tokens = tokens;
     this.budget = budget;
+    this.others = others;
     this.bulk = bulk;
     this.metrics = metrics;
   }
@@ -57,7 +68,7 @@ final class CallService implements HttpService {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Neither draining nor closing a share can fail.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing a share cannot fail.
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     long start = System.nanoTime();
     Encoding encoding = encodingOf(request.headers());
@@ -67,7 +78,7 @@ final class CallService implements HttpService {
       call = route(context, request.headers());
       share = budget.admit();
     } catch (Rejection rejection) {
-      request.subscribe();
+      others.admit(context, request);
       return refuse(encoding, rejection);
     }
     return HttpResponse.of(
@@ -75,7 +86,8 @@ final class CallService implements HttpService {
             .handle(
                 (response, thrown) -> {
                   // The work is over; the share lasts until the reply has left too.
-                  context.log().whenComplete().thenRun(share::close);
+                  var sending = ClientConnection.of(context).beginTransfer();
+                  ClientConnection.whenOver(context).thenRun(sending::end).thenRun(share::close);
                   metrics.called(call.name(), System.nanoTime() - start);
                   return thrown == null ? response : refuse(encoding, Rejection.of(thrown));
                 }));
@@ -110,9 +122,17 @@ final class CallService implements HttpService {
       Call call,
       Encoding encoding,
       Budget.Share share) {
-    Upload upload = Upload.start(context, request, encoding.maxRequestBytes(), share);
+    var receiving = ClientConnection.of(context).beginTransfer();
+    Upload upload =
+        Upload.start(
+            context,
+            request,
+            encoding.maxRequestBytes(),
+            call.prototype() instanceof CommitRequest,
+            share);
     return upload
         .whenReceived()
+        .whenComplete((_, _) -> receiving.end())
         .thenCompose(
             length -> {
               if (call.slow()) {

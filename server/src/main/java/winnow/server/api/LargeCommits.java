@@ -2,7 +2,10 @@ package winnow.server.api;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import winnow.database.gateway.Database;
 import winnow.database.ledger.CommitMemory;
+import winnow.model.Role;
+import winnow.model.message.Status;
 import winnow.v1.CommitRequest;
 import winnow.v1.Write;
 
@@ -15,13 +18,17 @@ final class LargeCommits {
   private static final long COUNTED_BYTES = 16 << 10;
 
   private final long heapBytes;
+  private final Lanes lanes;
   private final CommitMemory memory = new CommitMemory();
 
-  LargeCommits(long heapBytes) {
+  LargeCommits(long heapBytes, Lanes lanes) {
+    this.lanes = lanes;
     this.heapBytes = heapBytes;
   }
 
-  /** Does the commit's work if there is memory for it, and otherwise throws a {@link Rejection}. */
+  /**
+   * Does the commit's work if there is memory for it, and otherwise fails with a {@link Rejection}.
+   */
   <T> CompletableFuture<T> admit(CommitRequest request, Supplier<CompletableFuture<T>> work) {
     long bytes = 0;
     for (Write write : request.getWritesList()) {
@@ -34,12 +41,43 @@ final class LargeCommits {
     }
     String excess = CommitMemory.excess(() -> size, "this gateway", heapBytes);
     if (!excess.isEmpty()) {
-      throw Rejection.tooLarge(excess);
+      String requestId = request.getRequestId();
+      return lanes.run(
+          database -> {
+            throw refusal(database, requestId, size, excess);
+          });
     }
     take(weight);
     return CompletableFuture.completedFuture(work)
         .thenCompose(Supplier::get)
         .whenComplete((_, _) -> giveBack(weight));
+  }
+
+  /**
+   * In a fiber. TOO_LARGE says that nothing was stored, so it is the answer only if this request
+   * has not committed, and no gateway with more memory could be working on it.
+   */
+  private static Rejection refusal(
+      Database database, String requestId, CommitMemory.Size size, String excess) {
+    if (database.hasCommitted(requestId)) {
+      return Rejection.unavailable(
+          "this requestId has committed, but only a gateway with more memory can compare its content and give the TID");
+    }
+    for (Status.Node node : database.status().nodes()) {
+      if (node.member().role() == Role.GATEWAY && hasMemoryFor(size, node)) {
+        return Rejection.unavailable(
+            "this gateway has too little memory for the commit, but %s has enough"
+                .formatted(node.member().name()));
+      }
+    }
+    return Rejection.tooLarge(excess);
+  }
+
+  private static boolean hasMemoryFor(CommitMemory.Size size, Status.Node node) {
+    return node.counters().stream()
+        .filter(counter -> counter.name().equals(CommitMemory.HEAP_COUNTER))
+        .anyMatch(
+            heap -> CommitMemory.excess(() -> size, node.member().name(), heap.value()).isEmpty());
   }
 
   private synchronized void take(long weight) {

@@ -7,12 +7,14 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import winnow.model.Ids;
+import winnow.server.api.clients.OtherRequests;
 import winnow.v1.Failure;
 import winnow.v1.StatusReply;
 
 /** What supervisors, load balancers and Prometheus ask. Only the metrics need a token. */
 final class Monitoring {
-  /** Probes give up soon, so a ledger that is slower than this counts as unreachable. */
+  /** Probes give up soon, so a cluster that is slower than this counts as unreachable. */
   private static final long PATIENCE_MS = 2_000;
 
   private final Lanes lanes;
@@ -32,24 +34,31 @@ final class Monitoring {
     this.metrics = metrics;
   }
 
-  void serveOn(ServerBuilder server) {
-    server.service("/healthz", (_, _) -> HttpResponse.of("alive\n"));
-    server.service("/readyz", (_, _) -> HttpResponse.of(ready().thenApply(Monitoring::verdict)));
-    server.service("/metrics", this::scrape);
+  void serveOn(ServerBuilder server, OtherRequests requests) {
+    server.service("/healthz", requests.bounding((_, _) -> HttpResponse.of("alive\n")));
+    server.service(
+        "/readyz",
+        requests.bounding((_, _) -> HttpResponse.of(ready().thenApply(Monitoring::verdict))));
+    server.service("/metrics", requests.bounding(this::scrape));
   }
 
   /** Callers need no token, so they share one question: they cannot queue up work. */
   private synchronized CompletableFuture<Boolean> ready() {
     if (readiness.isDone()) {
+      // With no room for the root's content, the store answers without sending it.
       readiness =
-          lanes.run(database -> database.read(new long[0], 0)).handle((_, error) -> error == null);
+          lanes
+              .run(database -> database.readWithin(new long[] {Ids.ROOT}, 0, 0))
+              .handle((_, error) -> error == null);
     }
     return readiness.copy().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS);
   }
 
   private static HttpResponse verdict(boolean ready) {
     if (!ready) {
-      throw new Rejection(Failure.Error.UNAVAILABLE, "this gateway cannot reach a ledger leader");
+      throw new Rejection(
+          Failure.Error.UNAVAILABLE,
+          "this gateway cannot read the root: it reaches no ledger leader, or no store");
     }
     return HttpResponse.of("ready\n");
   }

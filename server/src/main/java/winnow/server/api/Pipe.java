@@ -17,13 +17,14 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
+import winnow.server.api.clients.ClientConnection;
 import winnow.v1.PipedCall;
 
 /**
  * One stream of piped calls. All of its state belongs to its connection's event loop.
  *
  * <p>A call is open until its reply has been written, and nothing more is read while many are. So a
- * client that does not take its replies holds a bounded share, until the server's timeout.
+ * client that does not take its replies holds a bounded share, until it is cut off.
  */
 final class Pipe implements Subscriber<HttpObject> {
   private static final int MAX_OPEN_CALLS = 1_024;
@@ -31,6 +32,7 @@ final class Pipe implements Subscriber<HttpObject> {
 
   private final HttpResponseWriter replies = HttpResponse.streaming();
   private final Executor eventLoop;
+  private final ClientConnection connection;
   private final Budget.Share share;
   private final Pipes calls;
   private List<Pipes.Answer> unsent = new ArrayList<>();
@@ -43,19 +45,24 @@ final class Pipe implements Subscriber<HttpObject> {
   /** The trailers to end with, once no more calls are taken. */
   private @Nullable HttpHeaders ending;
 
-  private Pipe(Executor eventLoop, Budget.Share share, Pipes calls) {
+  private Pipe(Executor eventLoop, ClientConnection connection, Budget.Share share, Pipes calls) {
     this.eventLoop = eventLoop;
+    this.connection = connection;
     this.share = share;
     this.calls = calls;
   }
 
-  /** {@code share} is charged for the call that has arrived in part. */
+  /** {@code share} is charged for what has arrived and is not yet a call. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Ending a transfer or a share cannot fail.
   static HttpResponse open(
       ServiceRequestContext context, HttpRequest request, Budget.Share share, Pipes calls) {
     var eventLoop = context.eventLoop().withoutContext();
-    Pipe pipe = new Pipe(eventLoop, share, calls);
+    Pipe pipe = new Pipe(eventLoop, ClientConnection.of(context), share, calls);
     pipe.replies.write(GrpcEncoding.HEADERS);
     request.subscribe(pipe, eventLoop);
+    var ended = ClientConnection.whenOver(context).thenRun(share::close);
+    // The pipe counts until the client has ended its side too.
+    pipe.replies.whenComplete().thenRun(() -> ended.thenRun(pipe.connection.beginTransfer()::end));
     return pipe.replies;
   }
 
@@ -112,7 +119,8 @@ final class Pipe implements Subscriber<HttpObject> {
       from = to;
     }
     unread = Arrays.copyOfRange(bytes, from, bytes.length);
-    share.holdInstead(unread.length);
+    // While nothing is read, the server still takes a window's worth from the client.
+    share.holdInstead(unread.length + (open < MAX_OPEN_CALLS ? 0 : ApiServer.HTTP2_WINDOW_BYTES));
   }
 
   /** Replies that come while one write is under way leave together in the next. */
@@ -131,7 +139,11 @@ final class Pipe implements Subscriber<HttpObject> {
     byte[][] frames = new byte[leaving.size()][];
     Arrays.setAll(frames, i -> leaving.get(i).frame());
     if (replies.tryWrite(HttpData.wrap(Bytes.concat(frames)))) {
-      replies.whenConsumed().handleAsync((_, _) -> written(leaving), eventLoop);
+      var sending = connection.beginTransfer();
+      replies
+          .whenConsumed()
+          .whenComplete((_, _) -> sending.end())
+          .handleAsync((_, _) -> written(leaving), eventLoop);
     } else {
       written(leaving);
     }
@@ -152,7 +164,7 @@ final class Pipe implements Subscriber<HttpObject> {
     if (ending == null) {
       ending = trailers;
       unread = new byte[0];
-      share.close();
+      share.giveBack();
       proceed();
     }
   }
@@ -161,7 +173,7 @@ final class Pipe implements Subscriber<HttpObject> {
     if (ending != null && open == 0 && replies.tryWrite(ending)) {
       replies.close();
     }
-    if (!awaitsInput && open < MAX_OPEN_CALLS) {
+    if (!awaitsInput && (open < MAX_OPEN_CALLS || ending != null)) {
       awaitsInput = true;
       Objects.requireNonNull(input).request(1);
     }

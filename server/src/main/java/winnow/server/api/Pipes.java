@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import winnow.server.api.clients.OtherRequests;
 import winnow.v1.PipedCall;
 import winnow.v1.PipedReply;
 import winnow.v1.WinnowGrpc;
@@ -16,7 +17,12 @@ import winnow.v1.WinnowGrpc;
  * Serves the gRPC call {@code Pipe}: many small reads and commits on one stream. Opening and
  * closing an HTTP/2 stream costs more than all else that a gateway does for a small call.
  */
-record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics metrics)
+record Pipes(
+    ApplicationCalls application,
+    Tokens tokens,
+    Budget budget,
+    OtherRequests others,
+    Metrics metrics)
     implements HttpService {
   static final String PATH = "/" + WinnowGrpc.getPipeMethod().getFullMethodName();
 
@@ -34,13 +40,12 @@ record Pipes(ApplicationCalls application, Tokens tokens, Budget budget, Metrics
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Draining cannot fail.
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     try {
       tokens.authenticate(request.headers());
       return Pipe.open(context, request, budget.admitPipe(), this);
     } catch (Rejection rejection) {
-      request.subscribe();
+      others.admit(context, request);
       metrics.refused(rejection.failure().getError());
       return CallService.encodingOf(request.headers()).refuse(rejection);
     }

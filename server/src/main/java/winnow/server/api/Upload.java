@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import winnow.database.gateway.Api;
+import winnow.v1.Failure;
 
 /**
  * Collects a request's body. Once that is refused, the rest is still read and dropped: many clients
@@ -21,6 +22,7 @@ final class Upload implements Subscriber<HttpObject> {
 
   private final long announced;
   private final int maxBytes;
+  private final boolean mayCommit;
   private final Budget.Share share;
 
   /** One array: a sender may cut its body into pieces that take far more memory than they hold. */
@@ -28,15 +30,20 @@ final class Upload implements Subscriber<HttpObject> {
 
   private int length;
 
-  private Upload(long announced, int maxBytes, Budget.Share share) {
+  private Upload(long announced, int maxBytes, boolean mayCommit, Budget.Share share) {
     this.announced = announced;
     this.maxBytes = maxBytes;
+    this.mayCommit = mayCommit;
     this.share = share;
   }
 
   static Upload start(
-      ServiceRequestContext context, HttpRequest request, int maxBytes, Budget.Share share) {
-    Upload upload = new Upload(request.headers().contentLength(), maxBytes, share);
+      ServiceRequestContext context,
+      HttpRequest request,
+      int maxBytes,
+      boolean mayCommit,
+      Budget.Share share) {
+    Upload upload = new Upload(request.headers().contentLength(), maxBytes, mayCommit, share);
     request.subscribe(upload, context.eventLoop().withoutContext());
     return upload;
   }
@@ -70,7 +77,7 @@ final class Upload implements Subscriber<HttpObject> {
       if (part.length() > maxBytes - length) {
         throw tooLarge();
       }
-      share.take(part.length());
+      charge(part.length());
       append(part.array());
     } catch (Rejection rejection) {
       refuse(rejection);
@@ -85,6 +92,20 @@ final class Upload implements Subscriber<HttpObject> {
   @Override
   public void onComplete() {
     arrival.complete((long) length);
+  }
+
+  /**
+   * A request that this gateway can never hold may be the repeat of a commit that a larger gateway
+   * took. Its request id is not known here, so the refusal must leave the outcome open.
+   */
+  private void charge(int bytes) {
+    try {
+      share.take(bytes);
+    } catch (Rejection rejection) {
+      throw mayCommit && rejection.failure().getError() == Failure.Error.TOO_LARGE
+          ? Rejection.unavailable(rejection.failure().getMessage())
+          : rejection;
+    }
   }
 
   private void append(byte[] part) {

@@ -5,6 +5,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.file.HttpFile;
 import java.util.List;
+import winnow.server.api.clients.OtherRequests;
 
 /** The status page. Its files hold no data and need no token; the calls that it makes do. */
 final class WebPage {
@@ -15,10 +16,10 @@ final class WebPage {
 
   private WebPage() {}
 
-  static void serveOn(ServerBuilder server) {
-    server.route().get("/").build(file("index.html"));
+  static void serveOn(ServerBuilder server, OtherRequests requests) {
+    server.route().get("/").build(requests.bounding(file("index.html")));
     for (String name : List.of("page.css", "page.js", "api.js", "charts.js", "text.js")) {
-      server.route().get("/page/" + name).build(file(name));
+      server.route().get("/page/" + name).build(requests.bounding(file(name)));
     }
   }
 

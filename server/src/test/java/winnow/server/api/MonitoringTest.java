@@ -26,6 +26,13 @@ class MonitoringTest {
   }
 
   @Test
+  void aGatewayWithoutAStoreIsNotReady() {
+    gateway.database.storesAreDown = true;
+
+    assertThat(gateway.send("GET", "/readyz", null, "").status()).isEqualTo(503);
+  }
+
+  @Test
   void metricsNeedATokenAndCoverTheClusterAndTheGateway() {
     assertThat(gateway.send("GET", "/metrics", null, "").status()).isEqualTo(401);
     gateway.post("/v1/read", "{");

@@ -35,6 +35,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final List<Order> orders = new CopyOnWriteArrayList<>();
   final Semaphore stalledCalls = new Semaphore(0);
   volatile Refusal refusal;
+  volatile boolean storesAreDown;
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -118,6 +119,9 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
     enter();
+    if (storesAreDown && ids.length > 0) {
+      throw new Refusal(Refusal.Code.UNAVAILABLE, "no store");
+    }
     LongFunction<StoreCalls.Stored> absent =
         id -> new StoreCalls.Stored(id, StoreCalls.State.ABSENT, 0, new long[0], new byte[0]);
     List<StoreCalls.Stored> found =
@@ -139,6 +143,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
           new StoreCalls.Stored(put.id(), StoreCalls.State.PRESENT, tid, put.refs(), put.body()));
     }
     return tid;
+  }
+
+  @Override
+  public boolean hasCommitted(String requestId) {
+    return commits.stream().anyMatch(commit -> commit.requestId().equals(requestId));
   }
 
   /** Echoes its arguments. */

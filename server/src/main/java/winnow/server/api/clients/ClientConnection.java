@@ -1,0 +1,157 @@
+package winnow.server.api.clients;
+
+import com.linecorp.armeria.common.logging.RequestLogProperty;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.AttributeKey;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * One connection to the public port, which is cut off if it keeps the gateway waiting.
+ *
+ * <p>A reply that has been handed to a socket is freed only when the client reads it or the socket
+ * closes, so no timeout of the call can free it. A connection is cut off once one transfer has
+ * lasted too long, or as soon as it stalls while other calls are refused for want of memory.
+ */
+public final class ClientConnection extends ChannelDuplexHandler {
+  private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf("winnow.client");
+
+  /**
+   * How long a client may take.
+   *
+   * @param period a connection that moves under {@code leastBytes} in this time has stalled
+   * @param longest for any one request to arrive, or reply to leave
+   */
+  public record Patience(Duration period, long leastBytes, Duration longest) {
+    public static final Patience STANDARD =
+        new Patience(Duration.ofSeconds(3), 256 << 10, Duration.ofMinutes(2));
+  }
+
+  private final Channel channel;
+  private final Patience patience;
+  private final LongSupplier refusals;
+  private final SequencedSet<Transfer> transfers = new LinkedHashSet<>();
+  private boolean watched;
+
+  /** Bytes that were read, or offered to the socket. It belongs to the event loop. */
+  private long traffic;
+
+  private ClientConnection(Channel channel, Patience patience, LongSupplier refusals) {
+    this.channel = channel;
+    this.patience = patience;
+    this.refusals = refusals;
+  }
+
+  /** {@code refusals} counts the calls that the gateway has had no room for. */
+  public static void watch(ChannelPipeline pipeline, Patience patience, LongSupplier refusals) {
+    ClientConnection connection = new ClientConnection(pipeline.channel(), patience, refusals);
+    pipeline.channel().attr(KEY).set(connection);
+    pipeline.addFirst(connection);
+  }
+
+  public static ClientConnection of(ServiceRequestContext context) {
+    Channel channel = context.log().ensureAvailable(RequestLogProperty.SESSION).channel();
+    return Objects.requireNonNull(channel).attr(KEY).get();
+  }
+
+  /** Completes once the reply has left and the request has ended, in whatever way. */
+  public static CompletableFuture<?> whenOver(ServiceRequestContext context) {
+    return CompletableFuture.allOf(context.request().whenComplete(), context.log().whenComplete())
+        .exceptionally(_ -> null);
+  }
+
+  /** A request on its way in, or a reply on its way out. */
+  public final class Transfer {
+    private final long startNanos = System.nanoTime();
+
+    public void end() {
+      synchronized (ClientConnection.this) {
+        transfers.remove(this);
+      }
+    }
+  }
+
+  /** From any thread. The caller must end it. */
+  public synchronized Transfer beginTransfer() {
+    Transfer transfer = new Transfer();
+    transfers.add(transfer);
+    if (!watched) {
+      watched = true;
+      channel.eventLoop().execute(this::checkLater);
+    }
+    return transfer;
+  }
+
+  /** Closes the socket itself: HTTP/2 and TLS would first wait for the client. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails to close is closed already.
+  void cutOff() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    count(message);
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The writer has the promise.
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    count(message);
+    context.write(message, promise);
+  }
+
+  private void count(Object message) {
+    traffic += message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+  }
+
+  /** The bytes that have passed through the socket, either way. */
+  private long moved() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null
+        ? traffic
+        : traffic - unsent.totalPendingWriteBytes() + unsent.currentProgress();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The check cannot fail.
+  private void checkLater() {
+    long movedBefore = moved();
+    long refusalsBefore = refusals.getAsLong();
+    channel
+        .eventLoop()
+        .schedule(
+            () -> check(moved() - movedBefore, refusals.getAsLong() > refusalsBefore),
+            patience.period().toNanos(),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private synchronized void check(long movedBytes, boolean othersRefused) {
+    watched = !transfers.isEmpty() && channel.isActive();
+    if (!watched) {
+      return;
+    }
+    long waitedNanos = System.nanoTime() - transfers.getFirst().startNanos;
+    boolean stalled =
+        waitedNanos >= patience.period().toNanos() && movedBytes < patience.leastBytes();
+    if ((stalled && othersRefused) || waitedNanos >= patience.longest().toNanos()) {
+      cutOff();
+    } else {
+      checkLater();
+    }
+  }
+}
