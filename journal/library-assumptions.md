@@ -72,6 +72,14 @@ RocksDB calls the option experimental, and its own crash test leaves it off. A f
 on all three copies at once it would stop the partition. Every write here is fsynced, so a log is whole before the next begins,
 which should rule that out. The counter is the fallback.
 
+**That fix was wrong, and the counter replaced it.** RocksDB gives the first log after an open no predecessor, so the option is blind from a restart until the next
+flush. The test had never reopened its table. A trial of 0.1.0 cut 20 bytes from a restarted collector's manifests, and 102 of 200 reachable objects were reclaimed. Each write now stores
+its ordinal and adds one to a merged sum, in two rows above every caller's keys. Comparing the sum with RocksDB's own sequence number would save a row, but would rest on the library again, and
+would need a base for tables of 0.1.0; with two rows of its own, both are simply absent there.
+
+The same trial showed a second loss. As soon as RocksDB may write, it deletes the files that its manifest does not name, and with `CURRENT` missing it creates an empty table over them. So a table is first opened read-only and
+checked, and `salvage` opens nothing else. The price is that a start reads each write-ahead log twice.
+
 ### A ledger that starts again
 
 The guess was that stores were safe, since a position that the log never had makes a copy stop and keep its data. With three

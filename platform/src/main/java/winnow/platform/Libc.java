@@ -19,6 +19,7 @@ public final class Libc {
   private static final int O_WRONLY = 1;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = 0x01 | 0x02;
   private static final int EINTR = 4;
+  private static final int GROUP_AND_OTHERS = 0b000_111_111;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BLOCKS = 0x400;
   private static final int STATX_BYTES = 256;
@@ -49,8 +50,15 @@ public final class Libc {
       try {
         FALLOCATE.make(arena, descriptor, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
       } finally {
-        CLOSE.make(arena, descriptor);
+        CLOSE.makeOnce(arena, descriptor);
       }
+    }
+  }
+
+  /** From now on, what this process and its children create is for their owner alone. */
+  public static void createForOwnerAlone() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      new Call("umask", JAVA_INT).make(arena, GROUP_AND_OTHERS);
     }
   }
 
@@ -82,17 +90,26 @@ public final class Libc {
               .asSpreader(Object[].class, parameters.length);
     }
 
+    /** Makes the call again for as long as it is interrupted. */
     int make(Arena arena, Object... arguments) throws IOException {
+      int result;
+      do {
+        result = makeOnce(arena, arguments);
+      } while (result < 0);
+      return result;
+    }
+
+    /**
+     * Negative if the call was interrupted. Linux frees a descriptor even when its close is, so a
+     * second close could hit a file that another thread has just opened.
+     */
+    int makeOnce(Arena arena, Object... arguments) throws IOException {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      while (true) {
-        int result = invoke(errno, arguments);
-        if (result >= 0) {
-          return result;
-        }
-        if (errno.get(JAVA_INT, 0) != EINTR) {
-          throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
-        }
+      int result = invoke(errno, arguments);
+      if (result < 0 && errno.get(JAVA_INT, 0) != EINTR) {
+        throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
       }
+      return result;
     }
 
     private int invoke(MemorySegment errno, Object[] arguments) {

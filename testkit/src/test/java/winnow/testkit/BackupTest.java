@@ -7,13 +7,18 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
 import winnow.server.backup.Export;
 import winnow.server.backup.ImportFile;
 import winnow.server.backup.Progress;
+import winnow.server.backup.Salvage;
 import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.v1.StoredObject;
@@ -98,6 +103,47 @@ class BackupTest {
     }
 
     assertThat(ImportFile.check(export, QUIET).objects()).isEqualTo(3);
+  }
+
+  @Test
+  void aStoresFolderIsPrivateAndSalvageChangesNothingInIt() throws IOException {
+    Path dir = folder.resolve("cluster");
+    Path store = Files.createDirectories(dir.resolve("store-1"));
+    Files.setPosixFilePermissions(store, PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (LocalRun run = new LocalRun(dir)) {
+      run.client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.copyFromUtf8("body"))));
+    }
+    for (Path node : List.of(store, dir.resolve("ledger-1"))) {
+      for (Path path : everythingIn(node)) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
+    }
+    Files.delete(store.resolve("data/partitions/0/1/rows/CURRENT"));
+    Map<Path, String> before = stamps(store);
+
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(
+              () -> Salvage.write(List.of(store), folder.resolve("saved"), true, QUIET, _ -> {}))
+          .hasMessageContaining("partition 0");
+    }
+
+    assertThat(stamps(store)).isEqualTo(before);
+  }
+
+  private static Map<Path, String> stamps(Path dir) throws IOException {
+    Map<Path, String> stamps = new TreeMap<>();
+    for (Path path : everythingIn(dir)) {
+      stamps.put(path, Files.size(path) + " bytes at " + Files.getLastModifiedTime(path));
+    }
+    return stamps;
+  }
+
+  private static List<Path> everythingIn(Path dir) throws IOException {
+    try (Stream<Path> paths = Files.walk(dir)) {
+      return paths.toList();
+    }
   }
 
   private static final class LocalRun implements AutoCloseable {

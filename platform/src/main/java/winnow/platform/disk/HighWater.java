@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import winnow.platform.Folders;
 
 /**
  * How far a table's fsynced writes have reached, kept outside RocksDB.
@@ -28,7 +29,7 @@ final class HighWater {
   /** Zero if there is no mark, or a torn one. */
   long read() {
     try {
-      if (!Files.exists(file) || Files.size(file) != BYTES) {
+      if (!Folders.exists(file) || Files.size(file) != BYTES) {
         return 0;
       }
       ByteBuffer mark = ByteBuffer.wrap(Files.readAllBytes(file));

@@ -6,24 +6,22 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MergeOperator;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBufferManager;
 
@@ -40,7 +38,8 @@ final class Rocks implements AutoCloseable {
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final Filter bloom = new BloomFilter(10);
-  private final Options options = noticingGaps();
+  private final MergeOperator adding = new UInt64AddOperator();
+  private final Options options = new Options();
 
   Rocks(long memoryBytes) {
     cache = new LRUCache(memoryBytes, 4, false, 0.3);
@@ -48,6 +47,7 @@ final class Rocks implements AutoCloseable {
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     options
         .setCreateIfMissing(true)
+        .setMergeOperator(adding)
         // A log that power loss tore ends at its last whole write. So does a damaged one, which
         // HighWater tells apart.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
@@ -66,23 +66,10 @@ final class Rocks implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    adding.close();
     bloom.close();
     writeBuffers.close();
     cache.close();
-  }
-
-  /**
-   * A manifest that has lost its end, or a lost older log, would leave a gap in the middle of the
-   * table's writes. With this the table ends before the gap, which {@link HighWater} notices. Java
-   * has no setter for it.
-   */
-  private static Options noticingGaps() {
-    Properties named = new Properties();
-    named.setProperty("track_and_verify_wals", "true");
-    try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
-        ColumnFamilyOptions rows = new ColumnFamilyOptions()) {
-      return new Options(Objects.requireNonNull(database), rows);
-    }
   }
 
   /** Indexes and filters live in the cache too, in pieces, so memory does not grow with data. */

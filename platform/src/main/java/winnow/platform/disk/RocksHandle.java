@@ -26,11 +26,14 @@ final class RocksHandle {
   private final Set<Part> parts = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
-  RocksHandle(Path folder, Options options) {
+  RocksHandle(Path folder, Options options, boolean readOnly) {
     this.folder = folder;
     gate = new Gate("the table in " + folder);
     try {
-      db = RocksDB.open(options, folder.toString());
+      db =
+          readOnly
+              ? RocksDB.openReadOnly(options, folder.toString())
+              : RocksDB.open(options, folder.toString());
     } catch (RocksDBException e) {
       throw translate(e);
     }

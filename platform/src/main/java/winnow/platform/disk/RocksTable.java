@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
@@ -15,6 +17,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import winnow.platform.Folders;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Unavailable;
@@ -27,20 +30,61 @@ final class RocksTable implements KeyValues {
   /** What a deleted row is taken to hold on disk until its deletion is compacted. */
   private static final int DELETED_ROW_BYTES = 64;
 
+  /** The files that a table has only once it has been created whole. */
+  private static final Pattern HOLDS_ROWS = Pattern.compile(".*\\.(sst|log)|" + HighWater.FILE);
+
   private final RocksHandle handle;
   private final HighWater highWater;
   private final Lock compactionTurn;
   private final Consumer<RocksTable> onClose;
   private final AtomicLong unflushedBytes = new AtomicLong();
 
+  /** Held from a write's ordinal until it is durable, so that ordinals are in the log's order. */
+  private final Lock writing = new ReentrantLock();
+
+  private long writes;
+
+  /** Opens or creates the table. A damaged one is refused, and its files are left as they are. */
   RocksTable(Path folder, Options options, Lock compactionTurn, Consumer<RocksTable> onClose) {
+    this(folder, openToWrite(folder, options), compactionTurn, onClose);
+  }
+
+  private RocksTable(
+      Path folder, RocksHandle handle, Lock compactionTurn, Consumer<RocksTable> onClose) {
     this.compactionTurn = compactionTurn;
-    handle = new RocksHandle(folder, options);
-    highWater = new HighWater(folder);
+    this.handle = handle;
     this.onClose = onClose;
-    if (handle.use(RocksDB::getLatestSequenceNumber) < highWater.read()) {
+    highWater = new HighWater(folder);
+    writes = handle.use(WriteCount::newest);
+  }
+
+  /** Opens a table without changing any of its files. Writing to it fails. */
+  static RocksTable readOnly(Path folder, Options options) {
+    return new RocksTable(folder, openChecked(folder, options), new ReentrantLock(), _ -> {});
+  }
+
+  /** RocksDB deletes the files that its manifest does not name, as soon as it may write. */
+  private static RocksHandle openToWrite(Path folder, Options options) {
+    if (Folders.list(folder).stream().anyMatch(HOLDS_ROWS.asMatchPredicate())) {
+      openChecked(folder, options).close();
+    }
+    return new RocksHandle(folder, options, false);
+  }
+
+  private static RocksHandle openChecked(Path folder, Options options) {
+    if (!Folders.exists(folder.resolve("CURRENT"))) {
+      throw new Damaged("the table in " + folder + " has lost its file CURRENT");
+    }
+    long fsynced = new HighWater(folder).read();
+    RocksHandle handle = new RocksHandle(folder, options, true);
+    try {
+      if (handle.use(db -> db.getLatestSequenceNumber() < fsynced || WriteCount.hasGap(db))) {
+        throw new Damaged("the table in " + folder + " has lost writes that it had fsynced");
+      }
+      return handle;
+    } catch (RuntimeException e) {
       handle.close();
-      throw new Damaged("the table in " + folder + " has lost writes that it had fsynced");
+      throw e;
     }
   }
 
@@ -56,7 +100,12 @@ final class RocksTable implements KeyValues {
 
   @Override
   public void write(List<Change> changes) {
-    unflushedBytes.addAndGet(handle.use(db -> write(db, changes)));
+    writing.lock();
+    try {
+      unflushedBytes.addAndGet(handle.use(db -> write(db, changes)));
+    } finally {
+      writing.unlock();
+    }
   }
 
   private long write(RocksDB db, List<Change> changes) throws RocksDBException {
@@ -71,7 +120,9 @@ final class RocksTable implements KeyValues {
           batch.put(change.key(), change.value());
         }
       }
+      WriteCount.addTo(batch, writes + 1);
       db.write(durably.setSync(true), batch);
+      writes++;
       highWater.write(db.getLatestSequenceNumber());
       return batch.getDataSize() + deleted * DELETED_ROW_BYTES;
     }

@@ -24,10 +24,15 @@ final class SparseFile implements DataFile {
   private final FileChannel channel;
 
   SparseFile(Path path) throws IOException {
-    this.path = path;
-    channel =
+    this(
+        path,
         FileChannel.open(
-            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  SparseFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
   }
 
   @Override

@@ -46,7 +46,7 @@ public record Secret(
   /** Makes a new cluster's credentials, as two files in the folder. It never replaces any. */
   public static Secret create(Path folder) {
     Path file = folder.resolve(FILE);
-    if (Files.exists(file)) {
+    if (Folders.exists(file)) {
       throw new SetupFailure(
           file + " exists, and its cluster's data is useless without it. Choose another folder.");
     }
@@ -74,7 +74,7 @@ public record Secret(
   }
 
   public static Secret read(Path file) {
-    if (!Files.isRegularFile(file)) {
+    if (!Folders.isFile(file)) {
       throw new SetupFailure(
           "there is no secret at "
               + file

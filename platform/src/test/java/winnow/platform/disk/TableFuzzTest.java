@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 
-/** Whatever befalls one of a table's files, it gives every row that it fsynced, or is damaged. */
+/**
+ * Whatever befalls one of a table's files, it gives every row that it fsynced, or is damaged and
+ * left as it was.
+ */
 class TableFuzzTest extends Stored {
   private static final List<Long> ALL = List.of(1L, 2L, 3L);
 
@@ -26,8 +30,9 @@ class TableFuzzTest extends Stored {
   private Map<String, byte[]> files = Map.of();
   private int trials;
 
-  @Test
-  void aFileThatIsLostCutOrGarbledLeavesNoGapInTheRows() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsLostCutOrGarbledLeavesNoGapInTheRows(boolean reopened) throws IOException {
     try (KeyValues table = disk.openKeyValues("sound")) {
       put(table, 1);
       table.compact(Keys.of('r'), Keys.after('r'));
@@ -35,6 +40,12 @@ class TableFuzzTest extends Stored {
       // Its log goes, and only the end of the manifest says where the row is now.
       table.compact(Keys.of('r', 2), Keys.after('r'));
       put(table, 3);
+    }
+    if (reopened) {
+      // Opening moves row 3 out of its log, which again only the end of the manifest records.
+      try (KeyValues table = disk.openKeyValues("sound")) {
+        put(table, 1);
+      }
     }
     files = read(folder.resolve("data/sound"));
 
@@ -62,7 +73,18 @@ class TableFuzzTest extends Stored {
         Files.write(copy.resolve(file.getKey()), content);
       }
     }
-    try (KeyValues table = disk.openKeyValues(trial);
+    Map<String, byte[]> before = read(copy);
+    KeyValues table;
+    try {
+      table = disk.openKeyValues(trial);
+    } catch (Damaged noticed) {
+      assertThat(read(copy))
+          .as("the files, with %s %s", name, harm)
+          .usingRecursiveComparison()
+          .isEqualTo(before);
+      return;
+    }
+    try (table;
         KeyValueReader.Scan scan = table.scan(Keys.of('r'), Keys.after('r'))) {
       List<Long> rows = new ArrayList<>();
       while (scan.next()) {

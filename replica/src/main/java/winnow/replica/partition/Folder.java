@@ -37,15 +37,20 @@ record Folder(Disk disk, int partition, long generation) {
     return new Folder(disk, partition, all.isEmpty() ? 1 : all.getFirst().generation() + 1);
   }
 
-  /** The newest finished generation that can be opened. */
+  /** The newest finished generation that can be opened. Newer, unfinished ones are removed. */
   static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
+    return openNewest(disk, partition, onDamage, Folder::delete);
+  }
+
+  static Optional<Opened> openNewest(
+      Disk disk, int partition, Consumer<Damaged> onDamage, Consumer<Folder> onUnfinished) {
     for (Folder folder : all(disk, partition)) {
       try {
         Optional<Opened> opened = folder.open();
         if (opened.isPresent()) {
           return opened;
         }
-        folder.delete();
+        onUnfinished.accept(folder);
       } catch (Damaged damage) {
         onDamage.accept(damage);
       }

@@ -22,10 +22,10 @@ public record SavedCopy(
     Disk disk,
     String files) {
 
-  /** Blocks. Opens those that the node would at its next start. */
+  /** Blocks. Opens those that the node would at its next start, and changes nothing. */
   public static List<SavedCopy> openAll(Disk disk, Consumer<Damaged> onDamage) {
     return Folder.partitions(disk).stream()
-        .flatMap(partition -> Folder.openNewest(disk, partition, onDamage).stream())
+        .flatMap(partition -> Folder.openNewest(disk, partition, onDamage, _ -> {}).stream())
         .map(SavedCopy::of)
         .toList();
   }

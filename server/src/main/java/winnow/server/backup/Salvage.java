@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import winnow.database.backup.Remains;
 import winnow.database.backup.TransferFailure;
-import winnow.platform.disk.FolderDisk;
+import winnow.platform.disk.ReadOnlyDisk;
 import winnow.runtime.Disk;
 import winnow.server.node.NodeFolder;
 
@@ -27,8 +27,7 @@ public final class Salvage {
       List<Disk> disks = new ArrayList<>();
       for (Path store : stores) {
         opened.register(NodeFolder.claimStoppedStore(store)::close);
-        FolderDisk disk =
-            new FolderDisk(store, TABLES_BYTES, Thread.ofPlatform().daemon().factory());
+        ReadOnlyDisk disk = new ReadOnlyDisk(store, TABLES_BYTES);
         opened.register(disk::close);
         disks.add(disk);
       }

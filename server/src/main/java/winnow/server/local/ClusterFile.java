@@ -1,6 +1,5 @@
 package winnow.server.local;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
+import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.net.Address;
@@ -38,7 +38,7 @@ public record ClusterFile(
   public record Node(String name, String role, long pid, String dir, String address, String log) {}
 
   public static ClusterFile read(Path dir) {
-    if (!Files.exists(dir.resolve(NAME))) {
+    if (!Folders.exists(dir.resolve(NAME))) {
       throw noCluster(dir);
     }
     return JsonFiles.read(dir.resolve(NAME), ClusterFile.class);
@@ -60,7 +60,7 @@ public record ClusterFile(
   /** Rewrites the file. A node that is not running keeps its last pid, since 0 means a group. */
   static void publish(Path dir, Layout layout, Secret secret, Map<String, ProcessHandle> running) {
     Map<String, Long> pids = new HashMap<>();
-    if (Files.exists(dir.resolve(NAME))) {
+    if (Folders.exists(dir.resolve(NAME))) {
       read(dir).nodes.forEach(node -> pids.put(node.name, node.pid));
     }
     running.forEach((name, process) -> pids.put(name, process.pid()));

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
+import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Secret;
@@ -122,7 +122,7 @@ public final class LocalCluster {
    */
   public static LocalCluster up(Path dir, Options options) {
     try {
-      Files.createDirectories(dir);
+      Folders.create(dir);
     } catch (IOException e) {
       throw new SetupFailure("cannot make the folder " + dir + ": " + e, e);
     }
@@ -138,7 +138,7 @@ public final class LocalCluster {
 
   /** An existing cluster, running or not. */
   public static LocalCluster open(Path dir) {
-    if (!Files.exists(dir.resolve(Layout.FILE))) {
+    if (!Folders.exists(dir.resolve(Layout.FILE))) {
       throw ClusterFile.noCluster(dir);
     }
     return new LocalCluster(dir);
@@ -187,7 +187,7 @@ public final class LocalCluster {
   }
 
   private void bringUp(Options options) {
-    boolean founding = !Files.exists(dir.resolve(Layout.FILE));
+    boolean founding = !Folders.exists(dir.resolve(Layout.FILE));
     Map<Layout.Slot, ProcessHandle> launched =
         exclusively(
             () -> {
@@ -212,7 +212,7 @@ public final class LocalCluster {
   }
 
   private Layout plan(Options options) {
-    if (Files.exists(dir.resolve(Layout.FILE))) {
+    if (Folders.exists(dir.resolve(Layout.FILE))) {
       return Layout.read(dir).grow(options);
     }
     int port = options.port.orElse(NodeSettings.DEFAULT_HTTP_PORT);
@@ -235,7 +235,7 @@ public final class LocalCluster {
     nodes.forEach(Ports::requireFree);
 
     Path secretFile = dir.resolve(Secret.FILE);
-    boolean hasSecret = Files.exists(secretFile) || Files.exists(dir.resolve(Layout.FILE));
+    boolean hasSecret = Folders.exists(secretFile) || Folders.exists(dir.resolve(Layout.FILE));
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
     nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
     JsonFiles.write(dir.resolve(Layout.FILE), layout);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 import winnow.server.node.NodeJvm;
 import winnow.server.node.NodeProcess;
@@ -53,7 +54,8 @@ final class Processes {
     command.addAll(slot.wrapper());
     command.addAll(NodeJvm.command(layout.settings(dir, slot), layout.slots().size()));
     try {
-      Files.createDirectories(output(slot).getParent());
+      Folders.create(Folders.parent(output(slot)));
+      Folders.makePrivate(Folders.parent(output(slot)));
       return new ProcessBuilder(command)
           .directory(dir.toFile())
           .redirectInput(new File("/dev/null"))

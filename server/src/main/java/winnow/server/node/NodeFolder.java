@@ -2,9 +2,9 @@ package winnow.server.node;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
@@ -14,6 +14,7 @@ import winnow.platform.SetupFailure;
 public final class NodeFolder implements AutoCloseable {
   private static final int FORMAT = 1;
   private static final String LABEL = "node.json";
+  private static final String LOCK = "lock";
 
   /** Whose folder it is. The format covers everything in it. */
   record Label(int format, String clusterId, String role, String name) {}
@@ -26,7 +27,7 @@ public final class NodeFolder implements AutoCloseable {
 
   /** Locks the folder, and labels it if it is new. */
   static NodeFolder claim(NodeSettings node, String clusterId) {
-    NodeFolder folder = lock(node.dir());
+    NodeFolder folder = lock(node.dir(), false);
     if (!check(node, clusterId)) {
       JsonFiles.write(
           node.dir().resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
@@ -34,21 +35,18 @@ public final class NodeFolder implements AutoCloseable {
     return folder;
   }
 
-  /** Locks a store's folder for a tool that reads it. */
+  /** Locks a store's folder for a tool that reads it, and writes nothing there. */
   public static NodeFolder claimStoppedStore(Path dir) {
-    if (!Files.exists(dir.resolve(LABEL)) || !label(dir).role.equals(Role.STORE.word())) {
+    if (!Folders.exists(dir.resolve(LABEL)) || !label(dir).role.equals(Role.STORE.word())) {
       throw new SetupFailure(dir + " is not a store's folder: its " + LABEL + " would say so.");
     }
-    return lock(dir);
+    return lock(dir, true);
   }
 
-  private static NodeFolder lock(Path dir) {
+  private static NodeFolder lock(Path dir, boolean toRead) {
     try {
-      Folders.create(dir);
-      FileChannel lock =
-          FileChannel.open(
-              dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      if (lock.tryLock() == null) {
+      FileChannel lock = toRead ? openLockToRead(dir) : openLockToWrite(dir);
+      if (lock.tryLock(0, Long.MAX_VALUE, toRead) == null) {
         lock.close();
         throw new SetupFailure(
             "the folder " + dir + " is in use by a running node. Stop that first.");
@@ -59,11 +57,25 @@ public final class NodeFolder implements AutoCloseable {
     }
   }
 
+  private static FileChannel openLockToWrite(Path dir) throws IOException {
+    Folders.create(dir);
+    // 0.1.0 left these open to every user.
+    for (String folder : List.of(".", "data", "raft")) {
+      Folders.makePrivate(dir.resolve(folder));
+    }
+    return FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** A copy of a folder may lack the lock file, and then no node runs in it. */
+  private static FileChannel openLockToRead(Path dir) throws IOException {
+    return FileChannel.open(dir.resolve(Folders.exists(dir.resolve(LOCK)) ? LOCK : LABEL));
+  }
+
   /** Refuses a folder that is not this node's, and changes nothing. Returns false for a new one. */
   public static boolean check(NodeSettings node, String clusterId) {
     Path dir = node.dir();
-    if (!Files.exists(dir.resolve(LABEL))) {
-      if (Files.exists(dir.resolve("data")) || Files.exists(dir.resolve("raft"))) {
+    if (!Folders.exists(dir.resolve(LABEL))) {
+      if (Folders.exists(dir.resolve("data")) || Folders.exists(dir.resolve("raft"))) {
         throw refusal(dir, "holds data but no " + LABEL + " to say whose", "Restore that file");
       }
       return false;

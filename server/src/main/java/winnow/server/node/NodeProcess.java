@@ -16,6 +16,7 @@ import winnow.database.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.node.Roles;
+import winnow.platform.Libc;
 import winnow.platform.RealHost;
 import winnow.platform.SetupFailure;
 import winnow.platform.disk.Holes;
@@ -69,6 +70,7 @@ public final class NodeProcess {
   }
 
   private void run() throws IOException, InterruptedException {
+    Libc.createForOwnerAlone();
     try (var _ = NodeFolder.claim(node, secret.clusterId())) {
       for (Address address : node.listensOn()) {
         address
