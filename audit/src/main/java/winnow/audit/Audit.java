@@ -21,13 +21,14 @@ import winnow.runtime.Network;
  */
 final class Audit {
   private static final int MAX_EXAMPLES = 20;
-  private static final int SUSPECTS_IN_A_RECORD = 50_000;
 
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
+ private final AuditTuning tuning;
 
-  Audit(Loop loop, Network network, Cluster cluster) {
+  Audit(Loop loop, Network network, Cluster cluster, AuditTuning tuning) {
+ this.tuning = tuning;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
@@ -46,9 +47,9 @@ final class Audit {
   private AuditCalls.Findings run(long marker, boolean newIndex) {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
-      Panel panel = new Panel(loop, network, topology, marker);
+      Panel panel = new Panel(loop, network, topology, marker, tuning);
       Comparison comparison = new Comparison(loop, panel);
-      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores());
+      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores(), tuning.requestIds());
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       long pending = mark.from(comparison.covered());
       IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();
@@ -97,7 +98,7 @@ final class Audit {
       cluster.submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
     }
     while (!suspects.isEmpty()) {
-      cluster.submit(new CollectorRecord.Suspect(suspects.take(SUSPECTS_IN_A_RECORD)));
+      cluster.submit(new CollectorRecord.Suspect(suspects.take(tuning.suspectIds())));
     }
     cluster.submit(new LedgerRecord.Audited(summary));
   }

@@ -33,8 +33,8 @@ public final class Auditor {
   private boolean newestStarted = true;
 
   /** Call on {@code loop}. */
-  public static Auditor start(Loop loop, Network network, Cluster cluster, Member self) {
-    Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster));
+  public static Auditor start(Loop loop, Network network, Cluster cluster, Member self, AuditTuning tuning) {
+    Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster, tuning));
     network.serve(AuditCalls.Poll.class, auditor::poll);
     loop.repeat(CHECK_SCHEDULE_MS, () -> auditor.runIfDue(self));
     return auditor;

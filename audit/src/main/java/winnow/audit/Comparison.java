@@ -151,7 +151,7 @@ final class Comparison {
                   partition,
                   panel.marker(),
                   unreleased.get(partition).referrers(),
-                  targets.take(Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE)));
+                  targets.take(panel.tuning().requestIds())));
       edges -= found.edges();
       willVisit.addAll(found.targets());
     }

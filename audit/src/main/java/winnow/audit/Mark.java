@@ -15,7 +15,6 @@ import winnow.runtime.Promise;
  * #from}.
  */
 final class Mark {
-  private static final int IDS_IN_A_REQUEST = Slices.STEP_ROWS * Slices.STEPS_IN_A_SLICE;
 
   private static final class Partition {
     final Witness store;
@@ -31,12 +30,14 @@ final class Mark {
 
   private final Loop loop;
   private final long marker;
+ private final int requestIds;
   private final List<Partition> partitions;
   private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
   private final IdSet missing = new IdSet();
   private long marked;
 
-  Mark(Loop loop, long marker, List<Witness> stores) {
+  Mark(Loop loop, long marker, List<Witness> stores, int requestIds) {
+ this.requestIds = requestIds;
     this.loop = loop;
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();
@@ -133,7 +134,7 @@ final class Mark {
                   marker,
                   partition.step++,
                   partition.referenced.take(Integer.MAX_VALUE),
-                  partition.seeds.take(IDS_IN_A_REQUEST)));
+                  partition.seeds.take(requestIds)));
       marked += reply.objects();
       missing.addAll(reply.missing());
       for (Calls.Frontier frontier : reply.elsewhere()) {

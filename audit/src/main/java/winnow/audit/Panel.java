@@ -17,11 +17,13 @@ import winnow.runtime.Unavailable;
 final class Panel {
   private final Loop loop;
   private final long marker;
+ private final AuditTuning tuning;
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
 
   /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
-  Panel(Loop loop, Network network, Topology topology, long marker) {
+  Panel(Loop loop, Network network, Topology topology, long marker, AuditTuning tuning) {
+ this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     stores = gather(network, topology, Role.STORE);
@@ -32,7 +34,9 @@ final class Panel {
     return marker;
   }
 
-  int partitions() {
+  AuditTuning tuning() { return tuning; }
+
+ int partitions() {
     return stores.size();
   }
 
@@ -60,7 +64,7 @@ final class Panel {
                 partition ->
                     topology.copies(role, partition).stream()
                         .filter(Topology.Node::up)
-                        .map(node -> new Witness(network, node.member(), partition))
+                        .map(node -> new Witness(network, node.member(), partition, tuning.callTimeoutMs()))
                         .toList())
             .toList();
     List<List<Witness>> panel = new ArrayList<>();

@@ -122,7 +122,7 @@ public final class StoreWitness {
   /** Reads one step's worth of objects that are still to do, and returns how many existed. */
   private long follow(StoreView view, Marking marking, IdBits elsewhere, IdSet missing) {
     long objects = 0;
-    for (int left = Slices.STEP_ROWS; left > 0 && !marking.todo.isEmpty(); ) {
+    for (int left = slices.stepRows(); left > 0 && !marking.todo.isEmpty(); ) {
       IdSet ids = marking.todo.take(left);
       IdBits found = new IdBits();
       view.read(

@@ -7,13 +7,13 @@ import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 
 /** One copy of one partition, which an audit questions from start to end. */
-record Witness(Network network, Member node, int partition) {
-  private static final Retries RETRIES = new Retries(3, _ -> 20_000, _ -> 0);
+record Witness(Network network, Member node, int partition, long timeoutMs) {
+  private static final int ATTEMPTS = 3;
 
   /** In a fiber. Every request of an audit may be repeated. */
   <R> R ask(Request<R> request) {
     try {
-      return RETRIES.ask(network, node.address(), request);
+      return new Retries(ATTEMPTS, _ -> timeoutMs, _ -> 0).ask(network, node.address(), request);
     } catch (Unavailable e) {
       throw new Unavailable(this + " does not answer: " + e.getMessage());
     }

@@ -26,8 +26,8 @@ public final class IndexKind implements ReplicaKind<Share> {
     this.limits = limits;
   }
 
-  public static IndexView view(Replica.Checkpoint checkpoint) {
-    return new FrozenIndex(checkpoint);
+  public IndexView view(Replica.Checkpoint checkpoint) {
+    return new FrozenIndex(checkpoint, limits);
   }
 
   @Override

@@ -29,14 +29,14 @@ final class IndexPartition implements PartitionState<Share> {
   IndexPartition(Replica replica, Limits limits) {
     this.replica = replica;
     witness = new Witness(replica);
-    ReclaimHistory history = new ReclaimHistory(replica);
+    ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
     index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
-    Stamps stamps = new Stamps();
+    Stamps stamps = new Stamps(limits.searching());
     SearchService.serve(replica, index, stamps);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
-    Copies copies = new Copies(replica);
+    Copies copies = new Copies(replica, limits);
     sweeper = new Sweeper(replica, index.queue(), copies, stamps, limits);
     purger = new Purger(replica, index, copies, limits);
   }

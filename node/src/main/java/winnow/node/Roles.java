@@ -1,5 +1,7 @@
 package winnow.node;
 
+import winnow.audit.AuditTuning;
+
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -75,19 +77,15 @@ public final class Roles {
   }
 
   public static void startCollector(Host host, Peers peers) {
-    startCollector(host, peers, Limits.STANDARD);
-  }
-
-  /** Every collector of a cluster must have the same limits. */
-  public static void startCollector(Host host, Peers peers, Limits limits) {
-    Membership membership = new Membership(host, peers);
+    Limits limits = host.tuning(Limits.STANDARD);
+ IndexKind kind = new IndexKind(limits);
+Membership membership = new Membership(host, peers);
     Replicas.start(
         host,
         membership,
-        new Extended<>(
-            new IndexKind(limits),
+        new Extended<>(kind,
             replica -> {
-              IndexWitness.attach(replica, IndexKind::view);
+              IndexWitness.attach(replica, kind::view);
               Checkpoints.serve(replica, _ -> {});
             }));
     Loop loop = host.newLoop("audit");
@@ -95,8 +93,8 @@ public final class Roles {
         () -> {
           Network network = host.network(loop);
           Cluster cluster = membership.cluster(loop);
-          Auditor auditor = Auditor.start(loop, network, cluster, peers.self());
-          Bootstrap.watch(loop, network, cluster, peers.self(), auditor::seed);
+          Auditor auditor = Auditor.start(loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
+          Bootstrap.watch(loop, network, cluster, peers.self(), limits, auditor::seed);
         });
   }
 

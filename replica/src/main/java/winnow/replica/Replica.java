@@ -27,6 +27,9 @@ public interface Replica {
 
   Counters counters();
 
+  /** As {@link winnow.runtime.Host#tuning}. */
+  <T extends Record> T tuning(T standard);
+
   Rows rows();
 
   Disk disk();

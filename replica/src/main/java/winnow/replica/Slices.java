@@ -12,24 +12,20 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** Where a scan goes on after the last row. */
   public static final long END = -1;
 
-  /**
-   * About the work that the pacer charges a step for, so that scans get the share that it gives.
-   */
-  public static final int STEP_ROWS = 8_192;
 
-  /** Enough that round trips cost little, and few enough that a reply is never long in coming. */
-  public static final int STEPS_IN_A_SLICE = 8;
 
-  /** A busy lane makes each step wait its turn, and the caller gives up on a slice after 20 s. */
-  private static final long SLICE_MS = 4_000;
 
   private final Replica replica;
+ private final ReplicaTuning.Scans tuning;
   private final Function<Replica.Checkpoint, V> view;
 
   public Slices(Replica replica, Function<Replica.Checkpoint, V> view) {
     this.replica = replica;
     this.view = view;
-  }
+ tuning = replica.tuning(ReplicaTuning.STANDARD).scans(); }
+
+  /** How many rows one step should read. */
+  public int stepRows() { return tuning.stepRows(); }
 
   /** In a fiber. */
   public <T> T step(long marker, Function<V, T> work) {
@@ -40,21 +36,24 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber: takes one slice of steps, or fewer if one returns false. */
   public void slice(long marker, Predicate<V> step) {
-    long endMs = replica.loop().millis() + SLICE_MS;
+    long endMs = replica.loop().millis() + tuning.sliceMs();
     boolean more;
     int steps = 0;
     do {
       more = step(marker, step::test);
-    } while (more && ++steps < STEPS_IN_A_SLICE && replica.loop().millis() < endMs);
+    } while (more && ++steps < tuning.sliceSteps() && replica.loop().millis() < endMs);
   }
 
-  /** In a fiber: visits one slice of rows, on other threads, and returns where the next starts. */
+  /**
+   * In a fiber: visits one slice of rows, on other threads, and returns where the next starts. A
+   * slice also ends by time, so two calls with the same arguments may end at different rows.
+   */
   public long scan(long marker, long from, Consumer<R> visitor) {
     AtomicLong next = new AtomicLong(from);
     slice(
         marker,
         frozen -> {
-          List<R> rows = frozen.scan(next.get(), STEP_ROWS);
+          List<R> rows = frozen.scan(next.get(), tuning.stepRows());
           rows.forEach(visitor);
           boolean ended = rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE;
           next.set(ended ? END : rows.getLast().id() + 1);

@@ -16,4 +16,12 @@ public interface Host {
   Disk disk();
 
   Counters counters();
+
+  /**
+   * A module's tuning values. A server runs with the standard ones, and the simulator answers with
+   * a record of the same class that its seed drew.
+   */
+  default <T extends Record> T tuning(T standard) {
+    return standard;
+  }
 }

@@ -1,5 +1,7 @@
 package winnow.simulator;
 
+import java.util.List;
+
 import winnow.collector.index.Limits;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
@@ -8,13 +10,13 @@ import winnow.simulator.workload.Habits;
 /**
  * All that a seed decides before its run begins.
  *
+ * @param tunings each module's tuning values, but for the collector's, which are in the layout
  * @param heapBytes what nodes size their buffers by. A tiny heap keeps them full
  * @param busyMs how long clients and faults go on
  * @param thorough whether the run ends by detaching everything, and waits for the space
  */
 record Recipe(
-    Layout layout,
-    long heapBytes,
+    Layout layout, List<Record> tunings, long heapBytes,
     Habits habits,
     Mischief mischief,
     long busyMs,
@@ -29,12 +31,12 @@ record Recipe(
             dice.oneOf(1, 2, 2),
             dice.oneOf(1, 2, 2, 3, 3, 4),
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
-            dice.chance(0.3) ? Limits.STANDARD : tinyLimits(dice));
+            Tunings.collector(dice));
+ List<Record> tunings = List.of(Tunings.replica(dice), Tunings.audit(dice));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.
-      return new Recipe(
-          layout,
+      return new Recipe(layout, tunings,
           heapBytes,
           Habits.draw(dice).slower(10),
           Mischief.draw(dice).slower(10),
@@ -43,16 +45,14 @@ record Recipe(
     }
     if (dice.chance(0.06)) {
       // Stores let deaths gather for up to 20 s, so only these seeds move many bodies under faults.
-      return new Recipe(
-          layout,
+      return new Recipe(layout, tunings,
           heapBytes,
           Habits.draw(dice).slower(3).bulky(),
           Mischief.draw(dice).slower(2),
           40_000,
           true);
     }
-    return new Recipe(
-        layout,
+    return new Recipe(layout, tunings,
         heapBytes,
         Habits.draw(dice),
         Mischief.draw(dice),
@@ -60,17 +60,4 @@ record Recipe(
         dice.chance(0.1));
   }
 
-  /** So that a graph of ten objects takes the paths that are meant for millions. */
-  private static Limits tinyLimits(Dice dice) {
-    return new Limits(
-        1 + dice.below(3),
-        2 + dice.below(3),
-        1 + dice.below(8),
-        dice.below(9),
-        1 + dice.below(8),
-        1 + dice.below(4),
-        1 + dice.below(4),
-        1 + dice.below(4),
-        1_000);
-  }
 }

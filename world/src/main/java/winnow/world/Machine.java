@@ -1,5 +1,7 @@
 package winnow.world;
 
+import java.util.Map;
+
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ public final class Machine {
   private final String address;
   private final Scheduler scheduler;
   private final Wires wires;
+ private final Map<Class<?>, Record> tunings;
   private final SplittableRandom random;
   private final MemoryDisk disk;
   private @Nullable Program program;
@@ -19,7 +22,8 @@ public final class Machine {
   private long heapBytes = Long.MAX_VALUE;
   private boolean preempts;
 
-  Machine(String address, Scheduler scheduler, Wires wires, SplittableRandom random) {
+  Machine(String address, Scheduler scheduler, Wires wires, Map<Class<?>, Record> tunings, SplittableRandom random) {
+ this.tunings = tunings;
     this.address = address;
     this.scheduler = scheduler;
     this.wires = wires;
@@ -105,6 +109,10 @@ public final class Machine {
 
   @Nullable Program program() {
     return program;
+  }
+
+  Record tuning(Record standard) {
+    return tunings.getOrDefault(standard.getClass(), standard);
   }
 
   boolean preempts() {

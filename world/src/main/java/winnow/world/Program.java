@@ -49,7 +49,12 @@ final class Program implements Host {
   }
 
   @Override
-  public Heap heap() {
+  @SuppressWarnings("unchecked") // Tunings are kept by their class.
+  public <T extends Record> T tuning(T standard) {
+    return (T) machine.tuning(standard);
+  }
+
+  @Override public Heap heap() {
     return new Heap(machine.heapBytes());
   }
 

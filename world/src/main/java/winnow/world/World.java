@@ -22,6 +22,7 @@ public final class World {
   private final Scheduler scheduler;
   private final Wires wires;
   private final Map<String, Machine> machines = new HashMap<>();
+  private final Map<Class<?>, Record> tunings = new HashMap<>();
 
   public World(long seed) {
     random = new SplittableRandom(seed);
@@ -37,7 +38,12 @@ public final class World {
   /** The machine at this address, for faults. */
   public Machine machine(String address) {
     return machines.computeIfAbsent(
-        address, _ -> new Machine(address, scheduler, wires, random.split()));
+        address, _ -> new Machine(address, scheduler, wires, tunings, random.split()));
+  }
+
+  /** Before any program starts: every {@link Host#tuning} of this class gives these values. */
+  public void tune(Record values) {
+    tunings.put(values.getClass(), values);
   }
 
   public Wires wires() {

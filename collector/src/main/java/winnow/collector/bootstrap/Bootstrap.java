@@ -1,5 +1,7 @@
 package winnow.collector.bootstrap;
 
+import winnow.collector.index.Limits;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,18 +50,18 @@ public final class Bootstrap {
    * @param seed in a fiber, queues the garbage that the new index holds, or throws Unavailable
    */
   public static void watch(
-      Loop loop, Network network, Cluster cluster, Member self, Runnable seed) {
+      Loop loop, Network network, Cluster cluster, Member self, Limits limits, Runnable seed) {
     Turn turn = new Turn(loop, cluster, self);
     loop.repeat(
         CHECK_MS,
-        () -> turn.take().ifPresent(at -> new Bootstrap(loop, network, cluster, at).run(seed)));
+        () -> turn.take().ifPresent(at -> new Bootstrap(loop, network, cluster, limits, at).run(seed)));
   }
 
-  private Bootstrap(Loop loop, Network network, Cluster cluster, long marker) {
+  private Bootstrap(Loop loop, Network network, Cluster cluster, Limits limits, long marker) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
-    this.fanout = new Fanout(loop, network);
+    this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
     this.marker = marker;
   }
 

@@ -15,13 +15,12 @@ import winnow.runtime.Retries;
  * collector, often for the first time, and a copy that misses one call is useless. So calls go a
  * few at a time, and outlast a dial that fails.
  */
-record Fanout(Loop loop, Network network) {
-  private static final int AT_ONCE = 64;
+record Fanout(Loop loop, Network network, int callsAtOnce) {
   private static final Retries RETRIES = new Retries(6, _ -> 10_000, attempt -> attempt * 500L);
 
   /** In a fiber: works through the items in order, a few at a time. */
   <T> void forEach(List<T> items, Consumer<T> work) {
-    forEach(items, AT_ONCE, work);
+    forEach(items, callsAtOnce, work);
   }
 
   /** In a fiber: works on all the items together. */

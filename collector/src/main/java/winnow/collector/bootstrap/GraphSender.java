@@ -1,5 +1,7 @@
 package winnow.collector.bootstrap;
 
+import winnow.collector.index.Limits;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -104,7 +106,7 @@ public final class GraphSender {
     // Each store starts at another place, or all would call the same few collectors at once.
     Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);
     List<Receiver> failed = new ArrayList<>();
-    Fanout fanout = new Fanout(replica.loop(), replica.network());
+    Fanout fanout = new Fanout(replica.loop(), replica.network(), replica.tuning(Limits.STANDARD).sweeping().buildCalls());
     fanout.forEach(
         wanted,
         receiver -> {

@@ -121,7 +121,7 @@ final class Ascent {
     if (row.lead() >= 0) {
       find(row.lead(), row.id());
     }
-    if (row.referrers().length > (row.lead() >= 0 ? 1 : 0)) {
+    if (row.referrers().length > (row.lead() >= 0 ? 1 : 0) || atlas.mayGoOn(row.referrers())) {
       untried.add(new Untried(row.id(), row.referrers()));
     }
   }

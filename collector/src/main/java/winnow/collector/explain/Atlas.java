@@ -1,5 +1,7 @@
 package winnow.collector.explain;
 
+import winnow.collector.index.Limits;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,11 +23,13 @@ final class Atlas {
   private static final int PREFETCH_LEVELS = 12;
 
   private final Replica replica;
-  private final long need;
+  private final Limits.Paging paging;
+ private final long need;
   private final long deadlineMs;
   private final Long2ObjectOpenHashMap<Facts> prefetched = new Long2ObjectOpenHashMap<>();
 
-  Atlas(Replica replica, long need, long deadlineMs) {
+  Atlas(Replica replica, Limits.Paging paging, long need, long deadlineMs) {
+ this.paging = paging;
     this.replica = replica;
     this.need = need;
     this.deadlineMs = deadlineMs;
@@ -74,13 +78,18 @@ final class Atlas {
    * The page that follows {@code page} of the object's referrers or referents; empty at the end.
    */
   long[] pageAfter(long id, boolean up, long[] page) {
-    if (page.length != Questions.FIRST_PAGE && page.length != Questions.LATER_PAGE) {
+    if (!mayGoOn(page)) {
       return new long[0];
     }
     int partition = Ids.partition(id, replica.partitions());
     return ask(new Questions.More(partition, need, id, up, page[page.length - 1] + 1))
         .await()
         .ids();
+  }
+
+  /** Whether this page of references is full, so that more may follow. */
+  boolean mayGoOn(long[] page) {
+    return page.length == paging.firstExplainIds() || page.length == paging.laterExplainIds();
   }
 
   List<Questions.Link> recall(IdSet ids) {

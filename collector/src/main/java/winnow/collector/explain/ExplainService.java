@@ -1,5 +1,7 @@
 package winnow.collector.explain;
 
+import winnow.collector.index.Limits;
+
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
@@ -19,11 +21,12 @@ public final class ExplainService {
 
   private final Replica replica;
   private final Index index;
+ private final Limits.Paging paging;
   private final ReclaimHistory history;
 
   private ExplainService(Replica replica, Index index, ReclaimHistory history) {
     this.replica = replica;
-    this.index = index;
+    this.index = index; paging = index.limits().paging();
     this.history = history;
   }
 
@@ -32,8 +35,8 @@ public final class ExplainService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(
-        ExplainCalls.Explain.class, partition, ask -> Explainer.explain(replica, history, ask));
-    network.serve(ExplainCalls.Preview.class, partition, ask -> Previewer.preview(replica, ask));
+        ExplainCalls.Explain.class, partition, ask -> Explainer.explain(replica, service.paging, history, ask));
+    network.serve(ExplainCalls.Preview.class, partition, ask -> Previewer.preview(replica, service.paging, ask));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
     network.serve(Questions.Queued.class, partition, service::queued);
@@ -69,8 +72,8 @@ public final class ExplainService {
         row.used(),
         row.lost(),
         row.lead(),
-        index.referrers().list(id, row.referrers(), 0, Questions.FIRST_PAGE),
-        index.referents().list(id, row.referents(), 0, Questions.FIRST_PAGE));
+        index.referrers().list(id, row.referrers(), 0, paging.firstExplainIds()),
+        index.referents().list(id, row.referents(), 0, paging.firstExplainIds()));
   }
 
   private Questions.Ids more(Questions.More question) {
@@ -81,7 +84,7 @@ public final class ExplainService {
     }
     LinkChunks chunks = question.up() ? index.referrers() : index.referents();
     Links links = question.up() ? row.referrers() : row.referents();
-    return new Questions.Ids(chunks.list(row.id(), links, question.from(), Questions.LATER_PAGE));
+    return new Questions.Ids(chunks.list(row.id(), links, question.from(), paging.laterExplainIds()));
   }
 
   private Questions.Candidates queued(Questions.Queued question) {

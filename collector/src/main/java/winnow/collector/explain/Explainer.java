@@ -1,5 +1,7 @@
 package winnow.collector.explain;
 
+import winnow.collector.index.Limits;
+
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Explanation;
@@ -14,13 +16,13 @@ final class Explainer {
   private Explainer() {}
 
   static Explanation explain(
-      Replica replica, ReclaimHistory history, ExplainCalls.Explain question) {
+      Replica replica, Limits.Paging paging, ReclaimHistory history, ExplainCalls.Explain question) {
     long id = question.id();
     replica.awaitPosition(question.need());
     long deadlineMs = replica.loop().millis() + PATIENCE_MS;
     while (true) {
       long position = replica.position();
-      Atlas atlas = new Atlas(replica, position, deadlineMs);
+      Atlas atlas = new Atlas(replica, paging, position, deadlineMs);
       Ascent ascent = Ascent.from(id, atlas, new IdSet(), new IdSet());
       if (replica.reclaimed().contains(id)) {
         long at = history.reclaimedAt(id);

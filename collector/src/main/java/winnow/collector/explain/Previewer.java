@@ -1,5 +1,7 @@
 package winnow.collector.explain;
 
+import winnow.collector.index.Limits;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,9 +42,9 @@ final class Previewer {
     this.atlas = atlas;
   }
 
-  static ExplainCalls.Pending preview(Replica replica, ExplainCalls.Preview question) {
+  static ExplainCalls.Pending preview(Replica replica, Limits.Paging paging, ExplainCalls.Preview question) {
     Atlas atlas =
-        new Atlas(replica, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
+        new Atlas(replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
     Previewer previewer = new Previewer(replica, atlas);
     int limitEach = Math.ceilDiv(question.limit(), replica.partitions());
     IdSet candidates = new IdSet();
@@ -130,7 +132,7 @@ final class Previewer {
     List<Facts> rows = atlas.load(ids).stream().filter(Facts::isPresent).toList();
     IdSet shared = new IdSet();
     for (Facts row : rows) {
-      boolean whole = row.referrers().length < Questions.FIRST_PAGE;
+      boolean whole = !atlas.mayGoOn(row.referrers());
       if (whole && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
         detached.add(row.id());
       } else if (!detached.contains(row.id()) && !doubtful.contains(row.id())) {

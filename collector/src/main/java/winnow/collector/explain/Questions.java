@@ -7,10 +7,7 @@ import winnow.model.message.StoreCalls;
 
 /** What an explanation or a preview asks the index partitions. */
 final class Questions {
-  /** A page of references is full at this length, and then more may follow. */
-  static final int FIRST_PAGE = 64;
 
-  static final int LATER_PAGE = 4_096;
 
   private Questions() {}
 

@@ -17,7 +17,6 @@ import winnow.replica.Replica;
  * later. Tops have a ring of their own, so that a huge subtree does not push out its own top.
  */
 public final class ReclaimHistory implements Index.Departures {
-  private static final long RING_BYTES = 512 << 10;
 
   private record Reclaim(long tid, IdSet ids) {}
 
@@ -31,10 +30,10 @@ public final class ReclaimHistory implements Index.Departures {
   private final Ring<Runs> branches;
   private final List<Run> noted = new ArrayList<>();
 
-  public ReclaimHistory(Replica replica) {
-    reclaims = new Ring<>(replica, 'h', Reclaim.class, RING_BYTES);
-    tops = new Ring<>(replica, 'i', Runs.class, RING_BYTES);
-    branches = new Ring<>(replica, 'j', Runs.class, RING_BYTES);
+  public ReclaimHistory(Replica replica, long ringBytes) {
+    reclaims = new Ring<>(replica, 'h', Reclaim.class, ringBytes);
+    tops = new Ring<>(replica, 'i', Runs.class, ringBytes);
+    branches = new Ring<>(replica, 'j', Runs.class, ringBytes);
   }
 
   @Override

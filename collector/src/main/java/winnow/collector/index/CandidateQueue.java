@@ -34,16 +34,16 @@ public final class CandidateQueue {
   private static final char WAITING = 'w';
   private static final char DUE = 'd';
   private static final byte[] CURSOR = Keys.of('c');
-  private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
+  private static final byte[] BEHIND_SINCE = Keys.of('b');
+ private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
   private static final Codec<Due> DUES = Codec.of(Due.class);
 
-  /** Keeps a tick short when a long hold is released. */
-  private static final int MOST_MOVED = 4_096;
 
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
   private final Replica replica;
   private final Rows stored;
+ private final int tickEntries;
 
   /** All that was due at this position is settled. */
   private long cursor;
@@ -57,7 +57,8 @@ public final class CandidateQueue {
   /** No due list lies after this position. */
   private long lastDuePosition = Long.MAX_VALUE;
 
-  private long behindSinceMs = NOT_BEHIND;
+  /** Since when entries that the floor has reached have been waiting for a tick to move them. */
+ private long behindSinceMs;
 
   /**
    * The first due list after {@code peekedAfter}. Lag is asked for far more often than it changes.
@@ -66,12 +67,12 @@ public final class CandidateQueue {
 
   private long peekedAfter;
 
-  CandidateQueue(Replica replica) {
+  CandidateQueue(Replica replica, Limits limits) {
+ tickEntries = limits.paging().tickEntries();
     this.replica = replica;
     stored = replica.rows();
-    byte[] saved = stored.get(CURSOR);
-    cursor = saved == null ? 0 : new Decoder(saved).number();
-  }
+    cursor = savedNumber(CURSOR, 0);
+ behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND); }
 
   /** Whether a cursor at this position would settle anything. */
   public boolean hasDueThrough(long position) {
@@ -113,7 +114,7 @@ public final class CandidateQueue {
   /** When the oldest candidate after a position fell due; the present if there is none. */
   public long oldestDueMs(long position) {
     Due first = firstAfter(Math.max(position, cursor));
-    return first == null ? replica.time().clockMs() : first.clockMs();
+    return Math.min(behindSinceMs, first == null ? replica.time().clockMs() : first.clockMs());
   }
 
   /** A record may add once for each due TID above the floor, and once for all the others. */
@@ -140,7 +141,7 @@ public final class CandidateQueue {
     try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
       while (scan.next()) {
         byte[] key = scan.key();
-        if (Keys.number(key, 0) > tick.floor() || moved.size() == MOST_MOVED) {
+        if (Keys.number(key, 0) > tick.floor() || moved.size() == tickEntries) {
           nextDue = Keys.number(key, 0);
           break;
         }
@@ -152,7 +153,7 @@ public final class CandidateQueue {
     moved.forEach(stored::delete);
     long dueMs = Math.min(behindSinceMs, tick.clockMs());
     boolean behind = nextDue <= tick.floor();
-    behindSinceMs = behind ? dueMs : NOT_BEHIND;
+    setBehindSince(behind ? dueMs : NOT_BEHIND);
     lowestWaiting = behind ? moved.getLast() : Keys.of(WAITING, tick.floor() + 1);
     if (!moved.isEmpty()) {
       fallDue(new Due(tid, dueMs, queuedAt, ids));
@@ -196,6 +197,18 @@ public final class CandidateQueue {
       peekedAfter = position;
     }
     return peeked;
+  }
+
+  private long savedNumber(byte[] key, long otherwise) {
+    byte[] saved = stored.get(key);
+    return saved == null ? otherwise : new Decoder(saved).number();
+  }
+
+  private void setBehindSince(long clockMs) {
+    if (clockMs != behindSinceMs) {
+      behindSinceMs = clockMs;
+      stored.put(BEHIND_SINCE, new Encoder().number(clockMs).toArray());
+    }
   }
 
   private void fallDue(Due due) {

@@ -15,11 +15,11 @@ public final class FrozenIndex implements IndexView {
   private final LinkChunks referents;
   private final LinkChunks referrers;
 
-  public FrozenIndex(Replica.Checkpoint checkpoint) {
+  public FrozenIndex(Replica.Checkpoint checkpoint, Limits limits) {
     stored = checkpoint.rows();
     reclaimed = checkpoint.reclaimed();
-    referents = new LinkChunks(stored, LinkChunks.REFERENTS);
-    referrers = new LinkChunks(stored, LinkChunks.REFERRERS);
+    referents = new LinkChunks(stored, LinkChunks.REFERENTS, limits);
+    referrers = new LinkChunks(stored, LinkChunks.REFERRERS, limits);
   }
 
   @Override

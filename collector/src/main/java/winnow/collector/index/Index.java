@@ -38,7 +38,8 @@ public final class Index {
   private static final Logger LOG = LoggerFactory.getLogger(Index.class);
 
   private final Replica replica;
-  private final Census census;
+  private final Limits limits;
+ private final Census census;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
@@ -54,14 +55,14 @@ public final class Index {
    */
   public Index(Replica replica, Limits limits, Consumer<Row> beforeUse, Departures departures) {
     this.departures = departures;
-    this.replica = replica;
+    this.replica = replica; this.limits = limits;
     this.beforeUse = beforeUse;
     Rows stored = replica.rows();
     census = new Census(stored);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
-    queue = new CandidateQueue(replica);
+    queue = new CandidateQueue(replica, limits);
     dead = new DeadRows(stored, limits.purgeIds());
     replica.loop().repeat(Compaction.CHECK_MS, new Compaction(replica, census)::check);
   }
@@ -71,7 +72,9 @@ public final class Index {
     return rows.get(id);
   }
 
-  public LinkChunks referents() {
+  public Limits limits() { return limits; }
+
+ public LinkChunks referents() {
     return referents.chunks();
   }
 

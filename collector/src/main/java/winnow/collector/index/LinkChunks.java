@@ -24,15 +24,16 @@ public final class LinkChunks {
   /** The bound of an owner's last chunk. No id is this high. */
   static final long UNBOUNDED = Long.MAX_VALUE;
 
-  private static final int PAGE_IDS = 4_096;
 
   /** Ascending ids, all at or below {@code bound}. */
   record Chunk(long bound, long[] ids) {}
 
   private final KeyValueReader stored;
   private final char kind;
+ private final int pageIds;
 
-  LinkChunks(KeyValueReader stored, char kind) {
+  LinkChunks(KeyValueReader stored, char kind, Limits limits) {
+ pageIds = limits.paging().linkIds();
     this.stored = stored;
     this.kind = kind;
   }
@@ -55,9 +56,9 @@ public final class LinkChunks {
   public void forEachPage(long owner, Links links, Consumer<long[]> visitor) {
     visitor.accept(links.inline());
     for (long from = 0; !links.isWhole(); ) {
-      long[] page = spilled(owner, from, PAGE_IDS);
+      long[] page = spilled(owner, from, pageIds);
       visitor.accept(page);
-      if (page.length < PAGE_IDS) {
+      if (page.length < pageIds) {
         return;
       }
       from = page[page.length - 1] + 1;

@@ -20,7 +20,7 @@ final class LinkEditor {
   LinkEditor(Rows stored, char kind, Limits limits) {
     this.stored = stored;
     this.limits = limits;
-    chunks = new LinkChunks(stored, kind);
+    chunks = new LinkChunks(stored, kind, limits);
   }
 
   LinkChunks chunks() {

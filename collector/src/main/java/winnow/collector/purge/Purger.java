@@ -34,7 +34,6 @@ public final class Purger {
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
 
-  private static final int SURVIVORS_A_RECORD = 4_096;
 
   private static final int REMOVALS_A_SLICE = 4_096;
 
@@ -153,7 +152,7 @@ public final class Purger {
       long tid = 0;
       int from = 0;
       do {
-        int to = Math.min(from + SURVIVORS_A_RECORD, released.size());
+        int to = Math.min(from + index.limits().paging().recordIds(), released.size());
         long[] finished = to == released.size() ? purged : new long[0];
         if (to > from || finished.length > 0) {
           var record =

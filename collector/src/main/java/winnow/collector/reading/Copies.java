@@ -1,5 +1,7 @@
 package winnow.collector.reading;
 
+import winnow.collector.index.Limits;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,14 +23,15 @@ import winnow.runtime.Unavailable;
  * requests can be long and a copy keeps soft state between them.
  */
 public final class Copies {
-  private static final long QUICK_TIMEOUT_MS = 2_000;
   private static final long BACKGROUND_TIMEOUT_MS = 30_000;
   private static final long SHUN_MS = 10_000;
 
   private final Replica replica;
+ private final long quickTimeoutMs;
   private final Map<String, Long> shunnedUntil = new HashMap<>();
 
-  public Copies(Replica replica) {
+  public Copies(Replica replica, Limits limits) {
+ quickTimeoutMs = limits.sweeping().quickTimeoutMs();
     this.replica = replica;
   }
 
@@ -47,7 +50,7 @@ public final class Copies {
   }
 
   public <R> Promise<R> ask(String address, Request<R> request, Viewpoint view) {
-    long timeout = view.background() ? BACKGROUND_TIMEOUT_MS : QUICK_TIMEOUT_MS;
+    long timeout = view.background() ? BACKGROUND_TIMEOUT_MS : quickTimeoutMs;
     Promise<R> reply = replica.network().call(address, request, timeout);
     reply.whenDone(
         () -> {

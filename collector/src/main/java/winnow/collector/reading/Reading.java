@@ -1,5 +1,7 @@
 package winnow.collector.reading;
 
+import winnow.collector.index.Limits;
+
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +18,14 @@ import winnow.runtime.Unavailable;
  */
 public final class Reading {
   private static final long SLICE_NANOS = 1_500_000;
-  private static final int ROWS_BETWEEN_CLOCK_READS = 128;
 
-  /** Ends a slice even on a clock that stands still while a task runs. */
-  private static final int MOST_CHECKS_A_SLICE = 64;
 
   private static final int LINKS_AS_A_ROW = 8;
 
   private final Replica replica;
   private final Index index;
-  private final Viewpoint view;
+  private final Limits.Paging paging;
+ private final Viewpoint view;
   private final LongAdder rowsRead;
   private int work;
   private int checks;
@@ -38,7 +38,7 @@ public final class Reading {
 
   public Reading(Replica replica, Index index, Viewpoint view, String counter) {
     this.replica = replica;
-    this.index = index;
+    this.index = index; paging = index.limits().paging();
     this.view = view;
     rowsRead = replica.counters().get(counter);
     replica.awaitPosition(view.position());
@@ -122,11 +122,11 @@ public final class Reading {
 
   private void spend(int rows) {
     work += rows;
-    if (work < ROWS_BETWEEN_CLOCK_READS) {
+    if (work < paging.clockRows()) {
       return;
     }
     work = 0;
-    if (++checks % MOST_CHECKS_A_SLICE != 0 && replica.loop().nanos() - sliceBegan < SLICE_NANOS) {
+    if (++checks % paging.sliceChecks() != 0 && replica.loop().nanos() - sliceBegan < SLICE_NANOS) {
       return;
     }
     if (view.background()) {

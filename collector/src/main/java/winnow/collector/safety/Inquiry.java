@@ -13,7 +13,6 @@ import winnow.runtime.Promise;
 
 /** Gathers one sweep's {@link Evidence} from one {@link Witness} of each partition. */
 public final class Inquiry {
-  private static final int CHUNKS_IN_FLIGHT = 4;
 
   private static final class Source {
     final String address;
@@ -28,12 +27,14 @@ public final class Inquiry {
 
   private final Copies copies;
   private final int partitions;
+ private final int chunksInFlight;
   private final long sweep;
   private final Evidence evidence = Evidence.none();
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final ArrayDeque<List<Promise<EvidenceCalls.Examined>>> examining = new ArrayDeque<>();
 
-  public Inquiry(Copies copies, int partitions, long sweep) {
+  public Inquiry(Copies copies, int partitions, long sweep, int chunksInFlight) {
+ this.chunksInFlight = chunksInFlight;
     this.copies = copies;
     this.partitions = partitions;
     this.sweep = sweep;
@@ -50,7 +51,7 @@ public final class Inquiry {
 
   /** Starts the examination of newly condemned ids. It waits only if much is in flight. */
   public void examine(IdSet ids, Viewpoint view) {
-    awaitExamined(CHUNKS_IN_FLIGHT - 1);
+    awaitExamined(chunksInFlight - 1);
     List<Promise<EvidenceCalls.Examined>> replies = new ArrayList<>();
     ids.byPartition(partitions)
         .forEach(

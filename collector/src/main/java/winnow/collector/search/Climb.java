@@ -20,8 +20,6 @@ final class Climb {
     UNKNOWN
   }
 
-  /** The way back down is cut short if it takes this many more than twice the way up's. */
-  private static final int SPARE_ROUND_TRIPS = 64;
 
   private final Scout scout;
   private final Findings findings;
@@ -80,7 +78,7 @@ final class Climb {
         HintRepairs.fromTheRoot(scout, flood.visited());
       }
       // Only what these two reach is kept. The rest of the flood may be dead.
-      long mostDepth = 2 * flood.depth() + SPARE_ROUND_TRIPS;
+      long mostDepth = 2 * flood.depth() + scout.limits().searching().spareRoundTrips();
       stamp(new Descent(scout).through(IdSet.of(keeper, id), flood.visited(), mostDepth));
     }
   }

@@ -18,7 +18,6 @@ import winnow.model.IdSet;
  * above them. One that needs too many rows or rounds is left to {@link Climb}.
  */
 final class Confirm {
-  private static final int MOST_ROUNDS = 48;
   private static final int WIDEN_EVERY = 8;
   private static final int WIDEN_BY = 4;
 
@@ -68,7 +67,7 @@ final class Confirm {
 
   private void explore() {
     int mostRows = starts.size() * WIDEN_EVERY + scout.limits().confirmRows();
-    for (int round = 1; round <= MOST_ROUNDS && nodes.size() <= mostRows; round++) {
+    for (int round = 1; round <= scout.limits().searching().confirmRounds() && nodes.size() <= mostRows; round++) {
       List<Node> open = open();
       IdSet unread = unread(open);
       if (unread.isEmpty() || round % WIDEN_EVERY == 0) {

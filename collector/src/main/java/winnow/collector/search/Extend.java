@@ -26,8 +26,6 @@ final class Extend {
    */
   private static final int PATIENCE = 8;
 
-  /** A bounded search ends here too, or a chain across partitions would hold up its whole batch. */
-  private static final int MOST_ROUND_TRIPS = 128;
 
   private final Scout scout;
   private final Findings findings;
@@ -145,6 +143,6 @@ final class Extend {
 
   private boolean isOverBudget(long more) {
     return flood.rowsVisited() + rowsConfirmed + more > mostRows
-        || (mostRows != UNBOUNDED && flood.depth() > MOST_ROUND_TRIPS);
+        || (mostRows != UNBOUNDED && flood.depth() > scout.limits().searching().quickRoundTrips());
   }
 }

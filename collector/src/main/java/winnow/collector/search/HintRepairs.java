@@ -9,7 +9,6 @@ import winnow.model.Ids;
 
 /** Better hints that a walk has found, on their way to the partitions. Losing them costs time. */
 final class HintRepairs {
-  private static final int MOST_OBJECTS = 256;
 
   private final Scout scout;
   private final Map<Integer, Long2LongOpenHashMap> hints = new TreeMap<>();
@@ -24,12 +23,13 @@ final class HintRepairs {
    */
   static void fromTheRoot(Scout scout, IdSet visited) {
     HintRepairs repairs = new HintRepairs(scout);
-    IdSet unreached = visited.copy();
+    int most = scout.limits().searching().repairedHints();
+ IdSet unreached = visited.copy();
     LongArrayList reached = LongArrayList.of(Ids.ROOT);
-    for (int i = 0; i < reached.size() && reached.size() < MOST_OBJECTS; i++) {
+    for (int i = 0; i < reached.size() && reached.size() < most; i++) {
       long parent = reached.getLong(i);
       IdSet children = new Descent(scout).referentsOf(IdSet.of(parent)).and(unreached);
-      for (long child : children.take(MOST_OBJECTS).toArray()) {
+      for (long child : children.take(most).toArray()) {
         unreached.remove(child);
         reached.add(child);
         repairs.add(child, parent);

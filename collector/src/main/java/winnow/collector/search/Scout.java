@@ -24,7 +24,6 @@ public record Scout(
     long sweep,
     long startedAt,
     long queuedAt) {
-  private static final int SUSPECTS_A_RECORD = 4_096;
 
   public Scout with(Viewpoint other) {
     return new Scout(replica, copies, stamps, limits, other, sweep, startedAt, queuedAt);
@@ -45,7 +44,7 @@ public record Scout(
   /** In a fiber: queues these recently used objects for their own turn. It empties the set. */
   public void suspect(IdSet used) {
     while (!used.isEmpty()) {
-      replica.cluster().submit(new CollectorRecord.Suspect(used.take(SUSPECTS_A_RECORD)));
+      replica.cluster().submit(new CollectorRecord.Suspect(used.take(limits.paging().recordIds())));
     }
   }
 

@@ -1,28 +1,31 @@
 package winnow.collector.search;
 
+import winnow.collector.index.Limits;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import winnow.model.IdSet;
 
 /** The {@link Stamp stamps} that walks have left lately. Bounded, soft state of one copy. */
 public final class Stamps {
-  private static final int GENERATION = 16_384;
 
   private static final int MOST_PATHS = 16;
 
-  /** A path of fewer ids is stamped id by id. */
-  private static final int LONG_PATH = 64;
 
   private record Path(IdSet ids, Stamp stamp) {}
 
-  /** The newest first. */
+  private final Limits.Searching limits;
+
+/** The newest first. */
   private final ArrayDeque<Path> paths = new ArrayDeque<>();
 
   private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
-  /**
-   * A stamp that {@link Stamp#settles settles} the object, or {@link Stamp#NONE}. One that is used
+  public Stamps(Limits.Searching limits) { this.limits = limits; }
+
+/**
+ * A stamp that {@link Stamp#settles settles} the object, or {@link Stamp#NONE}. One that is used
    * joins the young generation, and so is kept longer.
    */
   Stamp settling(long id, long queuedAt, long horizon) {
@@ -47,7 +50,7 @@ public final class Stamps {
   }
 
   void putAll(IdSet ids, Stamp stamp) {
-    if (ids.size() < LONG_PATH) {
+    if (ids.size() < limits.longPath()) {
       ids.forEach(id -> put(id, stamp));
       return;
     }
@@ -59,7 +62,7 @@ public final class Stamps {
 
   void put(long id, Stamp stamp) {
     young.put(id, newer(stamp, young.getOrDefault(id, Stamp.NONE)));
-    if (young.size() >= GENERATION) {
+    if (young.size() >= limits.stampGeneration()) {
       old = young;
       young = new Long2ObjectOpenHashMap<>();
     }

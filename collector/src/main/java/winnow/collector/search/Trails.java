@@ -20,7 +20,6 @@ import winnow.runtime.Loop;
  * holds an id from a reply that was lost, or from a request that was delivered twice.
  */
 final class Trails {
-  private static final long KEEP_MS = 20_000;
 
   private static final class Trail {
     final SearchCalls.Walker walker;
@@ -38,6 +37,7 @@ final class Trails {
   record Open(long name, IdSet fence, IdBits visited) {}
 
   private final Loop loop;
+ private final long keepMs;
   private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -50,7 +50,8 @@ final class Trails {
    */
   private final Map<Long, Long> forgottenAtMs = new HashMap<>();
 
-  Trails(Loop loop, Reclaimed reclaimed) {
+  Trails(Loop loop, Reclaimed reclaimed, long keepMs) {
+ this.keepMs = keepMs;
     this.reclaimed = reclaimed;
     this.loop = loop;
   }
@@ -86,10 +87,10 @@ final class Trails {
   /** A sweep that is still open keeps its claims, however long ago it walked. */
   void expire() {
     long now = loop.millis();
-    forgottenAtMs.values().removeIf(at -> now - at > KEEP_MS);
+    forgottenAtMs.values().removeIf(at -> now - at > keepMs);
     drop(
         trail ->
-            now - trail.lastUsedMs > KEEP_MS
+            now - trail.lastUsedMs > keepMs
                 && reclaimed.condemned(trail.walker.sweep()).isEmpty());
   }
 

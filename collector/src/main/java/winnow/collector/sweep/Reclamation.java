@@ -23,8 +23,6 @@ import winnow.runtime.Unavailable;
 final class Reclamation {
   private static final Logger LOG = LoggerFactory.getLogger(Reclamation.class);
 
-  /** How long commits may at first be kept waiting while the set is repaired. */
-  private static final long SEALED_REPAIR_MS = 40;
 
   private static final long HELD_PAUSE_MS = 50;
 
@@ -46,14 +44,15 @@ final class Reclamation {
   /**
    * Grows with each repair that overruns it, or steady re-links could hold a sweep off for ever.
    */
-  private long repairAllowanceMs = SEALED_REPAIR_MS;
+  private long repairAllowanceMs;
 
   private Reclamation(Scout scout, IdSet members) {
     this.scout = scout;
     this.members = members;
     replica = scout.replica();
     steps = new Steps(replica, scout.sweep());
-    inquiry = new Inquiry(scout.copies(), replica.partitions(), scout.sweep());
+    inquiry = new Inquiry(scout.copies(), replica.partitions(), scout.sweep(), scout.limits().sweeping().examinedChunks());
+ repairAllowanceMs = scout.limits().sweeping().sealedRepairMs();
     evidence = inquiry.evidence();
     beganAtMs = replica.loop().millis();
   }
@@ -162,7 +161,7 @@ final class Reclamation {
     if (!quick) {
       steps.take(new SweepStep.Unseal());
       noteSealLifted();
-      repairAllowanceMs = Math.min(repairAllowanceMs * 5 / 4, SweepStep.SEAL_MS / 2);
+      repairAllowanceMs = Math.min(Math.ceilDiv(repairAllowanceMs * 5, 4), SweepStep.SEAL_MS / 2);
     }
     spare(spared.await());
     return quick;

@@ -20,10 +20,7 @@ import winnow.replica.Replica;
  */
 public final class Sweeper {
   private static final int GATHERINGS_A_CURSOR = 8;
-  private static final int SWEEPS_A_LANE = 4;
 
-  /** With this many jobs unsettled, further candidates stay on disk. */
-  private static final int MOST_TASKS = 2_048;
 
   private static final class Lane {
     final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
@@ -79,7 +76,7 @@ public final class Sweeper {
   }
 
   private void gather() {
-    while (maySweep() && quick.waiting.isEmpty() && tasks < MOST_TASKS) {
+    while (maySweep() && quick.waiting.isEmpty() && tasks < limits.sweeping().mostJobs()) {
       List<Backlog.Task> taken = backlog.take();
       taken.forEach(this::schedule);
       if (taken.isEmpty()) {
@@ -107,7 +104,7 @@ public final class Sweeper {
   }
 
   private void startSweeps(Lane lane) {
-    while (maySweep() && lane.running < SWEEPS_A_LANE && !lane.waiting.isEmpty()) {
+    while (maySweep() && lane.running < limits.sweeping().laneSweeps() && !lane.waiting.isEmpty()) {
       Backlog.Task task = lane.waiting.remove();
       lane.running++;
       replica.loop().spawn(() -> run(lane, task));

@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import winnow.replica.ReplicaTuning;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ class SlicesTest {
 
   @Test
   void anIdleLaneTakesAWholeSlice() {
-    assertThat(scan(0)).isEqualTo(Slices.STEPS_IN_A_SLICE);
+    assertThat(scan(0)).isEqualTo(ReplicaTuning.STANDARD.scans().sliceSteps());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import winnow.replica.ReplicaTuning;
+
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
@@ -79,7 +81,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
             marker -> checkpoints.addIfAbsent(marker, saver::snapshot),
             lane.kind()::isOutdatedBy);
 
-    this.waiters = new PositionWaiters(scope);
+    this.waiters = new PositionWaiters(scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
     this.copies = new CopySource(this, saver);
   }
 
@@ -227,8 +229,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     return lane.cluster();
   }
 
-  @Override
-  public Counters counters() {
+  @Override public <T extends Record> T tuning(T standard) { return lane.host().tuning(standard); }
+
+@Override public Counters counters() {
     return lane.host().counters();
   }
 

@@ -7,14 +7,15 @@ import winnow.runtime.Unavailable;
 
 /** The fibers that wait for a copy to reach some position, oldest first. */
 final class PositionWaiters {
-  private static final long TIMEOUT_MS = 2_000;
 
   private record Waiter(long tid, long since, Promise<Boolean> reached) {}
 
   private final Loop loop;
+ private final long timeoutMs;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  PositionWaiters(Loop loop) {
+  PositionWaiters(Loop loop, long timeoutMs) {
+ this.timeoutMs = timeoutMs;
     this.loop = loop;
   }
 
@@ -44,7 +45,7 @@ final class PositionWaiters {
   }
 
   void expire() {
-    while (longestWaitMs() > TIMEOUT_MS) {
+    while (longestWaitMs() > timeoutMs) {
       Waiter late = waiters.removeFirst();
       late.reached().fail(new Unavailable("this copy has not reached TID " + late.tid() + " yet"));
     }

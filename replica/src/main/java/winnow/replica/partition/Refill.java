@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import winnow.replica.ReplicaTuning;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,9 +27,7 @@ import winnow.runtime.Unavailable;
  */
 final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
-  private static final int BLOCKS_IN_A_REPLY = 1_024;
   private static final long WATCH_MS = 500;
-  private static final int BYTES_A_TURN = 32 << 10;
 
   record GetStart(int partition, long marker, long from) implements Request<Start> {}
 
@@ -58,6 +58,7 @@ final class Refill {
 
   /** Lets other copies start from this one's checkpoints. */
   static void serveStarts(Replica replica) {
+ int blocks = replica.tuning(ReplicaTuning.STANDARD).scans().reclaimedBlocks();
     replica
         .network()
         .serve(
@@ -72,7 +73,7 @@ final class Refill {
                           new Start(
                               Bookmark.decode(
                                   Objects.requireNonNull(checkpoint.rows().get(Bookmark.key()))),
-                              checkpoint.reclaimed().from(request.from(), BLOCKS_IN_A_REPLY)))
+                              checkpoint.reclaimed().from(request.from(), blocks)))
                   .await();
             });
   }
@@ -195,7 +196,7 @@ final class Refill {
   /** Every source may send a few references, so small parts share a turn. */
   private void paceFor(int bytes) {
     unpacedBytes += bytes;
-    if (unpacedBytes >= BYTES_A_TURN) {
+    if (unpacedBytes >= lane.host().tuning(ReplicaTuning.STANDARD).scans().pacedBytes()) {
       unpacedBytes = 0;
       lane.pacer().pace(0);
     }

@@ -1,5 +1,7 @@
 package winnow.replica.routing;
 
+import winnow.replica.ReplicaTuning;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +31,7 @@ import winnow.runtime.Promise;
  * sooner.
  */
 final class CopyRoute {
-  private static final long FIRST_CHECK_MS = 10;
   private static final long SLOWEST_CHECK_MS = 250;
-  private static final long LEAST_PATIENCE_MS = 20;
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -41,11 +41,13 @@ final class CopyRoute {
   private final Supplier<Topology> topology;
   private final LongAdder hedges;
   private final Map<String, Node> nodes = new HashMap<>();
-  private final Hedges early = new Hedges();
+  private final ReplicaTuning.Hedging tuning;
+ private final Hedges early;
   private double usualProbeMs;
 
   CopyRoute(
-      Loop loop, Network network, String self, Supplier<Topology> topology, Counters counters) {
+      Loop loop, Network network, String self, Supplier<Topology> topology, Counters counters, ReplicaTuning.Hedging tuning) {
+ this.tuning = tuning; this.early = new Hedges(tuning);
     this.loop = loop;
     this.network = network;
     this.self = self;
@@ -79,11 +81,11 @@ final class CopyRoute {
           askedAt = now;
         }
       }
-      long wait = Math.clamp((now - start) / 2, FIRST_CHECK_MS, SLOWEST_CHECK_MS);
+      long wait = Math.clamp((now - start) / 2, tuning.firstCheckMs(), SLOWEST_CHECK_MS);
       Race.Finished<R> finished = race.next(Math.min(wait, Math.min(hedgeAt, deadline) - now));
       if (finished == null) {
         if (asked != null) {
-          asked.probe(FIRST_CHECK_MS);
+          asked.probe(tuning.firstCheckMs());
         }
       } else if (finished.outcome().succeeded()) {
         if (request.brief()) {
@@ -176,7 +178,7 @@ final class CopyRoute {
     }
 
     boolean isDoubted(long now) {
-      long patience = Math.max(LEAST_PATIENCE_MS, (long) (4 * usualProbeMs));
+      long patience = Math.max(tuning.leastPatienceMs(), (long) (4 * usualProbeMs));
       return troubled || Math.min(probingSince, node.silentSince) < now - patience;
     }
 

@@ -1,5 +1,7 @@
 package winnow.replica.routing;
 
+import winnow.replica.ReplicaTuning;
+
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -26,7 +28,7 @@ public final class Routes implements Cluster {
     this.loop = loop;
     this.membership = membership;
     this.ledger = new LedgerRoute(loop, network, membership);
-    this.copies = new CopyRoute(loop, network, self, this::topology, host.counters());
+    this.copies = new CopyRoute(loop, network, self, this::topology, host.counters(), host.tuning(ReplicaTuning.STANDARD).hedging());
   }
 
   public LedgerRoute ledger() {

@@ -1,5 +1,7 @@
 package winnow.replica.stream;
 
+import winnow.replica.ReplicaTuning;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -30,8 +32,6 @@ import winnow.runtime.Unavailable;
  * the nodes that hold what it touches.
  */
 final class Channel {
-  private static final int ANSWER_BYTES = 1 << 20;
-  private static final int ANSWER_BATCHES = 5_000;
   private static final long MAIL_MS = 250;
 
   private static final class Held {
@@ -52,6 +52,7 @@ final class Channel {
   }
 
   private final Heap heap;
+ private final ReplicaTuning.Following tuning;
   private final Loop loop;
   private final Function<Batch, List<Piece>> splitter;
   private final OldStretches oldStretches;
@@ -64,6 +65,7 @@ final class Channel {
 
   Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
     this.heap = host.heap();
+ this.tuning = host.tuning(ReplicaTuning.STANDARD).following();
     this.loop = host.newLoop("feed-" + audience.word());
     this.splitter = splitter;
     this.oldStretches =
@@ -189,7 +191,7 @@ final class Channel {
     long bytes = 0;
     int count = 0;
     for (SplitBatch batch : batches) {
-      if (bytes >= ANSWER_BYTES || count++ == ANSWER_BATCHES) {
+      if (bytes >= tuning.answerBytes() || count++ == tuning.answerBatches()) {
         break;
       }
       bytes += take(batch.piece(Piece.NOTICES), pieces);

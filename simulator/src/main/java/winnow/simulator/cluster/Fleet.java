@@ -34,8 +34,9 @@ public final class Fleet {
     this.world = world;
     this.layout = layout;
     this.trace = trace;
-    dice = new Dice(world.random());
-    oracle = new Oracle(world);
+    world.tune(layout.limits());
+ dice = new Dice(world.random());
+    oracle = new Oracle(world, layout.limits().paging().tickEntries());
     oracle.watch(entry -> trace.note(() -> entry.tid() + " " + Trace.describe(entry.record())));
     quorum =
         new Quorum(

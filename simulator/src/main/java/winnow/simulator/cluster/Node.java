@@ -63,7 +63,7 @@ public final class Node {
       }
       case RELAY -> Roles.startRelay(host, peers);
       case STORE -> Roles.startStore(host, peers);
-      case COLLECTOR -> Roles.startCollector(host, peers, layout.limits());
+      case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> lanes = Roles.startGateway(host, peers);
     }
   }

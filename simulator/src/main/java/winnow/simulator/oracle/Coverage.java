@@ -1,5 +1,9 @@
 package winnow.simulator.oracle;
 
+import java.util.function.Predicate;
+
+import java.util.Comparator;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,22 +15,46 @@ import winnow.model.log.CollectorRecord;
  * each is reachable from a queued candidate, or from a dead object's unreleased reference.
  */
 final class Coverage {
-  private record Candidate(long due, long queuedAt, long id) {}
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
+  /** The candidates of one partition that share an entry fall due in the same tick. */
+  private record Entry(long due, long queuedAt) {}
+
+  private record Candidate(Entry entry, long id, long fellDueAt) {}
 
   private final Graph graph;
+ private final int tickEntries;
   private final List<Candidate> queue = new ArrayList<>();
   private final List<Life> unreleased = new ArrayList<>();
 
   /** The marker of the rebuild that is under way, or 0. */
   private long rebuilding;
 
-  Coverage(Graph graph) {
+  private long floor;
+
+ Coverage(Graph graph, int tickEntries) {
+ this.tickEntries = tickEntries;
     this.graph = graph;
   }
 
   void queue(long id, long due, long tid) {
-    if (id != Ids.ROOT && !graph.get(id).isReclaimed()) {
-      queue.add(new Candidate(due, tid, id));
+    boolean waits = due > floor;
+    if (id != Ids.ROOT && !graph.get(id).isReclaimed()
+        && !(waits && queue.stream().anyMatch(other -> other.id() == id && other.entry().due() == due))) {
+      queue.add(new Candidate(new Entry(due, tid), id, waits ? NOT_DUE : tid));
+    }
+  }
+
+  /** In each partition, only so many of the entries that the floor has reached fall due at once. */
+  void tick(long tid, long newFloor, int partitions) {
+    floor = newFloor;
+    for (int partition = 0; partition < partitions; partition++) {
+      int own = partition;
+      Predicate<Candidate> ready = candidate -> candidate.fellDueAt() == NOT_DUE && candidate.entry().due() <= floor
+          && Ids.partition(candidate.id(), partitions) == own;
+      List<Entry> moved = queue.stream().filter(ready).map(Candidate::entry).distinct()
+          .sorted(Comparator.comparingLong(Entry::due).thenComparingLong(Entry::queuedAt)).limit(tickEntries).toList();
+      queue.replaceAll(candidate -> ready.test(candidate) && moved.contains(candidate.entry()) ? new Candidate(candidate.entry(), candidate.id(), tid) : candidate);
     }
   }
 
@@ -65,18 +93,17 @@ final class Coverage {
     queue(survivor, 0, tid);
   }
 
-  /** {@code floor} is the floor at the cursor's position. */
-  void settle(CollectorRecord.Cursor cursor, long floor, int partitions) {
+  
+  void settle(CollectorRecord.Cursor cursor, int partitions) {
     queue.removeIf(
         candidate ->
             Ids.partition(candidate.id(), partitions) == cursor.partition()
-                && candidate.queuedAt() <= cursor.position()
-                && candidate.due() <= floor);
+                && candidate.fellDueAt() <= cursor.position());
   }
 
   /** Whether the collector has nothing left to do until the floor passes this TID. */
-  boolean isIdleThrough(long floor) {
-    return starts(floor).stream().allMatch(id -> id == Ids.ROOT || graph.get(id).isReclaimed());
+  boolean isIdleThrough(long dueBy) {
+    return starts(dueBy).stream().allMatch(id -> id == Ids.ROOT || graph.get(id).isReclaimed());
   }
 
   void check(long tid) {
@@ -95,7 +122,7 @@ final class Coverage {
     unreleased.removeIf(dead -> dead.unreleased.isEmpty());
     List<Long> starts = new ArrayList<>();
     queue.stream()
-        .filter(candidate -> candidate.due() <= dueBy)
+        .filter(candidate -> candidate.entry().due() <= dueBy)
         .forEach(candidate -> starts.add(candidate.id()));
     unreleased.forEach(dead -> starts.addAll(dead.unreleased));
     return starts;

@@ -35,7 +35,7 @@ public final class Oracle {
   public record Total(long objects, long bytes) {}
 
   private final Graph graph = new Graph();
-  private final Coverage coverage = new Coverage(graph);
+  private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Window window;
   private final Lag lag;
@@ -49,7 +49,9 @@ public final class Oracle {
   private int partitions;
   private long position;
 
-  public Oracle(World world) {
+  /** {@code tickEntries} is how many of a partition's queue entries may fall due in one tick. */
+ public Oracle(World world, int tickEntries) {
+ coverage = new Coverage(graph, tickEntries);
     window = new Window(world);
     lag = new Lag(graph, window);
   }
@@ -173,7 +175,7 @@ public final class Oracle {
         partitions = genesis.partitions();
         window.setGrace(genesis.graceMs());
       }
-      case Notice.Tick tick -> window.tick(position, tick);
+      case Notice.Tick tick -> { window.tick(position, tick); coverage.tick(position, tick.floor(), partitions); }
       case Notice.Loading _ -> {
         importing = true;
         graph.commit(position, imported).forEach(id -> coverage.queue(id, position, position));
@@ -236,7 +238,7 @@ public final class Oracle {
         }
       }
       case CollectorRecord.Cursor cursor ->
-          coverage.settle(cursor, window.floorAt(cursor.position()), partitions);
+          coverage.settle(cursor,  partitions);
     }
     coverage.check(position);
   }

@@ -25,7 +25,7 @@ public final class Window {
   private final NavigableMap<Long, Long> floorClocks = new TreeMap<>();
 
   /** The floor from each position on. */
-  private final NavigableMap<Long, Long> floors = new TreeMap<>(Map.of(0L, 0L));
+  
 
   private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
   private Notice.Tick time = Notice.Tick.START;
@@ -63,9 +63,7 @@ public final class Window {
     return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);
   }
 
-  long floorAt(long position) {
-    return floors.floorEntry(position).getValue();
-  }
+  
 
   void commit(long tid) {
     committedNanos.put(tid, world.nanos());
@@ -106,7 +104,7 @@ public final class Window {
     }
     if (next.floor() > time.floor()) {
       checkStep(next);
-      floors.put(tid, next.floor());
+      
       floorClocks.put(next.floor(), next.clockMs());
     }
     if (isHeld()) {

@@ -1,5 +1,7 @@
 package winnow.simulator.story;
 
+import winnow.audit.AuditTuning;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ class AuditScheduleTest {
     for (Member self : collectors) {
       Host host = world.host(self.address());
       Loop loop = host.newLoop("audit");
-      loop.execute(() -> Auditor.start(loop, host.network(loop), new Script(self), self));
+      loop.execute(() -> Auditor.start(loop, host.network(loop), new Script(self), self, AuditTuning.STANDARD));
     }
 
     world.runFor(23 * HOUR_MS);
