@@ -97,3 +97,15 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="WinnowUnreachable"}', value: 1 }
+
+  - name: a wrong index pages at once
+    interval: 1m
+    input_series:
+      - { series: 'winnow_index_fault{instance="a"}', values: 0 0 1 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x2 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="WinnowIndexFault"}', value: 1 }

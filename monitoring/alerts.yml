@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: The last audit found faults. 'winnow status' lists them.
 
+      - alert: WinnowIndexFault
+        expr: max(winnow_index_fault) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The index was found wrong, and nothing is reclaimed. 'winnow status' says why.
+
       - alert: WinnowCopiesLost
         expr: min(winnow_healthy) == 0
         for: 5m

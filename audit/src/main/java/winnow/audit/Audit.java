@@ -17,7 +17,8 @@ import winnow.runtime.Network;
 
 /**
  * One run of the full collector, at one marker, while commits and reclaiming go on. It deletes
- * nothing: missed orphans are handed to the collector, and any other finding pauses reclaiming.
+ * nothing: missed orphans are handed to the collector, any other finding pauses reclaiming, and a
+ * wrong index is built again.
  */
 final class Audit {
   private static final int MAX_EXAMPLES = 20;
@@ -25,10 +26,10 @@ final class Audit {
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
- private final AuditTuning tuning;
+  private final AuditTuning tuning;
 
   Audit(Loop loop, Network network, Cluster cluster, AuditTuning tuning) {
- this.tuning = tuning;
+    this.tuning = tuning;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
@@ -76,12 +77,12 @@ final class Audit {
               comparison.indexMismatches().size(),
               comparison.replicaMismatches().size(),
               examples);
-      actOn(findings, tops);
+      actOn(findings, tops, newIndex);
       return findings;
     }
   }
 
-  private void actOn(AuditCalls.Findings findings, IdSet suspects) {
+  private void actOn(AuditCalls.Findings findings, IdSet suspects, boolean newIndex) {
     String summary =
         findings.examples().isEmpty()
             ? ""
@@ -93,14 +94,19 @@ final class Audit {
                 + " index mismatches and "
                 + findings.replicaMismatches()
                 + " store copies that differ";
-    if (findings.danglingReferences() + findings.indexMismatches() + findings.replicaMismatches()
-        > 0) {
-      cluster.submit(new Notice.Pause("the audit at TID " + findings.tid() + " found " + summary));
+    String reason = "the audit at TID " + findings.tid() + " found " + summary;
+    boolean indexIsWrong = findings.indexMismatches() > 0;
+    if (indexIsWrong) {
+      cluster.submit(
+          new LedgerRecord.IndexFault(
+              findings.tid(), reason, newIndex && findings.storesAreWrong()));
+    } else if (findings.storesAreWrong()) {
+      cluster.submit(new Notice.Pause(reason));
     }
     while (!suspects.isEmpty()) {
       cluster.submit(new CollectorRecord.Suspect(suspects.take(tuning.suspectIds())));
     }
-    cluster.submit(new LedgerRecord.Audited(summary));
+    cluster.submit(new LedgerRecord.Audited(summary, findings.tid()));
   }
 
   private static List<String> describe(String what, IdSet ids) {

@@ -33,7 +33,8 @@ public final class Auditor {
   private boolean newestStarted = true;
 
   /** Call on {@code loop}. */
-  public static Auditor start(Loop loop, Network network, Cluster cluster, Member self, AuditTuning tuning) {
+  public static Auditor start(
+      Loop loop, Network network, Cluster cluster, Member self, AuditTuning tuning) {
     Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster, tuning));
     network.serve(AuditCalls.Poll.class, auditor::poll);
     loop.repeat(CHECK_SCHEDULE_MS, () -> auditor.runIfDue(self));
@@ -46,9 +47,14 @@ public final class Auditor {
     this.audit = audit;
   }
 
-  /** In a fiber: checks an index that has just been built, and queues the garbage that it holds. */
-  public void seed() {
-    LOG.info("audit of the new index: {}", audit.seed());
+  /**
+   * In a fiber: checks an index that has just been built, and queues the garbage that it holds.
+   * Returns false if it is wrong, and another build may do better.
+   */
+  public boolean seed() {
+    AuditCalls.Findings findings = audit.seed();
+    LOG.info("audit of the new index: {}", findings);
+    return findings.indexMismatches() == 0 || findings.storesAreWrong();
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {

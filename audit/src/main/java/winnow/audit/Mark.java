@@ -30,14 +30,14 @@ final class Mark {
 
   private final Loop loop;
   private final long marker;
- private final int requestIds;
+  private final int requestIds;
   private final List<Partition> partitions;
   private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
   private final IdSet missing = new IdSet();
   private long marked;
 
   Mark(Loop loop, long marker, List<Witness> stores, int requestIds) {
- this.requestIds = requestIds;
+    this.requestIds = requestIds;
     this.loop = loop;
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();

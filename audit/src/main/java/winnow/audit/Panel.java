@@ -17,13 +17,13 @@ import winnow.runtime.Unavailable;
 final class Panel {
   private final Loop loop;
   private final long marker;
- private final AuditTuning tuning;
+  private final AuditTuning tuning;
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
 
   /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
   Panel(Loop loop, Network network, Topology topology, long marker, AuditTuning tuning) {
- this.tuning = tuning;
+    this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     stores = gather(network, topology, Role.STORE);
@@ -34,9 +34,11 @@ final class Panel {
     return marker;
   }
 
-  AuditTuning tuning() { return tuning; }
+  AuditTuning tuning() {
+    return tuning;
+  }
 
- int partitions() {
+  int partitions() {
     return stores.size();
   }
 
@@ -64,7 +66,10 @@ final class Panel {
                 partition ->
                     topology.copies(role, partition).stream()
                         .filter(Topology.Node::up)
-                        .map(node -> new Witness(network, node.member(), partition, tuning.callTimeoutMs()))
+                        .map(
+                            node ->
+                                new Witness(
+                                    network, node.member(), partition, tuning.callTimeoutMs()))
                         .toList())
             .toList();
     List<List<Witness>> panel = new ArrayList<>();

@@ -8,6 +8,7 @@ import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.purge.Purger;
 import winnow.collector.reading.Copies;
+import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
 import winnow.collector.search.Stamps;
@@ -32,12 +33,13 @@ final class IndexPartition implements PartitionState<Share> {
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
     index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
+    ReclaimedLookup.serve(replica);
     Stamps stamps = new Stamps(limits.searching());
     SearchService.serve(replica, index, stamps);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     Copies copies = new Copies(replica, limits);
-    sweeper = new Sweeper(replica, index.queue(), copies, stamps, limits);
+    sweeper = new Sweeper(replica, index, copies, stamps, limits);
     purger = new Purger(replica, index, copies, limits);
   }
 

@@ -179,7 +179,8 @@ final class Scene {
       IdSet rows = new IdSet();
       for (Replica replica : replicas.get(node).values()) {
         IndexView view =
-            world.call(replica.loop(), () -> new IndexKind(limits).view(replica.checkpoint(marker)));
+            world.call(
+                replica.loop(), () -> new IndexKind(limits).view(replica.checkpoint(marker)));
         assertThat(view.queued()).isEqualTo(IdSet.of());
         for (IndexView.Row row : view.scan(0, Integer.MAX_VALUE)) {
           assertThat(graph.has(row.id())).as("%d is purged", row.id()).isTrue();

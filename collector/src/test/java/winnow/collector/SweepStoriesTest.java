@@ -11,6 +11,8 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -117,22 +119,18 @@ class SweepStoriesTest {
   }
 
   @Test
-  void aCandidateBelowAMissingRowWaitsAloneAndShowsAsLag() {
-    long[] stuck = {scene.nearId(), scene.nearId(), scene.nearId(), scene.nearId()};
-    long chain = scene.nearId();
-    long plain = scene.nearId();
-    Scene.Edit edit = scene.edit().link(plain).link(ROOT, chain).link(chain);
-    Arrays.stream(stuck).forEach(edit::link);
-    edit.commit();
-    Write byAStranger = Write.replacing(scene.farId(), new long[0], stuck, new byte[0]);
+  void aMissingRowRaisesTheAlarmAndKeepsWhatIsBelow() {
+    scene.edit().link(x).commit();
+    Write byAStranger = Write.replacing(a, new long[0], new long[] {x}, new byte[0]);
     scene.ledger.append(new Commit(new RequestKey(0, 0, 0), List.of(byAStranger)));
-    long[] tooLongForAQuickSweep = scene.plant(chain, 100, 1, true);
-    scene.edit().unlink(ROOT, chain).commit();
-
     scene.world.runFor(SmallLedger.GRACE_MS + 20_000);
 
-    assertThat(scene.graph.garbage()).isEqualTo(IdSet.of(stuck));
-    assertThat(scene.graph.reclaimed().toArray()).contains(tooLongForAQuickSweep).contains(plain);
+    assertThat(scene.graph.has(x)).isTrue();
+    assertThat(scene.ledger.log)
+        .map(Entry::record)
+        .filteredOn(LedgerRecord.IndexFault.class::isInstance)
+        .isNotEmpty()
+        .allMatch(fault -> fault.toString().contains("object " + a + ", which has no index row"));
     assertThat(scene.ledger.lagMs()).isGreaterThan(18_000);
   }
 

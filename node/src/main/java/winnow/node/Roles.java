@@ -1,10 +1,9 @@
 package winnow.node;
 
-import winnow.audit.AuditTuning;
-
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import winnow.audit.AuditTuning;
 import winnow.audit.Auditor;
 import winnow.audit.IndexWitness;
 import winnow.audit.StoreWitness;
@@ -78,12 +77,13 @@ public final class Roles {
 
   public static void startCollector(Host host, Peers peers) {
     Limits limits = host.tuning(Limits.STANDARD);
- IndexKind kind = new IndexKind(limits);
-Membership membership = new Membership(host, peers);
+    IndexKind kind = new IndexKind(limits);
+    Membership membership = new Membership(host, peers);
     Replicas.start(
         host,
         membership,
-        new Extended<>(kind,
+        new Extended<>(
+            kind,
             replica -> {
               IndexWitness.attach(replica, kind::view);
               Checkpoints.serve(replica, _ -> {});
@@ -93,7 +93,9 @@ Membership membership = new Membership(host, peers);
         () -> {
           Network network = host.network(loop);
           Cluster cluster = membership.cluster(loop);
-          Auditor auditor = Auditor.start(loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
+          Auditor auditor =
+              Auditor.start(
+                  loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
           Bootstrap.watch(loop, network, cluster, peers.self(), limits, auditor::seed);
         });
   }

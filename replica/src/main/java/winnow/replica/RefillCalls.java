@@ -18,10 +18,19 @@ public final class RefillCalls {
 
   public record Keep(int partition, long session) implements Request<Request.Done> {}
 
-  /** Each source numbers its parts in rising order, so that a repeated one is ignored. */
-  public record Add(int partition, long session, int source, long number, byte[] part)
+  /**
+   * All that one slice of a source's ids holds for the partition. Slices may be repeated, and may
+   * overlap when several copies of the source cut them. A slice is sent only once all below its
+   * start has arrived, so the receiver takes whatever lies above the furthest end so far.
+   *
+   * @param through the last id of the slice
+   */
+  public record Add(int partition, long session, int source, long through, byte[] part)
       implements Request<Request.Done> {}
 
-  /** Answered once the copy is durable. It then follows the log from the marker. */
-  public record Finish(int partition, long session) implements Request<Request.Done> {}
+  /**
+   * Answered once the copy is durable. It then follows the log from the marker. A copy whose {@link
+   * ReplicaKind.Builder#sum} is another is thrown away instead.
+   */
+  public record Finish(int partition, long session, long sum) implements Request<Request.Done> {}
 }

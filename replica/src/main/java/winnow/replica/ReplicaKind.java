@@ -50,7 +50,11 @@ public interface ReplicaKind<S> {
 
   /** Takes the parts of {@link RefillCalls.Add}. No call may wait. */
   interface Builder {
-    void add(byte[] part);
+    /** Takes what the part says of its source's ids above {@code takenThrough}. */
+    void add(byte[] part, long takenThrough);
+
+    /** A sum of hashes over all that was taken, however it was sliced. */
+    long sum();
 
     /** Puts all that is cached into the rows. */
     void flush();

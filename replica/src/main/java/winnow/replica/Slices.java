@@ -12,20 +12,20 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** Where a scan goes on after the last row. */
   public static final long END = -1;
 
-
-
-
   private final Replica replica;
- private final ReplicaTuning.Scans tuning;
+  private final ReplicaTuning.Scans tuning;
   private final Function<Replica.Checkpoint, V> view;
 
   public Slices(Replica replica, Function<Replica.Checkpoint, V> view) {
     this.replica = replica;
     this.view = view;
- tuning = replica.tuning(ReplicaTuning.STANDARD).scans(); }
+    tuning = replica.tuning(ReplicaTuning.STANDARD).scans();
+  }
 
   /** How many rows one step should read. */
-  public int stepRows() { return tuning.stepRows(); }
+  public int stepRows() {
+    return tuning.stepRows();
+  }
 
   /** In a fiber. */
   public <T> T step(long marker, Function<V, T> work) {

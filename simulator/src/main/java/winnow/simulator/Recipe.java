@@ -1,8 +1,6 @@
 package winnow.simulator;
 
 import java.util.List;
-
-import winnow.collector.index.Limits;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
 import winnow.simulator.workload.Habits;
@@ -16,7 +14,9 @@ import winnow.simulator.workload.Habits;
  * @param thorough whether the run ends by detaching everything, and waits for the space
  */
 record Recipe(
-    Layout layout, List<Record> tunings, long heapBytes,
+    Layout layout,
+    List<Record> tunings,
+    long heapBytes,
     Habits habits,
     Mischief mischief,
     long busyMs,
@@ -32,11 +32,13 @@ record Recipe(
             dice.oneOf(1, 2, 2, 3, 3, 4),
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
             Tunings.collector(dice));
- List<Record> tunings = List.of(Tunings.replica(dice), Tunings.audit(dice));
+    List<Record> tunings = List.of(Tunings.replica(dice), Tunings.audit(dice));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.
-      return new Recipe(layout, tunings,
+      return new Recipe(
+          layout,
+          tunings,
           heapBytes,
           Habits.draw(dice).slower(10),
           Mischief.draw(dice).slower(10),
@@ -45,19 +47,22 @@ record Recipe(
     }
     if (dice.chance(0.06)) {
       // Stores let deaths gather for up to 20 s, so only these seeds move many bodies under faults.
-      return new Recipe(layout, tunings,
+      return new Recipe(
+          layout,
+          tunings,
           heapBytes,
           Habits.draw(dice).slower(3).bulky(),
           Mischief.draw(dice).slower(2),
           40_000,
           true);
     }
-    return new Recipe(layout, tunings,
+    return new Recipe(
+        layout,
+        tunings,
         heapBytes,
         Habits.draw(dice),
         Mischief.draw(dice),
         dice.oneOf(3_000L, 6_000L, 6_000L, 15_000L),
         dice.chance(0.1));
   }
-
 }

@@ -57,7 +57,7 @@ public final class Simulation {
   private static Result run(World world, Trace trace) {
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
- recipe.tunings().forEach(world::tune);
+    recipe.tunings().forEach(world::tune);
     Fleet fleet = new Fleet(world, recipe.layout(), recipe.heapBytes(), trace);
     Map<String, Long> records = new TreeMap<>();
     fleet

@@ -19,22 +19,79 @@ final class Tunings {
       return standard;
     }
     return new Limits(
-        upTo(dice, 3), 1 + upTo(dice, 3), upTo(dice, 8), dice.below(9), upTo(dice, 8), upTo(dice, 4), upTo(dice, 4), upTo(dice, 4), 1_000,
-        either(dice, standard.paging(), new Limits.Paging(upTo(dice, 3), upTo(dice, 3), upTo(dice, 3), upTo(dice, 4), upTo(dice, 3), upTo(dice, 3), upTo(dice, 4), dice.oneOf(64, 4_096))),
-        either(dice, standard.searching(), new Limits.Searching(dice.oneOf(1, 3, 10), upTo(dice, 4), dice.below(3), upTo(dice, 4), upTo(dice, 8), upTo(dice, 4), dice.oneOf(1L, 2_000L))),
-        either(dice, standard.sweeping(), new Limits.Sweeping(upTo(dice, 4), dice.oneOf(2, 16), upTo(dice, 2), dice.oneOf(1L, 5L), dice.oneOf(100L, 2_000L), upTo(dice, 3))));
+        upTo(dice, 3),
+        1 + upTo(dice, 3),
+        upTo(dice, 8),
+        dice.below(9),
+        upTo(dice, 8),
+        upTo(dice, 4),
+        upTo(dice, 4),
+        upTo(dice, 4),
+        1_000,
+        either(
+            dice,
+            standard.paging(),
+            new Limits.Paging(
+                upTo(dice, 3),
+                upTo(dice, 3),
+                upTo(dice, 3),
+                upTo(dice, 4),
+                upTo(dice, 3),
+                upTo(dice, 3),
+                upTo(dice, 4),
+                dice.oneOf(64, 4_096))),
+        either(
+            dice,
+            standard.searching(),
+            new Limits.Searching(
+                dice.oneOf(1, 3, 10),
+                upTo(dice, 4),
+                dice.below(3),
+                upTo(dice, 4),
+                upTo(dice, 8),
+                upTo(dice, 4),
+                dice.oneOf(1L, 2_000L))),
+        either(
+            dice,
+            standard.sweeping(),
+            new Limits.Sweeping(
+                upTo(dice, 4),
+                dice.oneOf(2, 16),
+                upTo(dice, 2),
+                dice.oneOf(1L, 5L),
+                dice.oneOf(100L, 2_000L),
+                upTo(dice, 3))));
   }
 
   static ReplicaTuning replica(Dice dice) {
     ReplicaTuning standard = ReplicaTuning.STANDARD;
     return new ReplicaTuning(
-        either(dice, standard.scans(), new ReplicaTuning.Scans(upTo(dice, 3), upTo(dice, 8), dice.oneOf(1L, 3L, 10L), upTo(dice, 2), dice.oneOf(1, 64))),
-        either(dice, standard.hedging(), new ReplicaTuning.Hedging(dice.oneOf(1L, 3L), dice.oneOf(0L, 2L), 1, dice.oneOf(0.1, 1.0))),
-        either(dice, standard.following(), new ReplicaTuning.Following(dice.oneOf(256, 4_096), dice.oneOf(8, 64), dice.oneOf(100L, 2_000L))));
+        either(
+            dice,
+            standard.scans(),
+            new ReplicaTuning.Scans(
+                upTo(dice, 3),
+                upTo(dice, 8),
+                dice.oneOf(1L, 3L, 10L),
+                upTo(dice, 2),
+                dice.oneOf(1, 64))),
+        either(
+            dice,
+            standard.hedging(),
+            new ReplicaTuning.Hedging(
+                dice.oneOf(1L, 3L), dice.oneOf(0L, 2L), 1, dice.oneOf(0.1, 1.0))),
+        either(
+            dice,
+            standard.following(),
+            new ReplicaTuning.Following(
+                dice.oneOf(256, 4_096), dice.oneOf(8, 64), dice.oneOf(100L, 2_000L))));
   }
 
   static AuditTuning audit(Dice dice) {
-    return either(dice, AuditTuning.STANDARD, new AuditTuning(upTo(dice, 3), upTo(dice, 3), dice.oneOf(1_000L, 20_000L)));
+    return either(
+        dice,
+        AuditTuning.STANDARD,
+        new AuditTuning(upTo(dice, 3), upTo(dice, 3), dice.oneOf(1_000L, 20_000L)));
   }
 
   private static <T> T either(Dice dice, T standard, T drawn) {

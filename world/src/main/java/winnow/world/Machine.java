@@ -1,7 +1,6 @@
 package winnow.world;
 
 import java.util.Map;
-
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ public final class Machine {
   private final String address;
   private final Scheduler scheduler;
   private final Wires wires;
- private final Map<Class<?>, Record> tunings;
+  private final Map<Class<?>, Record> tunings;
   private final SplittableRandom random;
   private final MemoryDisk disk;
   private @Nullable Program program;
@@ -22,8 +21,13 @@ public final class Machine {
   private long heapBytes = Long.MAX_VALUE;
   private boolean preempts;
 
-  Machine(String address, Scheduler scheduler, Wires wires, Map<Class<?>, Record> tunings, SplittableRandom random) {
- this.tunings = tunings;
+  Machine(
+      String address,
+      Scheduler scheduler,
+      Wires wires,
+      Map<Class<?>, Record> tunings,
+      SplittableRandom random) {
+    this.tunings = tunings;
     this.address = address;
     this.scheduler = scheduler;
     this.wires = wires;

@@ -54,7 +54,8 @@ final class Program implements Host {
     return (T) machine.tuning(standard);
   }
 
-  @Override public Heap heap() {
+  @Override
+  public Heap heap() {
     return new Heap(machine.heapBytes());
   }
 

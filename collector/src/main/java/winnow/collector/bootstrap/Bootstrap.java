@@ -1,13 +1,14 @@
 package winnow.collector.bootstrap;
 
-import winnow.collector.index.Limits;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.bootstrap.GraphSender.Receiver;
+import winnow.collector.index.Limits;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -28,6 +29,9 @@ import winnow.runtime.Unavailable;
  * <p>Each index copy that is up is built from one marker, and then follows the log from there. One
  * that fails meanwhile drops out, and later copies a peer. If a partition loses all, or this node
  * dies, the work starts again at a new marker.
+ *
+ * <p>A build is proven twice. Each copy must have taken exactly the sum that the stores sent it,
+ * and an audit must then find its rows equal to the stores.
  */
 public final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -42,19 +46,31 @@ public final class Bootstrap {
   private final Fanout fanout;
   private final long marker;
   private final List<Receiver> receivers = new ArrayList<>();
+
+  /** For each index partition, the sum over all that the stores have sent it. */
+  private final long[] sums;
+
   private boolean over;
 
   /**
    * Runs on every collector; the first that is up acts. Call on {@code loop}.
    *
-   * @param seed in a fiber, queues the garbage that the new index holds, or throws Unavailable
+   * @param seed in a fiber, audits the new index and queues the garbage that it holds. It returns
+   *     false if the index must be built again, or throws Unavailable
    */
   public static void watch(
-      Loop loop, Network network, Cluster cluster, Member self, Limits limits, Runnable seed) {
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      Member self,
+      Limits limits,
+      BooleanSupplier seed) {
     Turn turn = new Turn(loop, cluster, self);
     loop.repeat(
         CHECK_MS,
-        () -> turn.take().ifPresent(at -> new Bootstrap(loop, network, cluster, limits, at).run(seed)));
+        () ->
+            turn.take()
+                .ifPresent(at -> new Bootstrap(loop, network, cluster, limits, at).run(seed)));
   }
 
   private Bootstrap(Loop loop, Network network, Cluster cluster, Limits limits, long marker) {
@@ -63,13 +79,16 @@ public final class Bootstrap {
     this.cluster = cluster;
     this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
     this.marker = marker;
+    sums = new long[cluster.topology().partitions()];
   }
 
-  private void run(Runnable seed) {
+  private void run(BooleanSupplier seed) {
     LOG.info("building the index from the stores, as of TID {}", marker);
     try {
       build();
-      seedOnceCaughtUp(seed);
+      if (!seedOnceCaughtUp(seed)) {
+        throw new Unavailable("its audit found that it differs from the stores");
+      }
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
     } catch (Unavailable e) {
@@ -129,6 +148,7 @@ public final class Bootstrap {
       if (receivers.removeAll(sent.failed())) {
         requireEveryPartition();
       }
+      Arrays.setAll(sums, to -> sums[to] + sent.sums()[to]);
       from = sent.next();
     }
   }
@@ -138,7 +158,8 @@ public final class Bootstrap {
       network
           .call(
               receiver.address(),
-              new RefillCalls.Finish(receiver.partition(), receiver.session()),
+              new RefillCalls.Finish(
+                  receiver.partition(), receiver.session(), sums[receiver.partition()]),
               CALL_TIMEOUT_MS)
           .await();
     } catch (Unavailable e) {
@@ -147,12 +168,11 @@ public final class Bootstrap {
   }
 
   /** The new copies must first work through the log since the marker. */
-  private void seedOnceCaughtUp(Runnable seed) {
+  private boolean seedOnceCaughtUp(BooleanSupplier seed) {
     long deadline = loop.millis() + SEED_PATIENCE_MS;
     while (true) {
       try {
-        seed.run();
-        return;
+        return seed.getAsBoolean();
       } catch (Unavailable e) {
         if (loop.millis() > deadline
             || cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker) {

@@ -1,7 +1,5 @@
 package winnow.collector.bootstrap;
 
-import winnow.collector.index.Limits;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -12,8 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import winnow.collector.index.IndexBuilder;
+import winnow.collector.index.Limits;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.model.view.StoreView;
@@ -30,12 +28,17 @@ public final class GraphSender {
   /** An index copy that is being built. */
   record Receiver(int partition, String address, long session) {}
 
-  /** Any copy of the partition cuts the same slices, so each slice may come from another. */
+  /** Any copy may be asked, and several at once. Each ends the slice where it sees fit. */
   record Send(int partition, long marker, long from, List<Receiver> receivers)
       implements Request<Sent> {}
 
-  /** {@code failed} may have missed this slice, and must not be finished. */
-  record Sent(long next, List<Receiver> failed) {}
+  /**
+   * One slice is with its receivers.
+   *
+   * @param sums for each index partition, the {@link IndexBuilder.Part#sum} of its share
+   * @param failed may have missed this slice, and must not be finished
+   */
+  record Sent(long next, long[] sums, List<Receiver> failed) {}
 
   private record Gathered(
       List<IndexBuilder.Own> objects, LongArrayList targets, LongArrayList referrers) {
@@ -43,11 +46,11 @@ public final class GraphSender {
       this(new ArrayList<>(), new LongArrayList(), new LongArrayList());
     }
 
-    byte[] encode() {
+    IndexBuilder.Part toPart() {
       long[] to = targets.toLongArray();
       long[] from = referrers.toLongArray();
       LongArrays.radixSort(to, from);
-      return IndexBuilder.PARTS.encode(new IndexBuilder.Part(objects, to, from));
+      return new IndexBuilder.Part(objects, to, from);
     }
   }
 
@@ -90,23 +93,29 @@ public final class GraphSender {
                 share.referrers().add(header.id());
               }
             });
-    Map<Integer, byte[]> parts =
-        replica
-            .loop()
-            .offload(
-                () ->
-                    shares.entrySet().stream()
-                        .collect(
-                            Collectors.toMap(
-                                Map.Entry::getKey, share -> share.getValue().encode())))
-            .await();
+    long[] sums = new long[partitions];
+    Map<Integer, byte[]> parts = new HashMap<>();
+    replica
+        .loop()
+        .awaitOffloaded(
+            () ->
+                shares.forEach(
+                    (partition, share) -> {
+                      IndexBuilder.Part part = share.toPart();
+                      sums[partition] = part.sum();
+                      parts.put(partition, IndexBuilder.PARTS.encode(part));
+                    }));
 
     List<Receiver> wanted = new ArrayList<>(request.receivers());
     wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
     // Each store starts at another place, or all would call the same few collectors at once.
     Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);
     List<Receiver> failed = new ArrayList<>();
-    Fanout fanout = new Fanout(replica.loop(), replica.network(), replica.tuning(Limits.STANDARD).sweeping().buildCalls());
+    Fanout fanout =
+        new Fanout(
+            replica.loop(),
+            replica.network(),
+            replica.tuning(Limits.STANDARD).sweeping().buildCalls());
     fanout.forEach(
         wanted,
         receiver -> {
@@ -117,12 +126,12 @@ public final class GraphSender {
                     receiver.partition(),
                     receiver.session(),
                     request.partition(),
-                    request.from(),
+                    next == Slices.END ? Long.MAX_VALUE : next - 1,
                     Objects.requireNonNull(parts.get(receiver.partition()))));
           } catch (Unavailable e) {
             failed.add(receiver);
           }
         });
-    return new Sent(next, failed);
+    return new Sent(next, sums, failed);
   }
 }

@@ -1,7 +1,5 @@
 package winnow.collector.explain;
 
-import winnow.collector.index.Limits;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import winnow.collector.explain.Questions.Facts;
+import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -24,12 +23,12 @@ final class Atlas {
 
   private final Replica replica;
   private final Limits.Paging paging;
- private final long need;
+  private final long need;
   private final long deadlineMs;
   private final Long2ObjectOpenHashMap<Facts> prefetched = new Long2ObjectOpenHashMap<>();
 
   Atlas(Replica replica, Limits.Paging paging, long need, long deadlineMs) {
- this.paging = paging;
+    this.paging = paging;
     this.replica = replica;
     this.need = need;
     this.deadlineMs = deadlineMs;

@@ -1,11 +1,10 @@
 package winnow.collector.explain;
 
-import winnow.collector.index.Limits;
-
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
+import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
@@ -21,12 +20,13 @@ public final class ExplainService {
 
   private final Replica replica;
   private final Index index;
- private final Limits.Paging paging;
+  private final Limits.Paging paging;
   private final ReclaimHistory history;
 
   private ExplainService(Replica replica, Index index, ReclaimHistory history) {
     this.replica = replica;
-    this.index = index; paging = index.limits().paging();
+    this.index = index;
+    paging = index.limits().paging();
     this.history = history;
   }
 
@@ -35,8 +35,13 @@ public final class ExplainService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(
-        ExplainCalls.Explain.class, partition, ask -> Explainer.explain(replica, service.paging, history, ask));
-    network.serve(ExplainCalls.Preview.class, partition, ask -> Previewer.preview(replica, service.paging, ask));
+        ExplainCalls.Explain.class,
+        partition,
+        ask -> Explainer.explain(replica, service.paging, history, ask));
+    network.serve(
+        ExplainCalls.Preview.class,
+        partition,
+        ask -> Previewer.preview(replica, service.paging, ask));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
     network.serve(Questions.Queued.class, partition, service::queued);
@@ -84,7 +89,8 @@ public final class ExplainService {
     }
     LinkChunks chunks = question.up() ? index.referrers() : index.referents();
     Links links = question.up() ? row.referrers() : row.referents();
-    return new Questions.Ids(chunks.list(row.id(), links, question.from(), paging.laterExplainIds()));
+    return new Questions.Ids(
+        chunks.list(row.id(), links, question.from(), paging.laterExplainIds()));
   }
 
   private Questions.Candidates queued(Questions.Queued question) {

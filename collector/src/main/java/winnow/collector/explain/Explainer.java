@@ -1,7 +1,6 @@
 package winnow.collector.explain;
 
 import winnow.collector.index.Limits;
-
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Explanation;
@@ -16,7 +15,10 @@ final class Explainer {
   private Explainer() {}
 
   static Explanation explain(
-      Replica replica, Limits.Paging paging, ReclaimHistory history, ExplainCalls.Explain question) {
+      Replica replica,
+      Limits.Paging paging,
+      ReclaimHistory history,
+      ExplainCalls.Explain question) {
     long id = question.id();
     replica.awaitPosition(question.need());
     long deadlineMs = replica.loop().millis() + PATIENCE_MS;

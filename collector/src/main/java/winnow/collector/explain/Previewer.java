@@ -1,11 +1,10 @@
 package winnow.collector.explain;
 
-import winnow.collector.index.Limits;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import winnow.collector.explain.Questions.Facts;
+import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
@@ -42,9 +41,11 @@ final class Previewer {
     this.atlas = atlas;
   }
 
-  static ExplainCalls.Pending preview(Replica replica, Limits.Paging paging, ExplainCalls.Preview question) {
+  static ExplainCalls.Pending preview(
+      Replica replica, Limits.Paging paging, ExplainCalls.Preview question) {
     Atlas atlas =
-        new Atlas(replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
+        new Atlas(
+            replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
     Previewer previewer = new Previewer(replica, atlas);
     int limitEach = Math.ceilDiv(question.limit(), replica.partitions());
     IdSet candidates = new IdSet();

@@ -8,7 +8,6 @@ import winnow.model.message.StoreCalls;
 /** What an explanation or a preview asks the index partitions. */
 final class Questions {
 
-
   private Questions() {}
 
   record Describe(int partition, long need, IdSet ids) implements Request<Described> {}

@@ -35,15 +35,14 @@ public final class CandidateQueue {
   private static final char DUE = 'd';
   private static final byte[] CURSOR = Keys.of('c');
   private static final byte[] BEHIND_SINCE = Keys.of('b');
- private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
+  private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
   private static final Codec<Due> DUES = Codec.of(Due.class);
-
 
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
   private final Replica replica;
   private final Rows stored;
- private final int tickEntries;
+  private final int tickEntries;
 
   /** All that was due at this position is settled. */
   private long cursor;
@@ -58,7 +57,7 @@ public final class CandidateQueue {
   private long lastDuePosition = Long.MAX_VALUE;
 
   /** Since when entries that the floor has reached have been waiting for a tick to move them. */
- private long behindSinceMs;
+  private long behindSinceMs;
 
   /**
    * The first due list after {@code peekedAfter}. Lag is asked for far more often than it changes.
@@ -68,11 +67,12 @@ public final class CandidateQueue {
   private long peekedAfter;
 
   CandidateQueue(Replica replica, Limits limits) {
- tickEntries = limits.paging().tickEntries();
+    tickEntries = limits.paging().tickEntries();
     this.replica = replica;
     stored = replica.rows();
     cursor = savedNumber(CURSOR, 0);
- behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND); }
+    behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
+  }
 
   /** Whether a cursor at this position would settle anything. */
   public boolean hasDueThrough(long position) {

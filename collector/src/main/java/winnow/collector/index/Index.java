@@ -6,12 +6,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.ReferenceDiff;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
 import winnow.replica.Replica;
@@ -35,11 +34,10 @@ public final class Index {
     void recordApplied();
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(Index.class);
-
   private final Replica replica;
   private final Limits limits;
- private final Census census;
+  private final Alarm alarm;
+  private final Census census;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
@@ -55,9 +53,11 @@ public final class Index {
    */
   public Index(Replica replica, Limits limits, Consumer<Row> beforeUse, Departures departures) {
     this.departures = departures;
-    this.replica = replica; this.limits = limits;
+    this.replica = replica;
+    this.limits = limits;
     this.beforeUse = beforeUse;
     Rows stored = replica.rows();
+    alarm = new Alarm(replica);
     census = new Census(stored);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
@@ -72,9 +72,15 @@ public final class Index {
     return rows.get(id);
   }
 
-  public Limits limits() { return limits; }
+  public Alarm alarm() {
+    return alarm;
+  }
 
- public LinkChunks referents() {
+  public Limits limits() {
+    return limits;
+  }
+
+  public LinkChunks referents() {
     return referents.chunks();
   }
 
@@ -130,8 +136,9 @@ public final class Index {
     for (Use use : uses) {
       Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());
       if (old == null) {
-        LOG.error("commit {} used object {}, which has no index row; run an audit", tid, use.id());
-        replica.counters().get("index_rows_missing").increment();
+        alarm.raise(
+            "index_rows_missing",
+            "commit " + tid + " used object " + use.id() + ", which has no index row");
         continue;
       }
       if (use.creates()) {
@@ -140,6 +147,16 @@ public final class Index {
         beforeUse.accept(old);
       }
       Row row = afterUse(tid, old, use);
+      if (!changedBy(old.referrers(), row.referrers(), use.referrers())
+          || !changedBy(old.referents(), row.referents(), use.referents())) {
+        alarm.raise(
+            "safety_alarms",
+            "the index row of object "
+                + use.id()
+                + " lacked a reference that commit "
+                + tid
+                + " dropped, or had one that it added");
+      }
       boolean dropped = use.referrers().dropped().length > 0;
       if ((dropped || use.kind() == Use.Kind.CREATED_ADRIFT) && mayBeQueued(use.id())) {
         queued.add(use.id());
@@ -148,6 +165,10 @@ public final class Index {
       rows.put(row);
     }
     queue.add(tid, tid, queued);
+  }
+
+  private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {
+    return after.count() - before.count() == diff.added().length - diff.dropped().length;
   }
 
   private Row afterUse(long tid, Row old, Use use) {

@@ -1,7 +1,9 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
 import winnow.replica.ReplicaKind;
@@ -23,13 +25,40 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   /**
    * Some objects, and some references into the partition, ascending by target and then referrer.
    */
-  public record Part(List<Own> objects, long[] targets, long[] referrers) {}
+  public record Part(List<Own> objects, long[] targets, long[] referrers) {
+    /** A sum of hashes, so that equal graphs give equal totals however they are sliced. */
+    public long sum() {
+      long sum = 0;
+      for (Own object : objects) {
+        sum +=
+            Arrays.stream(object.referents()).reduce(hash(~object.id(), object.size()), Part::hash);
+      }
+      for (int i = 0; i < targets.length; i++) {
+        sum += hash(hash(0, targets[i]), referrers[i]);
+      }
+      return sum;
+    }
+
+    /** The objects above this id, and their references. */
+    Part above(long id) {
+      int[] kept = IntStream.range(0, targets.length).filter(i -> referrers[i] > id).toArray();
+      return new Part(
+          objects.stream().filter(object -> object.id() > id).toList(),
+          Arrays.stream(kept).mapToLong(i -> targets[i]).toArray(),
+          Arrays.stream(kept).mapToLong(i -> referrers[i]).toArray());
+    }
+
+    private static long hash(long hash, long value) {
+      return HashCommon.murmurHash3(HashCommon.mix(hash) + value + 1);
+    }
+  }
 
   private final long marker;
   private final Census census;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
+  private long sum;
 
   public IndexBuilder(Rows stored, long marker, Limits limits) {
     this.marker = marker;
@@ -40,8 +69,9 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   }
 
   @Override
-  public void add(byte[] bytes) {
-    Part part = PARTS.decode(bytes);
+  public void add(byte[] bytes, long takenThrough) {
+    Part part = PARTS.decode(bytes).above(takenThrough);
+    sum += part.sum();
     long[] targets = part.targets();
     int edge = 0;
     int own = 0;
@@ -60,6 +90,11 @@ public final class IndexBuilder implements ReplicaKind.Builder {
       own += isOwn ? 1 : 0;
       update(id, isOwn ? object : null, Arrays.copyOfRange(part.referrers(), first, edge));
     }
+  }
+
+  @Override
+  public long sum() {
+    return sum;
   }
 
   @Override

@@ -1,9 +1,9 @@
 package winnow.collector.index;
 
 /**
- * The values at which the collector changes method, cuts, pages and times out. Only speed and memory
- * depend on them, so the simulator draws them small enough to bind on small graphs. Every copy of a
- * partition must use the same.
+ * The values at which the collector changes method, cuts, pages and times out. Only speed and
+ * memory depend on them, so the simulator draws them small enough to bind on small graphs. Every
+ * copy of a partition must use the same.
  *
  * @param inlineLinks references kept in a row before they move to chunks
  * @param chunkLinks references in a chunk
@@ -16,18 +16,45 @@ package winnow.collector.index;
  * @param cacheBytes memory for the pages of rows that were used last
  */
 public record Limits(
-    int inlineLinks, int chunkLinks, int sweepCandidates, int confirmRows, int quickRows, int followRows,
-    int condemnIds, int purgeIds, int cacheBytes, Paging paging, Searching searching, Sweeping sweeping) {
+    int inlineLinks,
+    int chunkLinks,
+    int sweepCandidates,
+    int confirmRows,
+    int quickRows,
+    int followRows,
+    int condemnIds,
+    int purgeIds,
+    int cacheBytes,
+    Paging paging,
+    Searching searching,
+    Sweeping sweeping) {
   public static final Limits STANDARD =
       new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20);
 
   /** With the standard paging, searching and sweeping. */
-  public Limits(int inlineLinks, int chunkLinks, int sweepCandidates, int confirmRows, int quickRows, int followRows,
-    int condemnIds, int purgeIds, int cacheBytes) {
-    this(inlineLinks, chunkLinks, sweepCandidates, confirmRows, quickRows, followRows, condemnIds, purgeIds, cacheBytes,
-      new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
-      new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
-      new Sweeping(4, 2_048, 4, 40, 2_000, 64));
+  public Limits(
+      int inlineLinks,
+      int chunkLinks,
+      int sweepCandidates,
+      int confirmRows,
+      int quickRows,
+      int followRows,
+      int condemnIds,
+      int purgeIds,
+      int cacheBytes) {
+    this(
+        inlineLinks,
+        chunkLinks,
+        sweepCandidates,
+        confirmRows,
+        quickRows,
+        followRows,
+        condemnIds,
+        purgeIds,
+        cacheBytes,
+        new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
+        new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
+        new Sweeping(4, 2_048, 4, 40, 2_000, 64));
   }
 
   /**
@@ -42,22 +69,36 @@ public record Limits(
    * @param laterExplainIds references in each further page that it asks for
    * @param historyBytes the size of each ring that remembers reclaimed objects
    */
-  public record Paging(int linkIds, int tickEntries, int recordIds, int clockRows, int sliceChecks,
-      int firstExplainIds, int laterExplainIds, int historyBytes) {}
+  public record Paging(
+      int linkIds,
+      int tickEntries,
+      int recordIds,
+      int clockRows,
+      int sliceChecks,
+      int firstExplainIds,
+      int laterExplainIds,
+      int historyBytes) {}
 
   /**
    * Where a search gives up on one method, and how much it remembers.
    *
    * @param confirmRounds levels that Confirm walks up
-   * @param quickRoundTrips ends a quick Extend, or a chain across partitions would hold up its batch
+   * @param quickRoundTrips ends a quick Extend, or a chain across partitions would hold up its
+   *     batch
    * @param spareRoundTrips how many more than twice the way up a climb's way back down may take
    * @param repairedHints objects whose hints one climb repairs
    * @param stampGeneration stamps in each of a copy's two generations
    * @param longPath a path of fewer ids is stamped id by id
    * @param trailMs how long a partition remembers where a flood has been
    */
-  public record Searching(int confirmRounds, int quickRoundTrips, int spareRoundTrips, int repairedHints,
-      int stampGeneration, int longPath, long trailMs) {}
+  public record Searching(
+      int confirmRounds,
+      int quickRoundTrips,
+      int spareRoundTrips,
+      int repairedHints,
+      int stampGeneration,
+      int longPath,
+      long trailMs) {}
 
   /**
    * How much goes on at once, and for how long.
@@ -69,6 +110,11 @@ public record Limits(
    * @param quickTimeoutMs for a quick sweep's calls to the partitions
    * @param buildCalls calls to index copies that each node makes at once during a build
    */
-  public record Sweeping(int laneSweeps, int mostJobs, int examinedChunks, long sealedRepairMs,
-      long quickTimeoutMs, int buildCalls) {}
+  public record Sweeping(
+      int laneSweeps,
+      int mostJobs,
+      int examinedChunks,
+      long sealedRepairMs,
+      long quickTimeoutMs,
+      int buildCalls) {}
 }

@@ -24,16 +24,15 @@ public final class LinkChunks {
   /** The bound of an owner's last chunk. No id is this high. */
   static final long UNBOUNDED = Long.MAX_VALUE;
 
-
   /** Ascending ids, all at or below {@code bound}. */
   record Chunk(long bound, long[] ids) {}
 
   private final KeyValueReader stored;
   private final char kind;
- private final int pageIds;
+  private final int pageIds;
 
   LinkChunks(KeyValueReader stored, char kind, Limits limits) {
- pageIds = limits.paging().linkIds();
+    pageIds = limits.paging().linkIds();
     this.stored = stored;
     this.kind = kind;
   }

@@ -11,11 +11,11 @@ import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Reading;
+import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
-import winnow.model.message.Request;
 import winnow.replica.Replica;
 
 /**
@@ -26,14 +26,8 @@ import winnow.replica.Replica;
  * that is cut short is simply made again, by this copy or the next.
  */
 public final class Purger {
-  /** Asks which of the ids are reclaimed, at or after a position. */
-  record GetReclaimed(int partition, long position, IdSet ids) implements Request<ReclaimedIds> {}
-
-  record ReclaimedIds(IdSet ids) {}
-
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
-
 
   private static final int REMOVALS_A_SLICE = 4_096;
 
@@ -54,7 +48,7 @@ public final class Purger {
     this.index = index;
     this.copies = copies;
     batchSize = limits.purgeIds();
-    replica.network().serve(GetReclaimed.class, replica.partition(), this::reclaimedAmong);
+
     replica.loop().repeat(2 * Records.gatherMs(replica), this::purge);
   }
 
@@ -62,11 +56,6 @@ public final class Purger {
   public long settledMs() {
     Iterator<DeadRows.Batch> batches = index.dead().batches().iterator();
     return batches.hasNext() ? batches.next().clockMs() : replica.time().clockMs();
-  }
-
-  private ReclaimedIds reclaimedAmong(GetReclaimed request) {
-    replica.awaitPosition(request.position());
-    return new ReclaimedIds(replica.reclaimed().among(request.ids()));
   }
 
   private void purge() {
@@ -167,12 +156,8 @@ public final class Purger {
     private List<CollectorRecord.Released> toSurvivors() {
       IdSet survivors = new IdSet();
       referents.forEach(survivors::add);
-      copies
-          .askEach(
-              survivors,
-              view.inBackground(false),
-              (partition, ids) -> new GetReclaimed(partition, view.position(), ids))
-          .forEach(reclaimed -> survivors.removeAll(reclaimed.ids()));
+      survivors.removeAll(ReclaimedLookup.among(survivors, copies, view.inBackground(false)));
+
       Long2ObjectLinkedOpenHashMap<IdSet> bySurvivor = new Long2ObjectLinkedOpenHashMap<>();
       survivors.forEach(survivor -> bySurvivor.put(survivor, new IdSet()));
       for (int i = 0; i < referents.size(); i++) {

@@ -1,18 +1,22 @@
 package winnow.collector.reading;
 
-import winnow.collector.index.Limits;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
@@ -26,27 +30,57 @@ public final class Copies {
   private static final long BACKGROUND_TIMEOUT_MS = 30_000;
   private static final long SHUN_MS = 10_000;
 
+  /** A copy that is further behind, on the log's clock, does not count as serving. */
+  private static final long WITNESS_MAY_LAG_MS = 10_000;
+
   private final Replica replica;
- private final long quickTimeoutMs;
-  private final Map<String, Long> shunnedUntil = new HashMap<>();
+  private final long quickTimeoutMs;
+  private final Map<String, Long> shunnedUntil;
+
+  /** For each partition, the copies that have been chosen for this coordinator's requests. */
+  private final Map<Integer, Set<String>> chosen = new HashMap<>();
 
   public Copies(Replica replica, Limits limits) {
- quickTimeoutMs = limits.sweeping().quickTimeoutMs();
-    this.replica = replica;
+    this(replica, limits.sweeping().quickTimeoutMs(), new HashMap<>());
   }
 
-  /** The address of the copy to ask. */
-  public String choose(int partition) {
-    long now = replica.loop().millis();
-    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
-        .filter(Topology.Node::up)
-        .map(node -> node.member().address())
-        .min(Comparator.comparingLong(copy -> Math.max(now, shunnedUntil.getOrDefault(copy, now))))
-        .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));
+  private Copies(Replica replica, long quickTimeoutMs, Map<String, Long> shunnedUntil) {
+    this.replica = replica;
+    this.quickTimeoutMs = quickTimeoutMs;
+    this.shunnedUntil = shunnedUntil;
+  }
+
+  /** A way that has asked no copy yet, and that knows of the same failures. */
+  public Copies forOneSweep() {
+    return new Copies(replica, quickTimeoutMs, shunnedUntil);
+  }
+
+  /**
+   * In a fiber: a copy that has had no part in this sweep's search, so that no one copy can both
+   * find a set dead and vouch for it. The search's own is returned only if no other serves.
+   */
+  public String chooseWitness(int partition) {
+    Set<String> searched = chosen.getOrDefault(partition, Set.of());
+    List<String> others = up(partition).filter(copy -> !searched.contains(copy)).toList();
+    return others.stream()
+        .filter(copy -> shunnedForMs(copy) == 0)
+        .findFirst()
+        .or(() -> firstServing(partition, others))
+        .orElseGet(
+            () -> {
+              if (searched.size() != 1) {
+                throw new Unavailable(
+                    "no copy of index partition " + partition + " is left as a witness");
+              }
+              replica.counters().get("evidence_from_searched_copy").increment();
+              return searched.iterator().next();
+            });
   }
 
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
-    return ask(choose(request.partition()), request, view);
+    String address = choose(request.partition());
+    chosen.computeIfAbsent(request.partition(), _ -> new HashSet<>()).add(address);
+    return ask(address, request, view);
   }
 
   public <R> Promise<R> ask(String address, Request<R> request, Viewpoint view) {
@@ -76,5 +110,37 @@ public final class Copies {
         replica.cluster().topology().copies(Role.COLLECTOR, request.partition())) {
       replica.network().call(copy.member().address(), request, BACKGROUND_TIMEOUT_MS);
     }
+  }
+
+  private String choose(int partition) {
+    return up(partition)
+        .min(Comparator.comparingLong(this::shunnedForMs))
+        .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));
+  }
+
+  /**
+   * In a fiber. One failed call does not show that a copy has stopped serving, so each is asked.
+   */
+  private Optional<String> firstServing(int partition, List<String> copies) {
+    long recentMs = replica.time().clockMs() - WITNESS_MAY_LAG_MS;
+    return replica
+        .network()
+        .canvass(copies, new RoutingCalls.Probe(partition), quickTimeoutMs)
+        .entrySet()
+        .stream()
+        .filter(answer -> answer.getValue().clockMs() >= recentMs)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private Stream<String> up(int partition) {
+    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
+        .filter(Topology.Node::up)
+        .map(node -> node.member().address());
+  }
+
+  private long shunnedForMs(String copy) {
+    long now = replica.loop().millis();
+    return Math.max(0, shunnedUntil.getOrDefault(copy, now) - now);
   }
 }

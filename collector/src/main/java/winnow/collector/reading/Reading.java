@@ -1,11 +1,10 @@
 package winnow.collector.reading;
 
-import winnow.collector.index.Limits;
-
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
+import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
@@ -19,13 +18,12 @@ import winnow.runtime.Unavailable;
 public final class Reading {
   private static final long SLICE_NANOS = 1_500_000;
 
-
   private static final int LINKS_AS_A_ROW = 8;
 
   private final Replica replica;
   private final Index index;
   private final Limits.Paging paging;
- private final Viewpoint view;
+  private final Viewpoint view;
   private final LongAdder rowsRead;
   private int work;
   private int checks;
@@ -38,10 +36,12 @@ public final class Reading {
 
   public Reading(Replica replica, Index index, Viewpoint view, String counter) {
     this.replica = replica;
-    this.index = index; paging = index.limits().paging();
+    this.index = index;
+    paging = index.limits().paging();
     this.view = view;
     rowsRead = replica.counters().get(counter);
     replica.awaitPosition(view.position());
+    index.alarm().requireSilent();
     sliceBegan = replica.loop().nanos();
   }
 
@@ -52,7 +52,9 @@ public final class Reading {
   public @Nullable Row find(long id) {
     Row row = findIfAnalysed(id);
     if (row == null && !isReclaimed(id)) {
-      replica.counters().get("index_rows_missing").increment();
+      index
+          .alarm()
+          .raise("index_rows_missing", "a sweep met object " + id + ", which has no index row");
     }
     return row;
   }

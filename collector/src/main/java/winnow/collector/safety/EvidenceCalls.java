@@ -19,8 +19,13 @@ final class EvidenceCalls {
   record Report(int partition, long position, long sweep, long examined)
       implements Request<Reported> {}
 
-  /** {@code bytes} counts the bodies of the members that are unused and not withdrawn. */
-  record Reported(IdSet used, IdSet reclaimed, long bytes) {}
+  /**
+   * A partition's share of the set, as it is now.
+   *
+   * @param members how many the log has condemned and not spared
+   * @param bytes counts the bodies of the members that are unused and not withdrawn
+   */
+  record Reported(long members, IdSet used, IdSet reclaimed, long bytes) {}
 
   /** Reads the rows of members that are about to be spared. Refused as a {@link Report} is. */
   record Withdraw(int partition, Viewpoint view, long sweep, long examined, IdSet ids)

@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import winnow.collector.reading.Copies;
+import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.runtime.Promise;
 
-/** Gathers one sweep's {@link Evidence} from one {@link Witness} of each partition. */
+/**
+ * Gathers one sweep's {@link Evidence} from one {@link Witness} of each partition, which is not the
+ * copy that was searched.
+ */
 public final class Inquiry {
 
   private static final class Source {
@@ -27,14 +31,14 @@ public final class Inquiry {
 
   private final Copies copies;
   private final int partitions;
- private final int chunksInFlight;
+  private final int chunksInFlight;
   private final long sweep;
   private final Evidence evidence = Evidence.none();
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final ArrayDeque<List<Promise<EvidenceCalls.Examined>>> examining = new ArrayDeque<>();
 
   public Inquiry(Copies copies, int partitions, long sweep, int chunksInFlight) {
- this.chunksInFlight = chunksInFlight;
+    this.chunksInFlight = chunksInFlight;
     this.copies = copies;
     this.partitions = partitions;
     this.sweep = sweep;
@@ -57,7 +61,7 @@ public final class Inquiry {
         .forEach(
             (partition, share) -> {
               Source source =
-                  sources.computeIfAbsent(partition, to -> new Source(copies.choose(to)));
+                  sources.computeIfAbsent(partition, to -> new Source(copies.chooseWitness(to)));
               source.examined += share.size();
               source.members += share.size();
               var request = new EvidenceCalls.Examine(partition, view, sweep, share);
@@ -79,10 +83,20 @@ public final class Inquiry {
             var request =
                 new EvidenceCalls.Report(partition, view.position(), sweep, source.examined);
             Promise<EvidenceCalls.Reported> reply = copies.ask(source.address, request, view);
-            arrivals.add(() -> absorb(source, reply.await()));
+            arrivals.add(() -> absorb(partition, source, reply.await()));
           }
         });
     arrivals.forEach(Runnable::run);
+  }
+
+  /**
+   * In a fiber: looks up the referrers outside the set, at or past the viewpoint's position.
+   * Another sweep may have reclaimed one, and a witness lists it until it is released.
+   */
+  public void lookUpOutsiders(IdSet members, Viewpoint view) {
+    evidence
+        .goneReferrers()
+        .addAll(ReclaimedLookup.among(evidence.outsiders(members), copies, view));
   }
 
   /** Notes that members are about to be spared, while the sweep still holds them. */
@@ -110,7 +124,10 @@ public final class Inquiry {
     }
   }
 
-  private void absorb(Source source, EvidenceCalls.Reported reply) {
+  private void absorb(int partition, Source source, EvidenceCalls.Reported reply) {
+    if (reply.members() != source.members) {
+      evidence.miscounted().add(partition);
+    }
     evidence.used().addAll(reply.used());
     evidence.reclaimed().addAll(reply.reclaimed());
     source.bytes = reply.bytes();

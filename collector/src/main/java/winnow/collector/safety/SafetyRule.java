@@ -16,9 +16,10 @@ public final class SafetyRule {
 
   /** Why the members may not be reclaimed, or nothing if they may. */
   public static Optional<String> breach(IdSet members, Evidence evidence) {
-    IdSet strangers = evidence.referrers().without(members).without(evidence.spared());
+
     return named("the root is a member", members.and(IdSet.of(Ids.ROOT)))
-        .or(() -> named("outsiders refer to members", strangers))
+        .or(() -> named("outsiders refer to members", evidence.outsiders(members)))
+        .or(() -> named("the log holds other members in partitions", evidence.miscounted()))
         .or(
             () ->
                 named("spared objects refer to members", members.and(evidence.referentsOfSpared())))

@@ -46,7 +46,7 @@ public final class Witness {
     int partition = replica.partition();
     network.serve(EvidenceCalls.Examine.class, partition, request -> examine(request, index));
     network.serve(EvidenceCalls.Withdraw.class, partition, request -> withdraw(request, index));
-    network.serve(EvidenceCalls.Report.class, partition, this::report);
+    network.serve(EvidenceCalls.Report.class, partition, request -> report(request, index));
   }
 
   /** Called with an object's old row, whenever a commit uses it. */
@@ -107,12 +107,19 @@ public final class Witness {
     }
   }
 
-  private EvidenceCalls.Reported report(EvidenceCalls.Report request) {
+  private EvidenceCalls.Reported report(EvidenceCalls.Report request, Index index) {
     replica.awaitPosition(request.position());
+    index.alarm().requireSilent();
     Watch watch = wholeWatch(request.sweep(), request.examined());
     IdSet condemned = replica.reclaimed().condemned(request.sweep());
+    if (condemned.isEmpty()) {
+      throw new Unavailable("sweep " + request.sweep() + " has ended");
+    }
     return new EvidenceCalls.Reported(
-        watch.used.and(condemned), watch.reclaimed.and(condemned), watch.unusedBytes);
+        condemned.size(),
+        watch.used.and(condemned),
+        watch.reclaimed.and(condemned),
+        watch.unusedBytes);
   }
 
   private EvidenceCalls.Withdrawn withdraw(EvidenceCalls.Withdraw request, Index index) {

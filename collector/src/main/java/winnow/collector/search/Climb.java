@@ -20,7 +20,6 @@ final class Climb {
     UNKNOWN
   }
 
-
   private final Scout scout;
   private final Findings findings;
   private Halt halt = Halt.NONE;

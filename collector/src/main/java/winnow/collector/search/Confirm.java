@@ -67,7 +67,9 @@ final class Confirm {
 
   private void explore() {
     int mostRows = starts.size() * WIDEN_EVERY + scout.limits().confirmRows();
-    for (int round = 1; round <= scout.limits().searching().confirmRounds() && nodes.size() <= mostRows; round++) {
+    for (int round = 1;
+        round <= scout.limits().searching().confirmRounds() && nodes.size() <= mostRows;
+        round++) {
       List<Node> open = open();
       IdSet unread = unread(open);
       if (unread.isEmpty() || round % WIDEN_EVERY == 0) {

@@ -26,7 +26,6 @@ final class Extend {
    */
   private static final int PATIENCE = 8;
 
-
   private final Scout scout;
   private final Findings findings;
   private final long mostRows;

@@ -24,7 +24,7 @@ final class HintRepairs {
   static void fromTheRoot(Scout scout, IdSet visited) {
     HintRepairs repairs = new HintRepairs(scout);
     int most = scout.limits().searching().repairedHints();
- IdSet unreached = visited.copy();
+    IdSet unreached = visited.copy();
     LongArrayList reached = LongArrayList.of(Ids.ROOT);
     for (int i = 0; i < reached.size() && reached.size() < most; i++) {
       long parent = reached.getLong(i);

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import winnow.collector.index.Alarm;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Viewpoint;
@@ -17,6 +18,7 @@ import winnow.runtime.Unavailable;
  */
 public record Scout(
     Replica replica,
+    Alarm alarm,
     Copies copies,
     Stamps stamps,
     Limits limits,
@@ -26,7 +28,7 @@ public record Scout(
     long queuedAt) {
 
   public Scout with(Viewpoint other) {
-    return new Scout(replica, copies, stamps, limits, other, sweep, startedAt, queuedAt);
+    return new Scout(replica, alarm, copies, stamps, limits, other, sweep, startedAt, queuedAt);
   }
 
   /** A claim goes to the sweep that began first, so one that is tried again displaces nobody. */

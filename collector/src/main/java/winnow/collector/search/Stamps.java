@@ -1,9 +1,8 @@
 package winnow.collector.search;
 
-import winnow.collector.index.Limits;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 
 /** The {@link Stamp stamps} that walks have left lately. Bounded, soft state of one copy. */
@@ -11,21 +10,22 @@ public final class Stamps {
 
   private static final int MOST_PATHS = 16;
 
-
   private record Path(IdSet ids, Stamp stamp) {}
 
   private final Limits.Searching limits;
 
-/** The newest first. */
+  /** The newest first. */
   private final ArrayDeque<Path> paths = new ArrayDeque<>();
 
   private Long2ObjectOpenHashMap<Stamp> young = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Stamp> old = new Long2ObjectOpenHashMap<>();
 
-  public Stamps(Limits.Searching limits) { this.limits = limits; }
+  public Stamps(Limits.Searching limits) {
+    this.limits = limits;
+  }
 
-/**
- * A stamp that {@link Stamp#settles settles} the object, or {@link Stamp#NONE}. One that is used
+  /**
+   * A stamp that {@link Stamp#settles settles} the object, or {@link Stamp#NONE}. One that is used
    * joins the young generation, and so is kept longer.
    */
   Stamp settling(long id, long queuedAt, long horizon) {

@@ -37,7 +37,7 @@ final class Trails {
   record Open(long name, IdSet fence, IdBits visited) {}
 
   private final Loop loop;
- private final long keepMs;
+  private final long keepMs;
   private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -51,7 +51,7 @@ final class Trails {
   private final Map<Long, Long> forgottenAtMs = new HashMap<>();
 
   Trails(Loop loop, Reclaimed reclaimed, long keepMs) {
- this.keepMs = keepMs;
+    this.keepMs = keepMs;
     this.reclaimed = reclaimed;
     this.loop = loop;
   }
@@ -90,8 +90,7 @@ final class Trails {
     forgottenAtMs.values().removeIf(at -> now - at > keepMs);
     drop(
         trail ->
-            now - trail.lastUsedMs > keepMs
-                && reclaimed.condemned(trail.walker.sweep()).isEmpty());
+            now - trail.lastUsedMs > keepMs && reclaimed.condemned(trail.walker.sweep()).isEmpty());
   }
 
   private void drop(Predicate<Trail> over) {

@@ -23,7 +23,6 @@ import winnow.runtime.Unavailable;
 final class Reclamation {
   private static final Logger LOG = LoggerFactory.getLogger(Reclamation.class);
 
-
   private static final long HELD_PAUSE_MS = 50;
 
   /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
@@ -38,6 +37,7 @@ final class Reclamation {
   private final Inquiry inquiry;
   private final Evidence evidence;
   private final long beganAtMs;
+  private long evidenceAt;
   private long sealedAtMs;
   private long longestSealMs;
 
@@ -51,8 +51,13 @@ final class Reclamation {
     this.members = members;
     replica = scout.replica();
     steps = new Steps(replica, scout.sweep());
-    inquiry = new Inquiry(scout.copies(), replica.partitions(), scout.sweep(), scout.limits().sweeping().examinedChunks());
- repairAllowanceMs = scout.limits().sweeping().sealedRepairMs();
+    inquiry =
+        new Inquiry(
+            scout.copies(),
+            replica.partitions(),
+            scout.sweep(),
+            scout.limits().sweeping().examinedChunks());
+    repairAllowanceMs = scout.limits().sweeping().sealedRepairMs();
     evidence = inquiry.evidence();
     beganAtMs = replica.loop().millis();
   }
@@ -124,6 +129,7 @@ final class Reclamation {
         continue;
       }
       sealedAtMs = asked;
+      evidenceAt = steps.last();
       inquiry.report(now().inBackground(false));
       IdSet unfit = unfit();
       if (!unfit.isEmpty() && !repairSealed(unfit)) {
@@ -197,19 +203,24 @@ final class Reclamation {
    */
   private boolean isSafe(boolean repaired) {
     Optional<String> breach = SafetyRule.breach(members, evidence);
+    if (breach.isPresent()) {
+      inquiry.lookUpOutsiders(members, now().inBackground(false));
+      breach = SafetyRule.breach(members, evidence);
+    }
     if (breach.isPresent() && !repaired) {
-      replica.counters().get("safety_alarms").increment();
-      LOG.error(
-          "sweep {} was ended and deleted nothing, because {}. Its search is at fault; run an audit",
-          scout.sweep(),
-          breach.get());
+      scout
+          .alarm()
+          .raise(
+              "safety_alarms",
+              "the safety rule stopped a sweep, which deleted nothing: " + breach.get());
       throw new Unavailable("sweep " + scout.sweep() + " broke the safety rule");
     }
     return breach.isEmpty();
   }
 
   private boolean execute() {
-    var execute = new SweepStep.Execute(scout.view().horizon(), inquiry.bytes());
+    var execute =
+        new SweepStep.Execute(scout.view().horizon(), members.size(), inquiry.bytes(), evidenceAt);
     if (!steps.takeUnless(Outcome.Reason.NOT_SEALED, execute)) {
       return false;
     }

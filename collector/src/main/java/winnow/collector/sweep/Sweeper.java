@@ -3,6 +3,7 @@ package winnow.collector.sweep;
 import java.util.ArrayDeque;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
@@ -21,13 +22,13 @@ import winnow.replica.Replica;
 public final class Sweeper {
   private static final int GATHERINGS_A_CURSOR = 8;
 
-
   private static final class Lane {
     final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
     int running;
   }
 
   private final Replica replica;
+  private final Index index;
   private final CandidateQueue queue;
   private final Copies copies;
   private final Limits limits;
@@ -44,11 +45,11 @@ public final class Sweeper {
    */
   private boolean built;
 
-  public Sweeper(
-      Replica replica, CandidateQueue queue, Copies copies, Stamps stamps, Limits limits) {
+  public Sweeper(Replica replica, Index index, Copies copies, Stamps stamps, Limits limits) {
     this.stamps = stamps;
     this.replica = replica;
-    this.queue = queue;
+    this.index = index;
+    queue = index.queue();
     this.copies = copies;
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
@@ -130,7 +131,15 @@ public final class Sweeper {
             replica.position(), replica.time().floor(), job.thorough(), task.ticket().dueMs);
     long sweep = replica.loop().random().nextLong(1, Long.MAX_VALUE);
     return new Scout(
-        replica, copies, stamps, limits, view, sweep, task.ticket().after, job.queuedAt());
+        replica,
+        index.alarm(),
+        copies.forOneSweep(),
+        stamps,
+        limits,
+        view,
+        sweep,
+        task.ticket().after,
+        job.queuedAt());
   }
 
   private void saveCursor() {

@@ -29,6 +29,19 @@ class SafetyRuleTest {
   }
 
   @Test
+  void anOutsideReferrerThatIsReclaimedKeepsNothing() {
+    evidence.referrers().add(3);
+    evidence.goneReferrers().add(3);
+    assertThat(SafetyRule.breach(members, evidence)).isEmpty();
+  }
+
+  @Test
+  void aSetThatDiffersFromTheLogsIsKept() {
+    evidence.miscounted().add(5);
+    assertBreach("other members in partitions: [5]");
+  }
+
+  @Test
   void aUsedMemberKeepsTheSet() {
     evidence.used().add(2);
     assertBreach("used after the horizon: [2]");

@@ -13,6 +13,7 @@ import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
@@ -73,7 +74,7 @@ class LedgerTest {
     ledger.world.runFor(500);
     assertThat(link.isDone()).isFalse();
 
-    accepted(1, seal, new SweepStep.Execute(0, 7));
+    accepted(1, seal, new SweepStep.Execute(0, 1, 7, seal));
     assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(NotCommitted.class);
     assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isEqualTo(1);
   }
@@ -97,16 +98,41 @@ class LedgerTest {
     long first = ledger.ask(new CommitCalls.Allocate(1_000_000)).first();
     Propose link = write(x, first + 999_999);
     long condemned = condemn(1, LongStream.range(first, first + 1_000_000).toArray());
-    accepted(1, accepted(1, condemned, new SweepStep.Seal()), new SweepStep.Execute(0, 0));
+    long seal = accepted(1, condemned, new SweepStep.Seal());
+    accepted(1, seal, new SweepStep.Execute(0, 1_000_000, 0, seal));
 
     assertThat(ledger.ask(link)).isInstanceOf(NotCommitted.class);
+  }
+
+  @Test
+  void anExecuteOfAnotherSetThanWasCheckedPausesReclaiming() {
+    long seal = accepted(1, condemn(1, x, x + 1), new SweepStep.Seal());
+    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.PAUSED);
+    assertThat(ledger.ask(new Status.Get()).pauseReason())
+        .contains("checked 1 objects, and holds 2");
+    assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isZero();
+  }
+
+  @Test
+  void anExecuteOnTheEvidenceOfAnEarlierSealPausesReclaiming() {
+    long first = accepted(1, condemn(1, x), new SweepStep.Seal());
+    long second = accepted(1, first, new SweepStep.Seal());
+    assertRefused(1, second, new SweepStep.Execute(0, 1, 0, first), Reason.PAUSED);
+    assertThat(ledger.ask(new Status.Get()).indexFault()).contains("older than its seal");
+  }
+
+  @Test
+  void aLateRepeatOfACleanAuditHidesNoNewerFinding() {
+    ledger.ask(new LedgerCalls.Submit(new LedgerRecord.Audited("1 missed orphans", 9)));
+    ledger.ask(new LedgerCalls.Submit(new LedgerRecord.Audited("", 8)));
+    assertThat(ledger.ask(new Status.Get()).auditFindings()).isEqualTo("1 missed orphans");
   }
 
   @Test
   void aLapsedSealLetsTheLinkInAndRefusesTheExecute() {
     long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
     assertThat(ledger.ask(write(x + 1, x))).isInstanceOf(Committed.class);
-    assertRefused(1, seal, new SweepStep.Execute(0, 0), Reason.NOT_SEALED);
+    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.NOT_SEALED);
   }
 
   @Test
@@ -126,7 +152,7 @@ class LedgerTest {
     long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
     order(new Order.Pause(""));
     order(new Order.Resume());
-    assertRefused(1, seal, new SweepStep.Execute(0, 0), Reason.OUT_OF_TURN);
+    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.OUT_OF_TURN);
 
     order(new Order.Pause("upgrade"));
     ledger.crashAndRestart();

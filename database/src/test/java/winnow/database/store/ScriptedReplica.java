@@ -285,9 +285,13 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
     return this;
   }
 
-  @Override public <T extends Record> T tuning(T standard) { return host.tuning(standard); }
+  @Override
+  public <T extends Record> T tuning(T standard) {
+    return host.tuning(standard);
+  }
 
-@Override public Counters counters() {
+  @Override
+  public Counters counters() {
     return host.counters();
   }
 

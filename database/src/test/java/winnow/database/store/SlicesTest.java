@@ -1,13 +1,12 @@
 package winnow.database.store;
 
-import winnow.replica.ReplicaTuning;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.view.View;
+import winnow.replica.ReplicaTuning;
 import winnow.replica.Slices;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;

@@ -63,9 +63,9 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(47)
   record Analysed(long position, long clockMs, long settledMs) implements LedgerRecord {}
 
-  /** An audit ran to its end. {@code findings} is empty if it was clean. */
+  /** The audit at {@code tid} ran to its end. {@code findings} is empty if it was clean. */
   @Tag(48)
-  record Audited(String findings) implements LedgerRecord {}
+  record Audited(String findings, @Since(2) long tid) implements LedgerRecord {}
 
   /** The index must be built from the stores. Sweeps are refused until it has been. */
   @Tag(49)
@@ -74,6 +74,14 @@ public sealed interface LedgerRecord extends LogRecord {
   /** The index that was begun at {@code marker} is whole, and its garbage is queued. */
   @Tag(50)
   record Rebuilt(long marker) implements LedgerRecord {}
+
+  /**
+   * The index was seen to be wrong. It stays so until one has been built from a later marker.
+   *
+   * @param storesFirst whether a build has been tried, and the stores must be mended before another
+   */
+  @Tag(75)
+  record IndexFault(long seenAt, String reason, boolean storesFirst) implements LedgerRecord {}
 
   /**
    * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from

@@ -38,5 +38,10 @@ public final class AuditCalls {
       long indexMismatches,
       long replicaMismatches,
       List<String> examples)
-      implements Progress {}
+      implements Progress {
+    /** An index that is built from such stores may differ from them however often it is built. */
+    public boolean storesAreWrong() {
+      return danglingReferences + replicaMismatches > 0;
+    }
+  }
 }

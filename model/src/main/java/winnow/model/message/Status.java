@@ -22,6 +22,7 @@ import winnow.model.Member;
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life
  * @param auditFindings empty unless the last audit found a fault
+ * @param indexFault empty unless the index is wrong, or reclaiming is still paused because it was
  */
 public record Status(
     long tid,
@@ -47,7 +48,8 @@ public record Status(
     List<Node> nodes,
     List<Hold> holds,
     List<Sweep> sweeps,
-    String auditFindings) {
+    String auditFindings,
+    String indexFault) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {

@@ -32,9 +32,15 @@ public record SweepStep(long sweep, long previous, Step step) implements Request
   @Tag(3)
   public record Spare(IdSet ids) implements Step {}
 
-  /** {@code bytes} is the total size of the members' last bodies. */
+  /**
+   * Reclaims the set. The ledger checks that it is the one that the safety rule was applied to.
+   *
+   * @param objects how many members the rule was applied to
+   * @param bytes the total size of their last bodies
+   * @param evidenceAt the evidence covers every use through this TID
+   */
   @Tag(4)
-  public record Execute(long horizon, long bytes) implements Step {}
+  public record Execute(long horizon, long objects, long bytes, long evidenceAt) implements Step {}
 
   /** Accepted whatever {@code previous} says. */
   @Tag(5)

@@ -1,7 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.replica.ReplicaTuning;
-
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
@@ -9,6 +7,7 @@ import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
+import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
@@ -81,7 +80,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
             marker -> checkpoints.addIfAbsent(marker, saver::snapshot),
             lane.kind()::isOutdatedBy);
 
-    this.waiters = new PositionWaiters(scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
+    this.waiters =
+        new PositionWaiters(
+            scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
     this.copies = new CopySource(this, saver);
   }
 
@@ -229,9 +230,13 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     return lane.cluster();
   }
 
-  @Override public <T extends Record> T tuning(T standard) { return lane.host().tuning(standard); }
+  @Override
+  public <T extends Record> T tuning(T standard) {
+    return lane.host().tuning(standard);
+  }
 
-@Override public Counters counters() {
+  @Override
+  public Counters counters() {
     return lane.host().counters();
   }
 

@@ -11,11 +11,11 @@ final class PositionWaiters {
   private record Waiter(long tid, long since, Promise<Boolean> reached) {}
 
   private final Loop loop;
- private final long timeoutMs;
+  private final long timeoutMs;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   PositionWaiters(Loop loop, long timeoutMs) {
- this.timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
     this.loop = loop;
   }
 

@@ -1,7 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.replica.ReplicaTuning;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +13,7 @@ import winnow.model.message.Request;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.ReplicaTuning;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -42,7 +41,7 @@ final class Refill {
   private final Promise<RefillCalls.Session> opened = new Promise<>();
   private final Promise<Boolean> whole = new Promise<>();
   private final Promise<Request.Done> finished = new Promise<>();
-  private final Map<Integer, Long> newestParts = new HashMap<>();
+  private final Map<Integer, Long> takenThrough = new HashMap<>();
   private Promise<Boolean> writing = Promise.of(true);
   private long heardAtMs;
   private long unpacedBytes;
@@ -58,7 +57,7 @@ final class Refill {
 
   /** Lets other copies start from this one's checkpoints. */
   static void serveStarts(Replica replica) {
- int blocks = replica.tuning(ReplicaTuning.STANDARD).scans().reclaimedBlocks();
+    int blocks = replica.tuning(ReplicaTuning.STANDARD).scans().reclaimedBlocks();
     replica
         .network()
         .serve(
@@ -163,9 +162,10 @@ final class Refill {
           hear(add.session());
           paceFor(add.part().length);
           awaitWritten();
-          if (add.number() > newestParts.getOrDefault(add.source(), -1L) && !whole.isDone()) {
-            newestParts.put(add.source(), add.number());
-            builder.add(add.part());
+          long taken = takenThrough.getOrDefault(add.source(), -1L);
+          if (add.through() > taken && !whole.isDone()) {
+            takenThrough.put(add.source(), add.through());
+            builder.add(add.part(), taken);
             if (rows.freshBytes() > lane.unsavedLimit()) {
               write.run();
             }
@@ -179,12 +179,23 @@ final class Refill {
           hear(finish.session());
           awaitWritten();
           write.run();
-          whole.complete(true);
+          if (builder.sum() == finish.sum()) {
+            whole.complete(true);
+          } else {
+            rejectAsInexact();
+          }
           return finished.await();
         });
     scope.startServing();
     opened.complete(new RefillCalls.Session(session));
     return start.bookmark();
+  }
+
+  private void rejectAsInexact() {
+    lane.host().counters().get("index_builds_inexact").increment();
+    LOG.error(
+        "Partition {} did not get exactly what the stores sent, and is thrown away", partition);
+    abandon();
   }
 
   private Start askStore(long from) {

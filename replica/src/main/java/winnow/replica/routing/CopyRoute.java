@@ -1,7 +1,5 @@
 package winnow.replica.routing;
 
-import winnow.replica.ReplicaTuning;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
+import winnow.replica.ReplicaTuning;
 import winnow.replica.routing.RoutingCalls.Probe;
 import winnow.replica.routing.RoutingCalls.Standing;
 import winnow.runtime.Counters;
@@ -42,12 +41,18 @@ final class CopyRoute {
   private final LongAdder hedges;
   private final Map<String, Node> nodes = new HashMap<>();
   private final ReplicaTuning.Hedging tuning;
- private final Hedges early;
+  private final Hedges early;
   private double usualProbeMs;
 
   CopyRoute(
-      Loop loop, Network network, String self, Supplier<Topology> topology, Counters counters, ReplicaTuning.Hedging tuning) {
- this.tuning = tuning; this.early = new Hedges(tuning);
+      Loop loop,
+      Network network,
+      String self,
+      Supplier<Topology> topology,
+      Counters counters,
+      ReplicaTuning.Hedging tuning) {
+    this.tuning = tuning;
+    this.early = new Hedges(tuning);
     this.loop = loop;
     this.network = network;
     this.self = self;

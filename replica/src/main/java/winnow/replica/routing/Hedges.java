@@ -10,12 +10,14 @@ final class Hedges {
   private static final double MOST_IN_HAND = 50;
 
   private final ReplicaTuning.Hedging tuning;
- private double usualMs = 1;
+  private double usualMs = 1;
   private double inHand;
 
-  Hedges(ReplicaTuning.Hedging tuning) { this.tuning = tuning; }
+  Hedges(ReplicaTuning.Hedging tuning) {
+    this.tuning = tuning;
+  }
 
- long delayMs() {
+  long delayMs() {
     return Math.max(tuning.leastBriefDelayMs(), (long) Math.ceil(3 * usualMs));
   }
 

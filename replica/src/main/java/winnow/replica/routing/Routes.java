@@ -1,13 +1,12 @@
 package winnow.replica.routing;
 
-import winnow.replica.ReplicaTuning;
-
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
+import winnow.replica.ReplicaTuning;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -28,7 +27,14 @@ public final class Routes implements Cluster {
     this.loop = loop;
     this.membership = membership;
     this.ledger = new LedgerRoute(loop, network, membership);
-    this.copies = new CopyRoute(loop, network, self, this::topology, host.counters(), host.tuning(ReplicaTuning.STANDARD).hedging());
+    this.copies =
+        new CopyRoute(
+            loop,
+            network,
+            self,
+            this::topology,
+            host.counters(),
+            host.tuning(ReplicaTuning.STANDARD).hedging());
   }
 
   public LedgerRoute ledger() {

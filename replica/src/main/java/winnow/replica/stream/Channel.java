@@ -1,7 +1,5 @@
 package winnow.replica.stream;
 
-import winnow.replica.ReplicaTuning;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.log.Batch;
 import winnow.model.message.Request;
+import winnow.replica.ReplicaTuning;
 import winnow.replica.stream.StreamCalls.Answer;
 import winnow.replica.stream.StreamCalls.Piece;
 import winnow.replica.stream.StreamCalls.Pull;
@@ -52,7 +51,7 @@ final class Channel {
   }
 
   private final Heap heap;
- private final ReplicaTuning.Following tuning;
+  private final ReplicaTuning.Following tuning;
   private final Loop loop;
   private final Function<Batch, List<Piece>> splitter;
   private final OldStretches oldStretches;
@@ -65,7 +64,7 @@ final class Channel {
 
   Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
     this.heap = host.heap();
- this.tuning = host.tuning(ReplicaTuning.STANDARD).following();
+    this.tuning = host.tuning(ReplicaTuning.STANDARD).following();
     this.loop = host.newLoop("feed-" + audience.word());
     this.splitter = splitter;
     this.oldStretches =

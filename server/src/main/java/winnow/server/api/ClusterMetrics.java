@@ -35,6 +35,10 @@ final class ClusterMetrics {
     flag("promise_kept", "Orphans go within 10 minutes.", status.getPromiseKept());
     flag("paused", "Reclaiming is paused.", !status.getPauseReason().isEmpty());
     flag("audit_findings", "The last audit found a fault.", !status.getAuditFindings().isEmpty());
+    flag(
+        "index_fault",
+        "An alarm or an audit found the index wrong.",
+        !status.getIndexFault().isEmpty());
     gauge("grace_seconds", "The grace window.", status.getGraceMs() / 1e3);
     gauge("analysis_lag_seconds", "How far the index is behind.", status.getAnalysisLagMs() / 1e3);
     gauge("reclaim_lag_seconds", "The oldest due work's wait.", status.getReclaimLagMs() / 1e3);

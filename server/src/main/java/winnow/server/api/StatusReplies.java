@@ -36,6 +36,7 @@ final class StatusReplies {
             .setPartitions(status.partitions())
             .setSweepLimit(status.sweepLimit())
             .setAuditFindings(status.auditFindings())
+            .setIndexFault(status.indexFault())
             .setLeader(status.leader());
     status.nodes().stream()
         .map(StatusReplies::node)

@@ -87,6 +87,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         nodes,
         holds,
         sweeps,
+        "",
         "");
   }
 

@@ -35,7 +35,7 @@ public final class Fleet {
     this.layout = layout;
     this.trace = trace;
     world.tune(layout.limits());
- dice = new Dice(world.random());
+    dice = new Dice(world.random());
     oracle = new Oracle(world, layout.limits().paging().tickEntries());
     oracle.watch(entry -> trace.note(() -> entry.tid() + " " + Trace.describe(entry.record())));
     quorum =

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.simulator.cluster.Fleet;
@@ -15,7 +16,7 @@ public final class Alarms {
   static final String OPERATOR = "the operator's own pause";
 
   private static final List<String> COUNTERS =
-      List.of("safety_alarms", "index_rows_missing", "store_lost_bodies");
+      List.of("safety_alarms", "index_rows_missing", "index_builds_inexact", "store_lost_bodies");
 
   /** Repair from a peer would hide damage that a node has done to itself. */
   private static final List<String> DAMAGE_COUNTERS =
@@ -40,6 +41,9 @@ public final class Alarms {
                   && !pause.reason().contains(OPERATOR)) {
                 throw new Violation(
                     Violation.Kind.ALARM, "reclaiming paused itself: " + pause.reason());
+              }
+              if (entry.record() instanceof LedgerRecord.IndexFault fault) {
+                throw new Violation(Violation.Kind.ALARM, "the index is wrong: " + fault.reason());
               }
               if ((entry.record() instanceof SweepRecord
                       || entry.record() instanceof CollectorRecord)

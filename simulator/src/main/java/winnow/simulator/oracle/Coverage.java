@@ -1,12 +1,10 @@
 package winnow.simulator.oracle;
 
-import java.util.function.Predicate;
-
-import java.util.Comparator;
-
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 
@@ -23,7 +21,7 @@ final class Coverage {
   private record Candidate(Entry entry, long id, long fellDueAt) {}
 
   private final Graph graph;
- private final int tickEntries;
+  private final int tickEntries;
   private final List<Candidate> queue = new ArrayList<>();
   private final List<Life> unreleased = new ArrayList<>();
 
@@ -32,15 +30,17 @@ final class Coverage {
 
   private long floor;
 
- Coverage(Graph graph, int tickEntries) {
- this.tickEntries = tickEntries;
+  Coverage(Graph graph, int tickEntries) {
+    this.tickEntries = tickEntries;
     this.graph = graph;
   }
 
   void queue(long id, long due, long tid) {
     boolean waits = due > floor;
-    if (id != Ids.ROOT && !graph.get(id).isReclaimed()
-        && !(waits && queue.stream().anyMatch(other -> other.id() == id && other.entry().due() == due))) {
+    if (id != Ids.ROOT
+        && !graph.get(id).isReclaimed()
+        && !(waits
+            && queue.stream().anyMatch(other -> other.id() == id && other.entry().due() == due))) {
       queue.add(new Candidate(new Entry(due, tid), id, waits ? NOT_DUE : tid));
     }
   }
@@ -50,11 +50,24 @@ final class Coverage {
     floor = newFloor;
     for (int partition = 0; partition < partitions; partition++) {
       int own = partition;
-      Predicate<Candidate> ready = candidate -> candidate.fellDueAt() == NOT_DUE && candidate.entry().due() <= floor
-          && Ids.partition(candidate.id(), partitions) == own;
-      List<Entry> moved = queue.stream().filter(ready).map(Candidate::entry).distinct()
-          .sorted(Comparator.comparingLong(Entry::due).thenComparingLong(Entry::queuedAt)).limit(tickEntries).toList();
-      queue.replaceAll(candidate -> ready.test(candidate) && moved.contains(candidate.entry()) ? new Candidate(candidate.entry(), candidate.id(), tid) : candidate);
+      Predicate<Candidate> ready =
+          candidate ->
+              candidate.fellDueAt() == NOT_DUE
+                  && candidate.entry().due() <= floor
+                  && Ids.partition(candidate.id(), partitions) == own;
+      List<Entry> moved =
+          queue.stream()
+              .filter(ready)
+              .map(Candidate::entry)
+              .distinct()
+              .sorted(Comparator.comparingLong(Entry::due).thenComparingLong(Entry::queuedAt))
+              .limit(tickEntries)
+              .toList();
+      queue.replaceAll(
+          candidate ->
+              ready.test(candidate) && moved.contains(candidate.entry())
+                  ? new Candidate(candidate.entry(), candidate.id(), tid)
+                  : candidate);
     }
   }
 
@@ -93,7 +106,6 @@ final class Coverage {
     queue(survivor, 0, tid);
   }
 
-  
   void settle(CollectorRecord.Cursor cursor, int partitions) {
     queue.removeIf(
         candidate ->

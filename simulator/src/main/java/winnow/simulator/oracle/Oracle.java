@@ -50,8 +50,8 @@ public final class Oracle {
   private long position;
 
   /** {@code tickEntries} is how many of a partition's queue entries may fall due in one tick. */
- public Oracle(World world, int tickEntries) {
- coverage = new Coverage(graph, tickEntries);
+  public Oracle(World world, int tickEntries) {
+    coverage = new Coverage(graph, tickEntries);
     window = new Window(world);
     lag = new Lag(graph, window);
   }
@@ -175,7 +175,10 @@ public final class Oracle {
         partitions = genesis.partitions();
         window.setGrace(genesis.graceMs());
       }
-      case Notice.Tick tick -> { window.tick(position, tick); coverage.tick(position, tick.floor(), partitions); }
+      case Notice.Tick tick -> {
+        window.tick(position, tick);
+        coverage.tick(position, tick.floor(), partitions);
+      }
       case Notice.Loading _ -> {
         importing = true;
         graph.commit(position, imported).forEach(id -> coverage.queue(id, position, position));
@@ -237,8 +240,7 @@ public final class Oracle {
           lag.progressAbove(List.of(released.survivor()));
         }
       }
-      case CollectorRecord.Cursor cursor ->
-          coverage.settle(cursor,  partitions);
+      case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
     }
     coverage.check(position);
   }

@@ -25,9 +25,8 @@ public final class Window {
   private final NavigableMap<Long, Long> floorClocks = new TreeMap<>();
 
   /** The floor from each position on. */
-  
-
   private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
+
   private Notice.Tick time = Notice.Tick.START;
   private long graceMs;
   private long heldUntilMs;
@@ -62,8 +61,6 @@ public final class Window {
   Optional<Long> expiredAtMs(long tid) {
     return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);
   }
-
-  
 
   void commit(long tid) {
     committedNanos.put(tid, world.nanos());
@@ -104,7 +101,7 @@ public final class Window {
     }
     if (next.floor() > time.floor()) {
       checkStep(next);
-      
+
       floorClocks.put(next.floor(), next.clockMs());
     }
     if (isHeld()) {

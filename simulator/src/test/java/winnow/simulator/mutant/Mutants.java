@@ -15,6 +15,8 @@ final class Mutants {
   private static final String LEADER = "database/ledger/leader/Leader";
   private static final String SEQUENCER = "database/ledger/leader/Sequencer";
   private static final String ORDERS = "database/ledger/leader/Orders";
+  private static final String REFILL = "replica/partition/Refill";
+  private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
@@ -176,6 +178,12 @@ final class Mutants {
               // Each of these two shortcuts makes the rule redundant, so they go with it.
               never(ANCHOR, "row.used() > horizon"),
               swap(RECLAMATION, "reclamation.evidence.used()", "reclamation.evidence.spared()")),
+          new Mutant(
+              "queue_lag",
+              swap(
+                  "collector/index/CandidateQueue",
+                  "return Math.min(behindSinceMs,",
+                  "return Math.min(NOT_BEHIND,")),
           new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
@@ -252,6 +260,52 @@ final class Mutants {
   /** Rules that random seeds hardly ever need, each with the story that does. */
   static final List<Told> TOLD =
       List.of(
+          new Told(
+              new Mutant(
+                  "slice_overlap",
+                  swap(REFILL, "builder.add(add.part(), taken);", "builder.add(add.part(), -1);")),
+              WRONG_INDEX,
+              "aBuildIsExactWhenCopiesCutTheSameSliceDifferently",
+              "inexact copies"),
+          new Told(
+              new Mutant("build_sum", swap(REFILL, "builder.sum() == finish.sum()", "true")),
+              WRONG_INDEX,
+              "aCopyThatTookOtherPartsThanWereSentIsThrownAway",
+              "inexact copies"),
+          new Told(
+              new Mutant(
+                  "other_witness",
+                  swap("collector/reading/Copies", "!searched.contains(copy)", "true")),
+              WRONG_INDEX,
+              "aSearchedCopyThatLacksAReferrerCannotDeleteALivingObject",
+              "RECLAIMED_IN_WINDOW"),
+          new Told(
+              new Mutant(
+                  "resume_refused",
+                  swap(
+                      "database/ledger/leader/Orders",
+                      "WrongIndexWatch.objectionToResuming(state).orElse(\"\")",
+                      "\"\"")),
+              WRONG_INDEX,
+              "aMissingRowPausesReclaimingUntilTheIndexIsBuiltAgainAndAnOperatorResumes",
+              "raise a throwable"),
+          new Told(
+              new Mutant(
+                  "build_again",
+                  swap("audit/Audit", "findings.indexMismatches() > 0;", "false;"),
+                  swap("audit/Auditor", "findings.indexMismatches() == 0 ||", "true ||")),
+              WRONG_INDEX,
+              "aBuildThatFailsItsAuditIsMadeAgainAndNeverCountsAsBuilt",
+              "no build began"),
+          new Told(
+              new Mutant(
+                  "old_findings",
+                  never(
+                      "database/ledger/leader/WrongIndexWatch",
+                      "MISMATCHES.matcher(findings).find()")),
+              WRONG_INDEX,
+              "anIndexThatAnAuditOfTheFirstReleaseFoundWrongIsBuiltAgainBeforeAnythingGoes",
+              "Expected size: 1"),
           new Told(
               new Mutant(
                   "backdated_ticket",

@@ -1,12 +1,11 @@
 package winnow.simulator.story;
 
-import winnow.audit.AuditTuning;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.audit.AuditTuning;
 import winnow.audit.Auditor;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -32,7 +31,10 @@ class AuditScheduleTest {
     for (Member self : collectors) {
       Host host = world.host(self.address());
       Loop loop = host.newLoop("audit");
-      loop.execute(() -> Auditor.start(loop, host.network(loop), new Script(self), self, AuditTuning.STANDARD));
+      loop.execute(
+          () ->
+              Auditor.start(
+                  loop, host.network(loop), new Script(self), self, AuditTuning.STANDARD));
     }
 
     world.runFor(23 * HOUR_MS);

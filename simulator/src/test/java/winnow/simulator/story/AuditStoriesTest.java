@@ -13,16 +13,13 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
-import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.replica.Checkpoints;
 import winnow.runtime.Disk;
-import winnow.runtime.Host;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
-import winnow.runtime.Loop;
 import winnow.simulator.cluster.Node;
 
 /** Each kind of fault is planted by a forged record or on a disk, and the audit must find it. */
@@ -36,7 +33,7 @@ class AuditStoriesTest {
     story.order(new Order.Pause("to skip a candidate"));
     story.runUntilFloorPasses(story.unlink(ROOT, parent));
     story.fleet.dismissOracle();
-    forge(
+    story.forge(
         new LedgerCalls.Submit(
             new CollectorRecord.Cursor(
                 Ids.partition(parent, Story.PARTITIONS), story.oracle.position())));
@@ -54,11 +51,11 @@ class AuditStoriesTest {
   @Test
   void theScheduleCountsFromTheLastAudit() {
     story.world.runFor(10_000);
-    assertThat(forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isGreaterThan(9_000);
+    assertThat(story.forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isGreaterThan(9_000);
 
     audit();
 
-    assertThat(forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isLessThan(2_000);
+    assertThat(story.forge(new LedgerCalls.GetNewest()).sinceAuditMs()).isLessThan(2_000);
   }
 
   @Test
@@ -67,7 +64,7 @@ class AuditStoriesTest {
     story.world.runFor(1_000);
 
     for (String node : List.of("store-1", "collector-1")) {
-      assertThatThrownBy(() -> forge(node, new Checkpoints.Keep(0, marker)))
+      assertThatThrownBy(() -> story.forge(node, new Checkpoints.Keep(0, marker)))
           .hasMessageContaining("no longer");
     }
   }
@@ -76,7 +73,8 @@ class AuditStoriesTest {
   void aDanglingReferenceIsFoundAndPausesReclaiming() {
     story.fleet.dismissOracle();
     long condemned = step(0, new SweepStep.Condemn(0, IdSet.of(child)));
-    step(step(condemned, new SweepStep.Seal()), new SweepStep.Execute(0, 0));
+    long seal = step(condemned, new SweepStep.Seal());
+    step(seal, new SweepStep.Execute(0, 1, 0, seal));
 
     assertThat(audit().danglingReferences()).isEqualTo(1);
     assertThat(status().pauseReason()).contains("1 dangling references");
@@ -87,7 +85,7 @@ class AuditStoriesTest {
     story.fleet.dismissOracle();
     story.order(new Order.Pause("so that no sweep acts on the wrong index"));
     var lost = new CollectorRecord.Released(child, IdSet.of(parent));
-    forge(new LedgerCalls.Submit(new CollectorRecord.Release(List.of(lost), new long[0])));
+    story.forge(new LedgerCalls.Submit(new CollectorRecord.Release(List.of(lost), new long[0])));
 
     assertThat(audit().indexMismatches()).isEqualTo(3);
     assertThat(status().pauseReason()).contains("3 index mismatches");
@@ -123,21 +121,10 @@ class AuditStoriesTest {
   }
 
   private Status status() {
-    return forge(new Status.Get());
+    return story.forge(new Status.Get());
   }
 
   private long step(long previous, SweepStep.Step step) {
-    return ((Outcome.Accepted) forge(new SweepStep(1, previous, step))).tid();
-  }
-
-  private <R> R forge(Request<R> request) {
-    return forge(story.fleet.quorum().leader().orElseThrow(), request);
-  }
-
-  private <R> R forge(String node, Request<R> request) {
-    Host host = story.world.host("forger");
-    Loop loop = host.newLoop("forger");
-
-    return story.world.call(loop, () -> host.network(loop).call(node, request, 1_000).await());
+    return ((Outcome.Accepted) story.forge(new SweepStep(1, previous, step))).tid();
   }
 }

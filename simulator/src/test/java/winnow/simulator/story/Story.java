@@ -12,8 +12,11 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.message.Order;
+import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
 import winnow.simulator.Rest;
 import winnow.simulator.Trace;
 import winnow.simulator.cluster.Client;
@@ -126,6 +129,24 @@ final class Story {
           client.order(order);
           return true;
         });
+  }
+
+  /** Asks the ledger's leader from outside the cluster, unjudged. */
+  <R> R forge(Request<R> request) {
+    return forge(fleet.quorum().leader().orElseThrow(), request);
+  }
+
+  <R> R forge(String node, Request<R> request) {
+    Host host = world.host("forger");
+    Loop loop = host.newLoop("forger");
+    return world.call(loop, () -> host.network(loop).call(node, request, 1_000).await());
+  }
+
+  /** Like {@link #forge}, without waiting for the answer. */
+  void send(String node, Request<?> request) {
+    Host host = world.host("forger");
+    Loop loop = host.newLoop("forger");
+    loop.execute(() -> host.network(loop).call(node, request, 1_000));
   }
 
   Status status() {

@@ -44,6 +44,7 @@ public final class Leader {
   private final Steward steward;
   private final Lags lags;
   private final RelinkWatch relinks;
+  private final WrongIndexWatch wrongIndex;
   private final Orders orders;
   private final Imports imports;
   private final Sequencer.Appended firstRecord;
@@ -108,6 +109,7 @@ public final class Leader {
     if (forced) {
       sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
     }
+    wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     relinks = new RelinkWatch(state, roster, backpressure);
     Timekeeper timekeeper =
@@ -133,6 +135,7 @@ public final class Leader {
     every(CUT_EVERY_MS, steward::cut);
     every(CUT_EVERY_MS, lags::observe);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
+    every(CUT_EVERY_MS, wrongIndex::check);
   }
 
   public Sequencer sequencer() {
@@ -187,6 +190,7 @@ public final class Leader {
         switch (request.record()) {
           case Notice.Rebuild _ -> sweeps.rebuild();
           case Notice.Pause pause -> sweeps.pause(pause);
+          case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
           case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _, LedgerRecord.Rebuilt _ ->
               sequencer.append(request.record());
           default ->

@@ -43,6 +43,7 @@ final class OpenSweeps {
     long lastTid;
     long leaseUntilMs;
     long sealUntilMs;
+    long sealTid;
     boolean awaitsApproval;
     boolean approved;
 
@@ -86,7 +87,10 @@ final class OpenSweeps {
   Outcome step(SweepStep request) {
     Sweep sweep = open.get(request.sweep());
     boolean held = state.held() || state.position() < heldAt;
-    if (!pauses.standing().isEmpty() || held || state.rebuild().wanted()) {
+    if (!pauses.standing().isEmpty()
+        || held
+        || state.rebuild().wanted()
+        || state.index().isWrong()) {
       return new Outcome.Refused(Reason.PAUSED);
     }
     if (sweep == null
@@ -235,7 +239,9 @@ final class OpenSweeps {
     }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
     sealed.add(sweep);
-    return log(sweep, new SweepRecord.Seal(sweep.id));
+    Sequencer.Appended seal = append(sweep, new SweepRecord.Seal(sweep.id));
+    sweep.sealTid = seal.tid();
+    return new Outcome.Accepted(seal.await());
   }
 
   private Outcome spare(Sweep sweep, IdSet ids) {
@@ -251,12 +257,30 @@ final class OpenSweeps {
     if (execute.horizon() > state.clock().time().floor()) {
       return new Outcome.Refused(Reason.HORIZON_ABOVE_FLOOR);
     }
+    Optional<String> breach = breach(sweep, execute);
+    if (breach.isPresent()) {
+      String reason = "the ledger stopped a sweep, which deleted nothing: " + breach.get();
+      sequencer.append(new LedgerRecord.IndexFault(sequencer.newest(), reason, false));
+      pauses.addOnce(reason).await();
+      return new Outcome.Refused(Reason.PAUSED);
+    }
     recent.reclaimed(sweep.members);
     close(sweep);
     return log(
         sweep,
         new SweepRecord.Execute(
             sweep.id, sweep.members.size(), execute.bytes(), sweep.partitions.stream().toArray()));
+  }
+
+  /** The safety rule vouches only for the set that it saw, and only up to the seal that it saw. */
+  private static Optional<String> breach(Sweep sweep, SweepStep.Execute execute) {
+    if (execute.objects() != sweep.members.size()) {
+      return Optional.of(
+          "it checked " + execute.objects() + " objects, and holds " + sweep.members.size());
+    }
+    return execute.evidenceAt() < sweep.sealTid
+        ? Optional.of("its evidence is older than its seal")
+        : Optional.empty();
   }
 
   private SweepRecord end(Sweep sweep) {
@@ -281,8 +305,12 @@ final class OpenSweeps {
   }
 
   private Outcome log(Sweep sweep, SweepRecord record) {
+    return new Outcome.Accepted(append(sweep, record).await());
+  }
+
+  private Sequencer.Appended append(Sweep sweep, SweepRecord record) {
     Sequencer.Appended appended = sequencer.append(record);
     sweep.lastTid = appended.tid();
-    return new Outcome.Accepted(appended.await());
+    return appended;
   }
 }

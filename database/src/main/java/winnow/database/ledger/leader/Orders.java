@@ -165,6 +165,7 @@ final class Orders {
 
   /** Ending a pause that does not stand changes nothing, so that scripts can be run again. */
   private Change resume(Order.Ticket ticket, long id) {
+    requireNone(WrongIndexWatch.objectionToResuming(state).orElse(""));
     List<Status.Pause> meant =
         sweeps.pauses().standing().stream().filter(pause -> id == 0 || pause.id() == id).toList();
     if (meant.isEmpty()) {

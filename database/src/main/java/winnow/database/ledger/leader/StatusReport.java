@@ -87,7 +87,8 @@ final class StatusReport {
         describeNodes(),
         holds,
         sweeps,
-        state.lastAudit().findings());
+        state.lastAudit().findings(),
+        WrongIndexWatch.describe(state));
   }
 
   private void findUnhealthy() {
@@ -98,6 +99,7 @@ final class StatusReport {
     if (state.rebuild().wanted()) {
       blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
     }
+    WrongIndexWatch.objectionToResuming(state).ifPresent(blockers::add);
     List<Heartbeat> up = roster.up();
     note(
         "ledger members that are down, behind or not yet proven",

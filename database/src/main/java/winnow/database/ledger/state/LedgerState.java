@@ -33,7 +33,7 @@ public final class LedgerState {
   public record Totals(long commits, long objectsReclaimed, long bytesReclaimed) {}
 
   /** The last audit's end, and its findings if it had any. */
-  public record LastAudit(long clockMs, String findings) {}
+  public record LastAudit(long clockMs, String findings, @Since(2) long tid) {}
 
   /** The import that began at {@code tid}, which is 0 if none ever did. */
   public record Import(long load, long tid, boolean open) {}
@@ -72,7 +72,8 @@ public final class LedgerState {
       LastAudit lastAudit,
       @Since(2) List<Status.Pause> pauses,
       @Since(2) RecentOrders.Saved orders,
-      @Since(2) List<LedgerCalls.Moment> history) {
+      @Since(2) List<LedgerCalls.Moment> history,
+      @Since(2) IndexStanding index) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -89,10 +90,11 @@ public final class LedgerState {
             Topology.unplaced(0, 0),
             new Cut(0, 0),
             new Analysed(0, 0, 0),
-            new LastAudit(0, ""),
+            new LastAudit(0, "", 0),
             List.of(),
             RecentOrders.Saved.START,
-            List.of());
+            List.of(),
+            IndexStanding.START);
   }
 
   private final RecentRequests requests;
@@ -118,6 +120,7 @@ public final class LedgerState {
   private Cut cut;
   private Analysed analysed;
   private LastAudit lastAudit;
+  private IndexStanding index;
 
   LedgerState(Saved saved, RecentRequests requests) {
     this.requests = requests;
@@ -142,6 +145,7 @@ public final class LedgerState {
     cut = saved.cut();
     analysed = saved.analysed();
     lastAudit = saved.lastAudit();
+    index = saved.index();
   }
 
   Saved save() {
@@ -163,7 +167,8 @@ public final class LedgerState {
         lastAudit,
         pauses(),
         orders.save(),
-        history.save());
+        history.save(),
+        index);
   }
 
   void apply(Batch batch) {
@@ -254,9 +259,19 @@ public final class LedgerState {
                   Math.max(analysed.clockMs(), next.clockMs()),
                   Math.max(analysed.settledMs(), next.settledMs()));
       case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
-      case LedgerRecord.Rebuilt built ->
-          rebuild = built.marker() == rebuild.marker() ? new Rebuild("", built.marker()) : rebuild;
-      case LedgerRecord.Audited audit -> lastAudit = new LastAudit(clockMs(), audit.findings());
+      case LedgerRecord.Rebuilt built -> {
+        if (built.marker() == rebuild.marker()) {
+          rebuild = new Rebuild("", built.marker());
+          index = index.rebuiltAt(built.marker());
+        }
+      }
+      case LedgerRecord.IndexFault fault -> index = index.with(fault);
+      case LedgerRecord.Audited audit -> {
+        // A late repeat must not hide what a newer audit found.
+        if (audit.tid() >= lastAudit.tid()) {
+          lastAudit = new LastAudit(clockMs(), audit.findings(), audit.tid());
+        }
+      }
     }
   }
 
@@ -365,6 +380,10 @@ public final class LedgerState {
 
   public LastAudit lastAudit() {
     return lastAudit;
+  }
+
+  public IndexStanding index() {
+    return index;
   }
 
   public Rebuild rebuild() {
