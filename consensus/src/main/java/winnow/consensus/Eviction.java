@@ -11,9 +11,10 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
  */
 final class Eviction {
   private static final int MOST_SEGMENTS = 32;
-  private static final Method CACHE = method(SegmentedRaftLog.class, "getRaftLogCache");
-  private static final Method IS_FULL = method(CACHE.getReturnType(), "shouldEvict");
-  private static final Method EVICT = method(SegmentedRaftLog.class, "checkAndEvictCache");
+  private static final Method CACHE = Internals.method(SegmentedRaftLog.class, "getRaftLogCache");
+  private static final Method IS_FULL = Internals.method(CACHE.getReturnType(), "shouldEvict");
+  private static final Method EVICT =
+      Internals.method(SegmentedRaftLog.class, "checkAndEvictCache");
 
   private Eviction() {}
 
@@ -28,16 +29,6 @@ final class Eviction {
       if (log.isOpened()) {
         throw new IllegalStateException("Ratis's cache cannot be trimmed", e);
       }
-    }
-  }
-
-  private static Method method(Class<?> type, String name) {
-    try {
-      Method method = type.getDeclaredMethod(name);
-      method.setAccessible(true);
-      return method;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("this version of Ratis has no " + name, e);
     }
   }
 }

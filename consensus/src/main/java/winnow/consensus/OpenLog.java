@@ -36,6 +36,7 @@ final class OpenLog implements Closeable {
   private final RaftServer.Division division;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Pruner pruner;
+  private final SegmentRoller roller = new SegmentRoller();
 
   /** Blocks. */
   OpenLog(
@@ -195,6 +196,7 @@ final class OpenLog implements Closeable {
       limit = retention.limit(limit, nowMs);
       Eviction.catchUp(division.getRaftLog());
     }
+    roller.rollIfOld(division.getRaftLog(), nowMs);
     pruner.stepToward(limit, this::purge);
   }
 

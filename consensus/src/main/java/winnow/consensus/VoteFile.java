@@ -2,7 +2,6 @@ package winnow.consensus;
 
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -29,9 +28,7 @@ record VoteFile(RaftServer.Division division, RaftStorageMetadataFile file)
                     ? votes
                     : method.invoke(storage, arguments));
     try {
-      Field field = SegmentedRaftLog.class.getDeclaredField("storage");
-      field.setAccessible(true);
-      field.set(division.getRaftLog(), guarded);
+      Internals.field(SegmentedRaftLog.class, "storage").set(division.getRaftLog(), guarded);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of Ratis keeps its storage elsewhere", e);
     }

@@ -3,6 +3,7 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -101,6 +102,20 @@ class OutageStoriesTest {
     story.world.runFor(90_000);
 
     assertThat(cut[0].stores()).isGreaterThan(story.oracle.lastCommit());
+  }
+
+  @Test
+  void theStatusSaysWhenTheLogIsKeptWithItsBodies() {
+    List<Node> down = story.fleet.nodes(Role.STORE).subList(0, 2);
+    down.forEach(node -> node.machine().crash());
+    story.unlink(ROOT, story.child(ROOT));
+    story.world.runFor(90_000);
+
+    assertThat(story.status().erasureLagMs()).isGreaterThan(80_000);
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("the ledger's log"));
+    down.forEach(Node::start);
+    story.world.runFor(60_000);
+    assertThat(story.status().erasureLagMs()).isLessThan(10_000);
   }
 
   private LedgerRecord.Cut[] followCut() {

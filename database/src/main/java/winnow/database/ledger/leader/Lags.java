@@ -53,7 +53,17 @@ final class Lags {
   /** How long a body that should be gone has been left in a file of a running node. */
   long erasureMs() {
     long nowMs = state.clockMs();
-    return Math.max(0, nowMs - stores.observe(nowMs));
+    return Math.max(logErasureMs(), nowMs - stores.observe(nowMs));
+  }
+
+  /**
+   * The same for the ledger's log, whose oldest body may have died a window after it was written.
+   */
+  long logErasureMs() {
+    long cut = state.cut().stores();
+    return state.newest().lastCommit() <= cut
+        ? 0
+        : Math.max(0, state.history().ageMs(cut, state.clockMs()) - state.clock().graceMs());
   }
 
   /** The stores whose erasure is more than this far behind, each with its reason. */

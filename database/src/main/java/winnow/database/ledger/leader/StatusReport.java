@@ -51,6 +51,10 @@ final class StatusReport {
     findWhatHoldsBackReclaiming();
     findWhatDelaysWindows(windowStopped);
     note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
+    if (lags.logErasureMs() > LATE_ERASURE_MS) {
+      blockers.add(
+          "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying");
+    }
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();

@@ -27,15 +27,17 @@ public final class LedgerTable {
   static final byte[] HEAD_KEY = Keys.of('h');
 
   record Head(Place place, LedgerState.Saved state, RetainedLog.Saved log) {
-    static final Head START = at(Place.START, LedgerState.Saved.START, 0);
+    static final Head START = at(Place.START, LedgerState.Saved.START, 0, 0);
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */
-    static Head at(Place place, LedgerState.Saved state, long archivedAfter) {
+    static Head at(Place place, LedgerState.Saved state, long archivedAfter, long bodiesThrough) {
       return new Head(
           place,
           state,
           new RetainedLog.Saved(
-              List.of(new RetainedLog.Mark(state.position(), place.index() + 1)), archivedAfter));
+              List.of(new RetainedLog.Mark(state.position(), place.index() + 1)),
+              archivedAfter,
+              bodiesThrough));
     }
 
     static Head decode(byte[] row) {

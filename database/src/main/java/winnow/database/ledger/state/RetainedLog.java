@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.Consensus;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
+import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.replica.stream.History;
@@ -32,10 +33,15 @@ final class RetainedLog implements History {
   /** The entries after {@code tid} start at or after {@code index} of the consensus log. */
   record Mark(long tid, long index) {}
 
-  record Saved(List<Mark> marks, long archivedAfter) {}
+  /** No page of the archive above {@code bodiesThrough} has bodies. */
+  record Saved(List<Mark> marks, long archivedAfter, @Since(2) long bodiesThrough) {}
 
   /** A row of the archive, whose key is its last TID. */
   record Page(boolean bodies, List<Batch> batches) {
+    static Page withoutBodies(List<Batch> batches) {
+      return new Page(false, batches.stream().map(Batch::withoutBodies).toList());
+    }
+
     long last() {
       return batches.getLast().last();
     }
@@ -57,6 +63,7 @@ final class RetainedLog implements History {
   private final ConcurrentSkipListMap<Long, Mark> marks = new ConcurrentSkipListMap<>();
   private volatile Mark end;
   private volatile long archivedAfter;
+  private volatile long bodiesThrough;
   private long unmarkedBytes;
 
   RetainedLog(Consensus consensus, KeyValues table, Saved saved) {
@@ -65,6 +72,7 @@ final class RetainedLog implements History {
     saved.marks().forEach(mark -> marks.put(mark.tid(), mark));
     end = saved.marks().getLast();
     archivedAfter = saved.archivedAfter();
+    bodiesThrough = saved.bodiesThrough();
   }
 
   void applied(long tid, long index, int bytes) {
@@ -77,7 +85,7 @@ final class RetainedLog implements History {
 
   Saved save() {
     markEnd();
-    return new Saved(List.copyOf(marks.values()), archivedAfter);
+    return new Saved(List.copyOf(marks.values()), archivedAfter, bodiesThrough);
   }
 
   /** Blocks. Stops using the log below the cut, archiving first whatever the index still needs. */
@@ -89,6 +97,9 @@ final class RetainedLog implements History {
     }
     if (cut.index() > archivedAfter) {
       dropArchiveThrough(cut.index());
+    }
+    if (bodiesThrough > 0 && cut.stores() >= bodiesThrough) {
+      dropBodies();
     }
   }
 
@@ -110,10 +121,26 @@ final class RetainedLog implements History {
       if (batches == null || batches.isEmpty()) {
         return; // This member has lost that part. Readers will see the gap, and ask another.
       }
-      Page page = new Page(false, batches.stream().map(Batch::withoutBodies).toList());
+      Page page = Page.withoutBodies(batches);
       table.write(List.of(page.toRow()));
       after = page.last();
     }
+  }
+
+  /** The stores have what came with a peer's state, so it must not outlive their copies. */
+  private void dropBodies() {
+    byte[] from = Keys.of(ARCHIVE);
+    byte[] to = Keys.of(ARCHIVE, bodiesThrough + 1);
+    try (KeyValueReader.Scan scan = table.scan(from, to)) {
+      while (scan.next()) {
+        Page page = Page.decode(scan.value());
+        if (page.bodies()) {
+          table.write(List.of(Page.withoutBodies(page.batches()).toRow()));
+        }
+      }
+    }
+    table.compact(from, to);
+    bodiesThrough = 0;
   }
 
   private void dropArchiveThrough(long tid) {

@@ -76,7 +76,7 @@ final class StateCopy {
       loop.awaitOffloaded(() -> table.write(List.of(page.toRow())));
       after = page.last();
     }
-    Head own = Head.at(head.place(), head.state(), head.log().archivedAfter());
+    Head own = Head.at(head.place(), head.state(), head.log().archivedAfter(), after);
     loop.awaitOffloaded(() -> table.write(List.of(own.toRow())));
     return own;
   }
