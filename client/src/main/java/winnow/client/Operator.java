@@ -93,7 +93,7 @@ public final class Operator {
         SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).build());
   }
 
-  /** A sweep of more objects waits for {@link #approveSweep}. */
+  /** If one commit orphans more objects, they wait for {@link #approveSweep}. */
   public void setSweepLimit(long objects) {
     order(
         OperatorGrpc.getSetSweepLimitMethod(),

@@ -6,6 +6,7 @@ import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
+import winnow.collector.limit.Causes;
 import winnow.collector.purge.Purger;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.ReclaimedLookup;
@@ -34,6 +35,7 @@ final class IndexPartition implements PartitionState<Share> {
     index = new Index(replica, limits, witness::beforeUse, history);
     witness.serve(index);
     ReclaimedLookup.serve(replica);
+    Causes.serve(replica, index);
     Stamps stamps = new Stamps(limits.searching());
     SearchService.serve(replica, index, stamps);
     ExplainService.serve(replica, index, history);

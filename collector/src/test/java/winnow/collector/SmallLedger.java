@@ -22,6 +22,7 @@ import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Outcome;
 import winnow.model.message.Request;
 import winnow.model.message.SweepStep;
@@ -80,6 +81,9 @@ final class SmallLedger {
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
           network.serve(
               LedgerCalls.GetNewest.class, _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0));
+          network.serve(
+              LimitCalls.GetTerms.class,
+              _ -> new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0]));
           network.serve(SweepStep.class, this::step);
         });
     topology = first;

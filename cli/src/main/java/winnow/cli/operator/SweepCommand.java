@@ -6,12 +6,14 @@ import winnow.client.WinnowClient;
 
 @Command(
     name = "sweep",
-    description = "Sets how large a sweep may be without approval, or approves one.",
+    description = "Sets how many objects one commit may orphan without approval, or approves more.",
     subcommands = {SweepCommand.Limit.class, SweepCommand.Approve.class})
 public final class SweepCommand {
   private SweepCommand() {}
 
-  @Command(name = "limit", description = "A sweep of more objects waits for approval.")
+  @Command(
+      name = "limit",
+      description = "If one commit orphans more objects, they wait for approval.")
   static final class Limit extends ClusterCommand {
     @Parameters(paramLabel = "OBJECTS")
     long objects;
@@ -19,13 +21,14 @@ public final class SweepCommand {
     @Override
     int run(WinnowClient client, Screen screen) {
       client.operator().setSweepLimit(objects);
-      return screen.done("A sweep of more than " + Figures.objects(objects) + " needs approval.");
+      return screen.done(
+          "Orphaning more than " + Figures.objects(objects) + " in one commit needs approval.");
     }
   }
 
-  @Command(name = "approve", description = "Lets one sweep go past the limit.")
+  @Command(name = "approve", description = "Lets one commit's orphans go past the limit.")
   static final class Approve extends ClusterCommand {
-    @Parameters(paramLabel = "SWEEP", description = "As 'status' shows it.")
+    @Parameters(paramLabel = "SWEEP", description = "As 'status' shows it: the commit's TID.")
     long sweep;
 
     @Override

@@ -3,6 +3,9 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
@@ -42,6 +45,7 @@ public final class CandidateQueue {
 
   private final Replica replica;
   private final Rows stored;
+  private final DueGroups groups;
   private final int tickEntries;
 
   /** All that was due at this position is settled. */
@@ -70,6 +74,7 @@ public final class CandidateQueue {
     tickEntries = limits.paging().tickEntries();
     this.replica = replica;
     stored = replica.rows();
+    groups = new DueGroups(stored);
     cursor = savedNumber(CURSOR, 0);
     behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
   }
@@ -117,6 +122,42 @@ public final class CandidateQueue {
     return Math.min(behindSinceMs, first == null ? replica.time().clockMs() : first.clockMs());
   }
 
+  /**
+   * The candidates that are due and not behind the cursor, for those of the commits that have any.
+   */
+  public NavigableMap<Long, IdSet> dueFor(IdSet commits) {
+    NavigableMap<Long, IdSet> found = new TreeMap<>();
+    Consumer<DueGroups.Group> note =
+        group -> found.computeIfAbsent(group.commit(), _ -> new IdSet()).addAll(group.ids());
+    groups.forEach(commits, cursor, note);
+    try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
+      while (scan.next() && Keys.number(scan.key(), 0) <= replica.time().floor()) {
+        long commit = Keys.number(scan.key(), 0);
+        if (commits.contains(commit)) {
+          note.accept(new DueGroups.Group(commit, IDS.decode(scan.value())));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Queues one record's candidates, each under its own due TID. */
+  void addAll(long tid, NavigableMap<Long, IdSet> byDue) {
+    long floor = replica.time().floor();
+    byDue.tailMap(floor, false).forEach((due, ids) -> add(tid, due, ids));
+    List<DueGroups.Group> dueNow = new ArrayList<>();
+    IdSet all = new IdSet();
+    byDue
+        .headMap(floor, true)
+        .forEach(
+            (due, ids) -> {
+              dueNow.add(new DueGroups.Group(due, ids));
+              all.addAll(ids);
+            });
+    groups.add(tid, dueNow);
+    add(tid, floor, all);
+  }
+
   /** A record may add once for each due TID above the floor, and once for all the others. */
   void add(long tid, long due, IdSet ids) {
     if (ids.isEmpty()) {
@@ -136,6 +177,7 @@ public final class CandidateQueue {
     }
     nextDue = Long.MAX_VALUE;
     List<byte[]> moved = new ArrayList<>();
+    List<DueGroups.Group> byCommit = new ArrayList<>();
     IdSet ids = new IdSet();
     long queuedAt = 0;
     try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
@@ -147,9 +189,12 @@ public final class CandidateQueue {
         }
         moved.add(key);
         queuedAt = Math.max(queuedAt, Keys.number(key, 1));
-        ids.addAll(IDS.decode(scan.value()));
+        IdSet entry = IDS.decode(scan.value());
+        ids.addAll(entry);
+        byCommit.add(new DueGroups.Group(Keys.number(key, 0), entry));
       }
     }
+    groups.add(tid, byCommit);
     moved.forEach(stored::delete);
     long dueMs = Math.min(behindSinceMs, tick.clockMs());
     boolean behind = nextDue <= tick.floor();
@@ -172,6 +217,7 @@ public final class CandidateQueue {
       }
     }
     settled.forEach(stored::delete);
+    settled.forEach(key -> groups.remove(Keys.number(key, 0)));
     cursor = position;
     stored.put(CURSOR, new Encoder().number(cursor).toArray());
   }

@@ -2,7 +2,7 @@ package winnow.collector.index;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +196,7 @@ public final class Index {
 
   private void suspect(long tid, IdSet ids) {
     long floor = replica.time().floor();
-    Map<Long, IdSet> byDue = new TreeMap<>();
+    NavigableMap<Long, IdSet> byDue = new TreeMap<>();
     ids.forEach(
         id -> {
           Row row = mayBeQueued(id) ? rows.get(id) : null;
@@ -207,10 +207,10 @@ public final class Index {
           boolean alreadyWaiting = due > floor && due == row.lost();
           if (!alreadyWaiting) {
             rows.put(row.withLost(due));
-            byDue.computeIfAbsent(Math.max(due, floor), _ -> new IdSet()).add(id);
+            byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);
           }
         });
-    byDue.forEach((due, suspects) -> queue.add(tid, due, suspects));
+    queue.addAll(tid, byDue);
   }
 
   private void release(long tid, List<CollectorRecord.Released> references) {

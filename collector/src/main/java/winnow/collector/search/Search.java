@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.runtime.Unavailable;
 
@@ -55,6 +56,21 @@ public final class Search {
   }
 
   /**
+   * Finds all that is dead at and below the candidates. Returns false if some remain undecided: in
+   * a quick sweep for want of rows or rounds, and in a thorough one because they must wait.
+   */
+  public boolean decide(IdSet candidates) {
+    Limits limits = scout.limits();
+    if (!scout.view().background()) {
+      return candidates.size() <= limits.quickRows()
+          && confirmInBatches(candidates).isEmpty()
+          && extend(limits.quickRows());
+    }
+    IdSet undecided = confirmInBatches(candidates);
+    return extend(Extend.UNBOUNDED) && exhaust(undecided).isEmpty();
+  }
+
+  /**
    * Adds what dies with the members. Returns false if that takes more than {@code mostRows}, or
    * meets a claim.
    */
@@ -67,5 +83,14 @@ public final class Search {
     for (int partition : findings.claimedIn) {
       scout.copies().tellAll(new SearchCalls.Forget(partition, scout.sweep()));
     }
+  }
+
+  private IdSet confirmInBatches(IdSet candidates) {
+    IdSet undecided = new IdSet();
+    for (IdSet rest = candidates.copy(); !rest.isEmpty(); ) {
+      scout.checkStillWanted();
+      undecided.addAll(confirm(rest.take(scout.limits().sweepCandidates())));
+    }
+    return undecided.without(findings.members);
   }
 }

@@ -90,7 +90,7 @@ final class Backlog {
       queuedAt = Math.max(queuedAt, due.queuedAt());
     }
     while (!ids.isEmpty()) {
-      jobs.add(new Job(ids.take(jobSize), queuedAt, false, 0));
+      jobs.add(new Job(ids.take(jobSize), queuedAt, false, 0, 0));
     }
   }
 

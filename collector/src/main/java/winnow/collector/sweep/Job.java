@@ -2,6 +2,7 @@ package winnow.collector.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import winnow.model.IdSet;
 
 /**
@@ -10,18 +11,19 @@ import winnow.model.IdSet;
  * @param queuedAt the newest record that queued one of them
  * @param thorough whether the sweep may take as long as it needs; a quick one's work is bounded
  * @param failures how many sweeps have had to leave them for later
+ * @param awaited the commit whose approval they have had to wait for, or 0
  */
-record Job(IdSet candidates, long queuedAt, boolean thorough, int failures) {
+record Job(IdSet candidates, long queuedAt, boolean thorough, int failures, long awaited) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, queuedAt, true, 0);
+    return new Job(ids, queuedAt, true, 0, awaited);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, queuedAt, thorough, failures + 1);
+    return new Job(ids, queuedAt, thorough, failures + 1, awaited);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -29,9 +31,30 @@ record Job(IdSet candidates, long queuedAt, boolean thorough, int failures) {
     int each = (int) Math.ceilDiv(ids.size(), SPLIT_WAYS);
     List<Job> parts = new ArrayList<>();
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      parts.add(new Job(rest.take(each), queuedAt, thorough, failures));
+      parts.add(only(rest.take(each)));
     }
     return parts;
+  }
+
+  /** The same, for candidates in groups that must stay together. */
+  List<Job> split(List<IdSet> groups) {
+    return groups.stream()
+        .gather(Gatherers.windowFixed(Math.ceilDiv(groups.size(), SPLIT_WAYS)))
+        .map(
+            part -> {
+              IdSet ids = new IdSet();
+              part.forEach(ids::addAll);
+              return only(ids);
+            })
+        .toList();
+  }
+
+  Job only(IdSet ids) {
+    return new Job(ids, queuedAt, thorough, failures, awaited);
+  }
+
+  Job awaiting(long commit, IdSet ids) {
+    return new Job(ids, queuedAt, thorough, 0, commit);
   }
 
   long delayMs() {

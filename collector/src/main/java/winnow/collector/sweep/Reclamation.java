@@ -28,8 +28,6 @@ final class Reclamation {
   /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
   private static final int QUICK_WAITS = 4;
 
-  private static final long APPROVAL_PAUSE_MS = 1_000;
-
   private final Scout scout;
   private final Replica replica;
   private final IdSet members;
@@ -67,14 +65,15 @@ final class Reclamation {
    * nothing, if another sweep holds some of them.
    *
    * @param suspects gains the members that were spared because they were used
+   * @param approval the commit whose approval lets the set pass the sweep limit, if it needs one
    */
-  static boolean run(Scout scout, IdSet members, IdSet suspects) {
+  static boolean run(Scout scout, IdSet members, IdSet suspects, long approval) {
     Reclamation reclamation = new Reclamation(scout, members);
     try {
       if (!reclamation.condemn()) {
         return false;
       }
-      reclamation.sealAndExecute();
+      reclamation.sealAndExecute(approval);
       suspects.addAll(reclamation.evidence.used());
       return true;
     } finally {
@@ -113,7 +112,7 @@ final class Reclamation {
     return false;
   }
 
-  private void sealAndExecute() {
+  private void sealAndExecute(long approval) {
     boolean catchUp = scout.view().background();
     while (true) {
       if (catchUp) {
@@ -123,11 +122,7 @@ final class Reclamation {
         return;
       }
       long asked = replica.loop().millis();
-      if (!steps.takeUnless(Outcome.Reason.AWAITS_APPROVAL, new SweepStep.Seal())) {
-        replica.loop().sleep(APPROVAL_PAUSE_MS);
-        catchUp = true;
-        continue;
-      }
+      steps.take(new SweepStep.Seal(approval));
       sealedAtMs = asked;
       evidenceAt = steps.last();
       inquiry.report(now().inBackground(false));

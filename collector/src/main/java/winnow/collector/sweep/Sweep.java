@@ -2,11 +2,17 @@ package winnow.collector.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.collector.limit.Approvals;
+import winnow.collector.limit.Causes;
+import winnow.collector.limit.OrphanCount;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
+import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
 /** One attempt at a job: confirm, extend, reclaim, and name the suspects. */
@@ -17,8 +23,13 @@ final class Sweep {
   private final Job job;
   private final IdSet candidates;
   private final Search search;
+  private final Approvals approvals;
 
-  Sweep(Scout scout, Job job) {
+  /** The commit that this sweep names if it is past the limit, or 0. */
+  private long approval;
+
+  Sweep(Scout scout, Job job, Approvals approvals) {
+    this.approvals = approvals;
     this.scout = scout;
     this.job = job;
     candidates = job.candidates().without(scout.replica().reclaimed().among(job.candidates()));
@@ -28,7 +39,8 @@ final class Sweep {
   /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
   List<Job> run() {
     try {
-      return job.thorough() ? thoroughly() : quickly();
+      Terms terms = approvals.terms(scout.view().horizon());
+      return terms.mayBind() ? withinTheLimit(terms) : uncounted();
     } catch (Unavailable e) {
       LOG.debug("sweep {} will be tried again: {}", scout.sweep(), e.getMessage());
       count("sweeps_retried", 1);
@@ -36,6 +48,61 @@ final class Sweep {
     } finally {
       search.dropClaims();
     }
+  }
+
+  private List<Job> uncounted() {
+    return job.thorough() ? thoroughly() : quickly();
+  }
+
+  /**
+   * Commits that are approved, or known to wait, get jobs of their own and are not counted again.
+   */
+  private List<Job> withinTheLimit(Terms terms) {
+    Causes causes = Causes.of(candidates, scout);
+    IdSet rest = candidates.copy();
+    List<Job> apart = new ArrayList<>();
+    for (Map.Entry<Long, IdSet> group : causes.byCommit().entrySet()) {
+      long commit = group.getKey();
+      if (terms.approves(commit) && group.getValue().equals(candidates)) {
+        approval = commit;
+        return uncounted();
+      }
+      if (terms.approves(commit) || approvals.isAwaited(commit)) {
+        apart.add(job.awaiting(commit, group.getValue()));
+        rest.removeAll(group.getValue());
+      }
+    }
+    if (apart.isEmpty()) {
+      return counted(terms, causes);
+    }
+    if (!rest.isEmpty()) {
+      apart.add(job.only(rest));
+    }
+    return apart;
+  }
+
+  /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
+  private List<Job> counted(Terms terms, Causes causes) {
+    long beganMs = scout.replica().loop().millis();
+    Optional<Causes> found = OrphanCount.run(scout, search, candidates, causes);
+    long objects = search.members().size();
+    List<IdSet> groups = causes.divide(candidates);
+    if (groups.size() > 1 && (found.isEmpty() || objects > terms.limit())) {
+      return job.split(groups);
+    }
+    if (found.isEmpty()) {
+      return List.of(job.thorough() ? job.later(candidates) : job.thoroughly(candidates));
+    }
+    approval = found.get().main();
+    if (!terms.allows(approval, objects)) {
+      count("sweeps_past_the_limit", 1);
+      approvals.require(approval, objects, scout.replica().loop().millis() - beganMs);
+      return List.of(job.awaiting(approval, candidates));
+    }
+    if (settle(new IdSet())) {
+      return List.of();
+    }
+    return groups.size() > 1 ? job.split(groups) : List.of(job.later(candidates));
   }
 
   private List<Job> quickly() {
@@ -75,7 +142,8 @@ final class Sweep {
   private boolean settle(IdSet unsettled) {
     IdSet suspects = search.suspects();
     long kept = candidates.without(search.members()).without(unsettled).size();
-    if (!search.members().isEmpty() && !Reclamation.run(scout, search.members(), suspects)) {
+    if (!search.members().isEmpty()
+        && !Reclamation.run(scout, search.members(), suspects, approval)) {
       count("sweeps_blocked", 1);
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
+import winnow.collector.limit.Approvals;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
@@ -35,6 +36,7 @@ public final class Sweeper {
   private final long gatherMs;
   private final Stamps stamps;
   private final Backlog backlog;
+  private final Approvals approvals;
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private int tasks;
@@ -53,6 +55,7 @@ public final class Sweeper {
     this.copies = copies;
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
+    approvals = new Approvals(replica);
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::gatherOnceBuilt);
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
@@ -89,6 +92,14 @@ public final class Sweeper {
   }
 
   private void schedule(Backlog.Task task) {
+    if (task.job().awaited() == 0) {
+      enqueue(task);
+    } else {
+      approvals.admit(task.job().awaited(), () -> enqueue(task));
+    }
+  }
+
+  private void enqueue(Backlog.Task task) {
     tasks++;
     Lane lane = task.job().thorough() ? thorough : quick;
     Runnable enter =
@@ -113,10 +124,11 @@ public final class Sweeper {
   }
 
   private void run(Lane lane, Backlog.Task task) {
-    List<Job> leftOver = new Sweep(scout(task), task.job()).run();
+    List<Job> leftOver = new Sweep(scout(task), task.job(), approvals).run();
     lane.running--;
     tasks--;
     backlog.finish(task, leftOver).forEach(this::schedule);
+    approvals.finish(task.job().awaited());
     startSweeps(lane);
     if (backlog.isBehind(replica.time().clockMs() - gatherMs)) {
       gather();

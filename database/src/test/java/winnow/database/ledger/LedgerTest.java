@@ -18,6 +18,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.Outcome.Reason;
@@ -173,14 +174,19 @@ class LedgerTest {
   }
 
   @Test
-  void aSweepPastTheLimitWaitsForApproval() {
+  void aSetPastTheLimitNeedsAnApprovalWhichOutlivesARestart() {
     order(new Order.SetSweepLimit(1));
-    long held = condemn(1, x, x + 1);
-    assertRefused(1, held, new SweepStep.Seal(), Reason.AWAITS_APPROVAL);
+    assertRefused(1, condemn(1, x, x + 1), new SweepStep.Seal(7), Reason.AWAITS_APPROVAL);
+    ledger.ask(new LimitCalls.GetTerms(List.of(new LimitCalls.Waiting(7, 2))));
     assertThat(ledger.ask(new Status.Get()).blockers())
         .anyMatch(blocker -> blocker.contains("waits for approval"));
-    order(new Order.Approve(1));
-    accepted(1, held, new SweepStep.Seal());
+
+    order(new Order.Approve(7));
+    ledger.crashAndRestart();
+
+    long held = condemn(2, x, x + 1);
+    assertRefused(2, held, new SweepStep.Seal(8), Reason.AWAITS_APPROVAL);
+    accepted(2, held, new SweepStep.Seal(7));
   }
 
   @Test

@@ -52,9 +52,12 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(45)
   record SetGrace(long graceMs) implements LedgerRecord {}
 
-  /** A sweep of more than {@code objects} waits until it is approved or the limit is raised. */
+  /** One commit's orphans, if more than {@code objects}, wait for approval or a higher limit. */
   @Tag(46)
   record SetSweepLimit(long objects) implements LedgerRecord {}
+
+  @Tag(76)
+  record ApproveOrphans(long commit) implements LedgerRecord {}
 
   /**
    * How far the slowest index partition has come, so that a new leader knows it with every

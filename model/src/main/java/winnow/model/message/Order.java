@@ -67,7 +67,7 @@ public sealed interface Order {
   @Tag(5)
   record SetSweepLimit(long objects) implements Order {}
 
-  /** Lets one sweep go past the limit. */
+  /** Lets the orphans of one commit go past the limit. The status shows its TID as a sweep's id. */
   @Tag(6)
   record Approve(long sweep) implements Order {}
 

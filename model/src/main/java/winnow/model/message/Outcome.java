@@ -24,7 +24,7 @@ public sealed interface Outcome {
     NOT_SEALED,
     HORIZON_ABOVE_FLOOR,
     PAUSED,
-    /** The set is past the sweep limit: renew, and send the Seal again later. */
+    /** The set is past the sweep limit: end, and count it again. */
     AWAITS_APPROVAL,
     /** A Rebuild was submitted, and none is wanted. */
     NOT_WANTED,

@@ -77,6 +77,8 @@ public record Status(
    */
   public record Hold(String name, long floor, long remainingMs, boolean fromTid) {}
 
-  /** A sweep that has condemned something. */
+  /**
+   * A sweep that has condemned something, or one that awaits approval, whose id is a commit's TID.
+   */
   public record Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {}
 }

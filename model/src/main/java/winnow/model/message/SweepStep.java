@@ -23,8 +23,13 @@ public record SweepStep(long sweep, long previous, Step step) implements Request
   @Tag(0)
   public record Condemn(long startedAt, IdSet ids) implements Step {}
 
+  /** A set past the sweep limit must name an approved commit whose orphans it holds. */
   @Tag(1)
-  public record Seal() implements Step {}
+  public record Seal(long approval) implements Step {
+    public Seal() {
+      this(0);
+    }
+  }
 
   @Tag(2)
   public record Unseal() implements Step {}

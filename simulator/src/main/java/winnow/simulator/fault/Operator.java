@@ -71,7 +71,15 @@ final class Operator {
 
   Runnable limitSweeps() {
     give(new Order.SetSweepLimit(1 + dice.below(4)));
-    return () -> give(new Order.SetSweepLimit(Long.MAX_VALUE));
+    if (dice.chance(0.5)) {
+      return () -> give(new Order.SetSweepLimit(Long.MAX_VALUE));
+    }
+    return () ->
+        work(
+            () ->
+                client.insist(client::status).sweeps().stream()
+                    .filter(Status.Sweep::awaitsApproval)
+                    .forEach(sweep -> give(new Order.Approve(sweep.id()))));
   }
 
   void changeGrace() {

@@ -17,6 +17,8 @@ final class Mutants {
   private static final String ORDERS = "database/ledger/leader/Orders";
   private static final String REFILL = "replica/partition/Refill";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
+  private static final String ORPHAN_COUNT = "collector/limit/OrphanCount";
+  private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
@@ -260,6 +262,23 @@ final class Mutants {
   /** Rules that random seeds hardly ever need, each with the story that does. */
   static final List<Told> TOLD =
       List.of(
+          new Told(
+              new Mutant(
+                  "count_together",
+                  swap(
+                      ORPHAN_COUNT,
+                      "IdSet next = Causes.candidatesOf(commits, scout);",
+                      "IdSet next = new IdSet();")),
+              SWEEP_LIMIT,
+              "whatWaitsStillCountsTogetherInANewIndex",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_met_commits",
+                  swap(ORPHAN_COUNT, "Causes.candidatesOf(more, scout)", "new IdSet()")),
+              SWEEP_LIMIT,
+              "anotherCommitsCandidateTakesNoPartOfWhatWaits",
+              "reclaimed unasked"),
           new Told(
               new Mutant(
                   "slice_overlap",

@@ -3,6 +3,7 @@ package winnow.database.ledger.leader;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.Founding;
 import winnow.database.ledger.ImportCalls;
@@ -18,6 +19,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.Request;
@@ -45,6 +47,7 @@ public final class Leader {
   private final Lags lags;
   private final RelinkWatch relinks;
   private final WrongIndexWatch wrongIndex;
+  private final AwaitedApprovals approvals;
   private final Orders orders;
   private final Imports imports;
   private final Sequencer.Appended firstRecord;
@@ -63,6 +66,7 @@ public final class Leader {
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.hear(request));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
@@ -120,7 +124,8 @@ public final class Leader {
     imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
     lags = new Lags(state, roster);
-    orders = new Orders(sequencer, state, timekeeper, sweeps, steward);
+    approvals = new AwaitedApprovals(loop, state);
+    orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
     every(Timekeeper.TICK_MS, sweeps::expire);
@@ -229,7 +234,8 @@ public final class Leader {
 
   private Status status() {
     steward.recordAnalysis();
-    return new StatusReport(state, roster, peers, sweeps.describe())
-        .build(lags, relinks.obstacle());
+    List<Status.Sweep> listed =
+        Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
+    return new StatusReport(state, roster, peers, listed).build(lags, relinks.obstacle());
   }
 }

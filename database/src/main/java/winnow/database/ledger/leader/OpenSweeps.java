@@ -44,8 +44,6 @@ final class OpenSweeps {
     long leaseUntilMs;
     long sealUntilMs;
     long sealTid;
-    boolean awaitsApproval;
-    boolean approved;
 
     Sweep(long id, long startedAt, long openedMs) {
       this.id = id;
@@ -106,7 +104,7 @@ final class OpenSweeps {
     sweep.leaseUntilMs = loop.millis() + SweepStep.LEASE_MS;
     return switch (request.step()) {
       case SweepStep.Condemn condemn -> condemn(sweep, condemn.ids());
-      case SweepStep.Seal _ -> seal(sweep);
+      case SweepStep.Seal seal -> seal(sweep, seal.approval());
       case SweepStep.Unseal _ -> {
         unseal(sweep);
         yield log(sweep, new SweepRecord.Unseal(sweep.id));
@@ -187,15 +185,6 @@ final class OpenSweeps {
     return sequencer.append(new Notice.Rebuild());
   }
 
-  /** Returns whether such a sweep is open. */
-  boolean approve(long id) {
-    Sweep sweep = open.get(id);
-    if (sweep != null) {
-      sweep.approved = true;
-    }
-    return sweep != null;
-  }
-
   void closeAll() {
     List.copyOf(open.values()).forEach(this::close);
   }
@@ -209,7 +198,7 @@ final class OpenSweeps {
                     sweep.members.size(),
                     loop.millis() - sweep.openedMs,
                     sealed.contains(sweep),
-                    sweep.awaitsApproval))
+                    false))
         .toList();
   }
 
@@ -232,9 +221,8 @@ final class OpenSweeps {
     return log(sweep, new SweepRecord.Condemn(sweep.id, ids));
   }
 
-  private Outcome seal(Sweep sweep) {
-    sweep.awaitsApproval = !sweep.approved && sweep.members.size() > state.sweepLimit();
-    if (sweep.awaitsApproval) {
+  private Outcome seal(Sweep sweep, long approval) {
+    if (!state.sweepTerms().allows(approval, sweep.members.size())) {
       return new Outcome.Refused(Reason.AWAITS_APPROVAL);
     }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;

@@ -51,6 +51,7 @@ final class Orders {
   private final LedgerState state;
   private final Timekeeper timekeeper;
   private final OpenSweeps sweeps;
+  private final AwaitedApprovals approvals;
   private final Steward steward;
 
   Orders(
@@ -58,11 +59,13 @@ final class Orders {
       LedgerState state,
       Timekeeper timekeeper,
       OpenSweeps sweeps,
+      AwaitedApprovals approvals,
       Steward steward) {
     this.sequencer = sequencer;
     this.state = state;
     this.timekeeper = timekeeper;
     this.sweeps = sweeps;
+    this.approvals = approvals;
     this.steward = steward;
   }
 
@@ -129,14 +132,15 @@ final class Orders {
         yield Change.ofSetting(
             "set the sweep limit", () -> sequencer.append(new LedgerRecord.SetSweepLimit(objects)));
       }
-      case Order.Approve(long sweep) ->
-          new Change(
-              "approved " + sweep,
-              Set.of(),
-              () ->
-                  require(
-                      sweeps.approve(sweep),
-                      "no sweep " + sweep + " is open; status lists those that are"));
+      case Order.Approve(long commit) -> {
+        require(
+            approvals.mayApprove(commit),
+            "no sweep " + commit + " awaits approval; status lists those that do");
+        yield new Change(
+            "approved " + commit,
+            Set.of(),
+            () -> sequencer.append(new LedgerRecord.ApproveOrphans(commit)));
+      }
       case Order.Rebuild _ -> {
         require(
             !state.lastImport().open(), "an import is under way; the index is built when it ends");

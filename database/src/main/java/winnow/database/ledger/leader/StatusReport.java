@@ -86,7 +86,7 @@ final class StatusReport {
         blockers,
         totals.commits(),
         topology.partitions(),
-        state.sweepLimit(),
+        state.sweepTerms().limit(),
         peers.self().name(),
         describeNodes(),
         holds,
@@ -183,7 +183,7 @@ final class StatusReport {
                 + " of "
                 + sweep.objects()
                 + " objects is past the limit of "
-                + state.sweepLimit()
+                + state.sweepTerms().limit()
                 + " and waits for approval");
       } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
         blockers.add(

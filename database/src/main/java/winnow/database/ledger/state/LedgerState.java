@@ -20,6 +20,7 @@ import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Status;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
@@ -73,7 +74,8 @@ public final class LedgerState {
       @Since(2) List<Status.Pause> pauses,
       @Since(2) RecentOrders.Saved orders,
       @Since(2) List<LedgerCalls.Moment> history,
-      @Since(2) IndexStanding index) {
+      @Since(2) IndexStanding index,
+      @Since(2) SweepLimit.Saved approvals) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -94,11 +96,13 @@ public final class LedgerState {
             List.of(),
             RecentOrders.Saved.START,
             List.of(),
-            IndexStanding.START);
+            IndexStanding.START,
+            SweepLimit.Saved.START);
   }
 
   private final RecentRequests requests;
   private final GraceClock clock;
+  private final SweepLimit sweepLimit;
   private final ClockHistory history;
   private final RecentOrders orders;
   private final List<Status.Pause> pauses;
@@ -112,7 +116,6 @@ public final class LedgerState {
   private long nextId;
   private long epochAbove;
 
-  private long sweepLimit;
   private Totals totals;
   private Import lastImport;
   private Rebuild rebuild;
@@ -136,7 +139,7 @@ public final class LedgerState {
     if (!saved.reasonOfOldPause().isEmpty()) {
       pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
     }
-    sweepLimit = saved.sweepLimit();
+    sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId);
     totals = saved.totals();
     lastImport = saved.lastImport();
     rebuild = saved.rebuild();
@@ -158,7 +161,7 @@ public final class LedgerState {
         clock.save(),
         holds(),
         "",
-        sweepLimit,
+        sweepLimit.terms().limit(),
         totals,
         lastImport,
         topology,
@@ -168,7 +171,8 @@ public final class LedgerState {
         pauses(),
         orders.save(),
         history.save(),
-        index);
+        index,
+        sweepLimit.save());
   }
 
   void apply(Batch batch) {
@@ -182,6 +186,7 @@ public final class LedgerState {
     }
     for (Entry entry : batch.entries()) {
       position = entry.tid();
+      sweepLimit.apply(entry.record());
       switch (entry.record()) {
         case Commit commit -> {
           lastCommit = position;
@@ -251,7 +256,7 @@ public final class LedgerState {
       case Hold hold -> holds.put(hold.name(), hold);
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
-      case LedgerRecord.SetSweepLimit limit -> sweepLimit = limit.objects();
+      case LedgerRecord.SetSweepLimit _, LedgerRecord.ApproveOrphans _ -> {}
       case Analysed next ->
           analysed =
               new Analysed(
@@ -354,8 +359,8 @@ public final class LedgerState {
     return history;
   }
 
-  public long sweepLimit() {
-    return sweepLimit;
+  public LimitCalls.Terms sweepTerms() {
+    return sweepLimit.terms();
   }
 
   public Totals totals() {

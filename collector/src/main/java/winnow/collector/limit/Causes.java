@@ -1,0 +1,145 @@
+package winnow.collector.limit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import winnow.collector.index.DueGroups.Group;
+import winnow.collector.index.Index;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Reading;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Scout;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+
+/**
+ * The commits that made some objects into candidates.
+ *
+ * @param byCommit those of the objects that are due candidates of a commit
+ * @param lastUse the newest use of any of the objects
+ */
+public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
+  record Classify(int partition, Viewpoint view, IdSet ids) implements Request<Classified> {}
+
+  record Classified(List<Group> groups, long lastUse) {}
+
+  record GetCandidates(int partition, long position, IdSet commits)
+      implements Request<Candidates> {}
+
+  record Candidates(IdSet ids) {}
+
+  public static void serve(Replica replica, Index index) {
+    replica
+        .network()
+        .serve(Classify.class, replica.partition(), request -> classify(replica, index, request));
+    replica
+        .network()
+        .serve(
+            GetCandidates.class,
+            replica.partition(),
+            request -> {
+              replica.awaitPosition(request.position());
+              IdSet ids = new IdSet();
+              index.queue().dueFor(request.commits()).values().forEach(ids::addAll);
+              return new Candidates(ids.without(replica.reclaimed().among(ids)));
+            });
+  }
+
+  /** In a fiber. */
+  public static Causes of(IdSet ids, Scout scout) {
+    NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
+    long lastUse = 0;
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
+      IdSet chunk = rest.take(scout.limits().condemnIds());
+      for (Classified reply :
+          scout
+              .copies()
+              .askEach(chunk, scout.view(), (to, share) -> new Classify(to, scout.view(), share))) {
+        reply
+            .groups()
+            .forEach(
+                group ->
+                    byCommit.computeIfAbsent(group.commit(), _ -> new IdSet()).addAll(group.ids()));
+        lastUse = Math.max(lastUse, reply.lastUse());
+      }
+    }
+    return new Causes(byCommit, lastUse);
+  }
+
+  /** In a fiber: the due candidates of these commits, from every partition. */
+  public static IdSet candidatesOf(IdSet commits, Scout scout) {
+    IdSet ids = new IdSet();
+    if (!commits.isEmpty()) {
+      Promise.awaitAll(
+              IntStream.range(0, scout.replica().partitions())
+                  .mapToObj(
+                      to ->
+                          scout
+                              .copies()
+                              .ask(
+                                  new GetCandidates(to, scout.view().position(), commits),
+                                  scout.view()))
+                  .toList())
+          .forEach(reply -> ids.addAll(reply.ids()));
+    }
+    return ids;
+  }
+
+  /** The objects in groups: one for each commit, and one for each object that has none. */
+  public List<IdSet> divide(IdSet ids) {
+    List<IdSet> groups = new ArrayList<>(byCommit.values());
+    IdSet rest = ids.copy();
+    groups.forEach(rest::removeAll);
+    rest.forEach(id -> groups.add(IdSet.of(id)));
+    return groups;
+  }
+
+  public IdSet commits() {
+    IdSet commits = new IdSet();
+    byCommit.keySet().forEach(commits::add);
+    return commits;
+  }
+
+  /**
+   * The commit under which an operator approves the objects: the newest of those with the most
+   * candidates among them, or else their last use.
+   */
+  public long main() {
+    return byCommit.descendingMap().entrySet().stream()
+        .max(Comparator.comparingLong(group -> group.getValue().size()))
+        .map(Map.Entry::getKey)
+        .orElse(lastUse);
+  }
+
+  private static Classified classify(Replica replica, Index index, Classify request) {
+    Reading reading = new Reading(replica, index, request.view());
+    Map<Long, IdSet> byLost = new TreeMap<>();
+    IdSet commits = new IdSet();
+    long lastUse = 0;
+    for (long id : request.ids().toArray()) {
+      Row row = reading.findIfAnalysed(id);
+      if (row != null) {
+        lastUse = Math.max(lastUse, row.used());
+        if (row.lost() != 0 && row.lost() <= request.view().horizon()) {
+          commits.add(row.lost());
+          byLost.computeIfAbsent(row.lost(), _ -> new IdSet()).add(id);
+        }
+      }
+    }
+    List<Group> groups = new ArrayList<>();
+    index
+        .queue()
+        .dueFor(commits)
+        .forEach(
+            (commit, due) ->
+                groups.add(new Group(commit, due.and(byLost.getOrDefault(commit, new IdSet())))));
+    groups.removeIf(group -> group.ids().isEmpty());
+    return new Classified(groups, lastUse);
+  }
+}

@@ -1,0 +1,132 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
+
+/** One commit's orphans count together against the sweep limit, and wait in nobody's way. */
+class SweepLimitStoriesTest {
+  private static final long LONG_ENOUGH_MS = 15_000;
+
+  private final Story story = new Story();
+
+  @Test
+  void aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved() {
+    story.order(new Order.SetSweepLimit(5_000));
+    long[] folder = story.folder(6_000, 1);
+    long emptied = empty(folder);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(emptied, 6_000L));
+
+    story.order(new Order.Approve(emptied));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.status().objectsReclaimed()).isEqualTo(6_000);
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void commitsThatAreEachWithinTheLimitNeedNoApproval() {
+    story.order(new Order.SetSweepLimit(10));
+    List<long[]> folders = LongStream.range(0, 8).mapToObj(_ -> story.folder(9, 1)).toList();
+    story.order(new Order.Pause("so that they fall due together"));
+    folders.forEach(folder -> story.unlink(ROOT, folder[0]));
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.order(new Order.Resume());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(80);
+  }
+
+  @Test
+  void ordinaryOrphansGoWhileManyDetachesWait() {
+    story.order(new Order.SetSweepLimit(5));
+    List<long[]> folders = LongStream.range(0, 24).mapToObj(_ -> story.folder(8, 1)).toList();
+    long[] early = LongStream.range(0, 8).map(_ -> story.child(ROOT)).toArray();
+    long[] late = LongStream.range(0, 8).map(_ -> story.child(ROOT)).toArray();
+    folders.forEach(folder -> story.unlink(ROOT, folder[0]));
+    Arrays.stream(early).forEach(id -> story.unlink(ROOT, id));
+    story.world.runFor(LONG_ENOUGH_MS);
+    Arrays.stream(late).forEach(id -> story.unlink(ROOT, id));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(16);
+    assertThat(waiting()).hasSize(24).allMatch(sweep -> sweep.objects() == 9);
+  }
+
+  @Test
+  void anotherCommitsCandidateTakesNoPartOfWhatWaits() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] folder = story.folder(8, 1);
+    long shared = story.child(ROOT);
+    story.link(folder[1], shared);
+    empty(folder);
+    story.unlink(ROOT, shared);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(9L);
+  }
+
+  @Test
+  void anApprovalOutlivesEveryRestart() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] folder = story.folder(8, 1);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.world.wires().drop(message -> message.request() instanceof SweepStep);
+    story.order(new Order.Approve(waiting().getFirst().id()));
+
+    story.restart(story.fleet.nodes());
+    story.world.wires().heal();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void aRelinkWithdrawsTheQuestion() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] folder = story.folder(8, 1);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(waiting()).hasSize(1);
+
+    story.link(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
+    assertThat(story.status().reclaimLagMs()).isLessThan(1_000);
+  }
+
+  @Test
+  void whatWaitsStillCountsTogetherInANewIndex() {
+    story.order(new Order.SetSweepLimit(20));
+    empty(story.folder(24, 1));
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(24L);
+  }
+
+  private long empty(long[] folder) {
+    return story.commit(
+        draft -> Arrays.stream(folder).skip(1).forEach(id -> draft.unlink(folder[0], id)));
+  }
+
+  private List<Status.Sweep> waiting() {
+    return story.status().sweeps().stream().filter(Status.Sweep::awaitsApproval).toList();
+  }
+}
