@@ -1,5 +1,6 @@
 package winnow.node;
 
+import winnow.database.gateway.GatewayTuning;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -103,12 +104,13 @@ public final class Roles {
   /** Returns one database for each of the host's lanes. */
   public static List<Database> startGateway(Host host, Peers peers) {
     Membership membership = new Membership(host, peers);
-    Sightings sightings = new Sightings();
+    GatewayTuning tuning = GatewayTuning.STANDARD;
+ Sightings sightings = new Sightings(tuning.cache());
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
               Loop loop = host.newLoop("gateway-" + lane);
-              return new Gateway(loop, host.network(loop), membership.cluster(loop), sightings);
+              return new Gateway(loop, host.network(loop), membership.cluster(loop), sightings, tuning);
             })
         .toList();
   }

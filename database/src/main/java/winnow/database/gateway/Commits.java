@@ -16,25 +16,24 @@ import winnow.runtime.Unavailable;
 
 /** Takes a commit through validation and the ledger, validating again as often as it must. */
 final class Commits {
-  private static final long GIVE_UP_MS = 20_000;
-  private static final int MAX_WRITES_NOTED = 4;
-
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final Sightings sightings;
+ private final GatewayTuning tuning;
 
-  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings) {
+  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings, GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
+ this.tuning = tuning;
   }
 
   long commit(Api.Transaction transaction) {
     RequestChecks.checkCommit(transaction);
     RequestKey key = keyOf(transaction);
-    long deadline = loop.millis() + GIVE_UP_MS;
+    long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
     while (loop.millis() < deadline) {
       Validation validation =
@@ -93,17 +92,17 @@ final class Commits {
             sightings,
             version -> Math.min(version, newestPosition.known()),
             id -> sightings.find(id, newestPosition.known()));
-    return new Validation(inspector, transaction, Long.MAX_VALUE);
+    return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
   }
 
   private Validation finalValidation(Api.Transaction transaction, Newest fresh) {
     Inspector inspector = new Inspector(loop, cluster, sightings, _ -> fresh.position(), _ -> null);
-    return new Validation(inspector, transaction, fresh.nextId());
+    return new Validation(inspector, transaction, fresh.nextId(), tuning);
   }
 
   /** A client often links or rewrites at once what it has written, before any store has it. */
   private void noteWritten(List<Api.Put> puts, long tid) {
-    if (puts.size() <= MAX_WRITES_NOTED) {
+    if (puts.size() <= tuning.writesNoted()) {
       for (Api.Put put : puts) {
         var head =
             new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());

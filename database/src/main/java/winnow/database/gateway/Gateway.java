@@ -24,12 +24,12 @@ public final class Gateway implements Database {
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
 
-  public Gateway(Loop loop, Network network, Cluster cluster, Sightings sightings) {
+  public Gateway(Loop loop, Network network, Cluster cluster, Sightings sightings, GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
-    NewestPosition newestPosition = new NewestPosition(loop, cluster);
-    reads = new SnapshotReads(loop, cluster, newestPosition, sightings);
-    commits = new Commits(loop, cluster, newestPosition, sightings);
+    NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
+    reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
+    commits = new Commits(loop, cluster, newestPosition, sightings, tuning);
     orders = new OrderForwarder(loop, cluster);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }

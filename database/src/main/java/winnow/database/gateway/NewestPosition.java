@@ -12,9 +12,6 @@ import winnow.runtime.Loop;
  * Asks the ledger where the log ends, and when some objects last changed, once for many callers.
  */
 final class NewestPosition {
-  /** More ids than this cost the leader more than waiting costs the stores. */
-  private static final int MAX_IDS = 64;
-
   /**
    * The end of the log.
    *
@@ -23,11 +20,13 @@ final class NewestPosition {
   record Located(Newest newest, IntToLongFunction settled) {}
 
   private final Cluster cluster;
+ private final int maxIds;
   private final Rounds<CommitCalls.Changes> rounds;
   private final LongArrayList unsentIds = new LongArrayList();
   private long known;
 
-  NewestPosition(Loop loop, Cluster cluster) {
+  NewestPosition(Loop loop, Cluster cluster, GatewayTuning tuning) {
+ maxIds = tuning.locatedIds();
     this.cluster = cluster;
     rounds = new Rounds<>(loop, this::send);
   }
@@ -39,7 +38,7 @@ final class NewestPosition {
 
   /** In a fiber. */
   Located locate(long[] ids) {
-    if (ids.length > MAX_IDS) {
+    if (ids.length > maxIds) {
       CommitCalls.Changes end = rounds.await();
       return new Located(end.newest(), _ -> end.appended());
     }

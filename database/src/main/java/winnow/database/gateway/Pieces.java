@@ -10,10 +10,10 @@ import winnow.model.message.StoreCalls.Stored;
 
 /**
  * Reads one partition's objects a piece at a time, so that no store holds a large answer whole.
- * Only an object that is alone in its piece may be larger than {@link #PIECE_BYTES}.
+ * Only an object that is alone in its piece may be larger than {@link GatewayTuning#pieceBytes}.
  */
 final class Pieces {
-  static final long PIECE_BYTES = 2 << 20;
+  
 
   /** One question to a copy of the partition. */
   interface Store {
@@ -23,20 +23,20 @@ final class Pieces {
   private Pieces() {}
 
   /** In a fiber: the answer that a store would give if it were asked for them all at once. */
-  static ReadResult read(Store store, long[] ids, long maxBytes) {
+  static ReadResult read(Store store, long[] ids, long maxBytes, long pieceBytes) {
     List<Stored> objects = new ArrayList<>(ids.length);
     long left = maxBytes;
     int step = ids.length;
     while (objects.size() < ids.length) {
       int from = objects.size();
       int count = Math.min(step, ids.length - from);
-      long allowed = count == 1 ? left : Math.min(left, PIECE_BYTES);
+      long allowed = count == 1 ? left : Math.min(left, pieceBytes);
       ReadResult result = store.read(Arrays.copyOfRange(ids, from, from + count), allowed);
       if (result instanceof StoreCalls.Found found) {
         objects.addAll(found.objects());
         long bytes = bytesIn(found);
         left -= bytes;
-        step = bytes <= PIECE_BYTES / 2 ? 2 * count : count;
+        step = bytes <= pieceBytes / 2 ? 2 * count : count;
       } else if (result instanceof StoreCalls.TooLarge && allowed < left) {
         step = count / 2;
       } else {

@@ -15,31 +15,23 @@ import winnow.model.message.StoreCalls.Head;
  * the ledger checks what has changed since its position, as for any other.
  */
 public final class Sightings {
-  private static final int SLOTS = 1 << 14;
-  private static final int MAX_REFS = 1_024;
-
-  /** Only the latest few sightings with more references are kept: in all slots they are 128 MiB. */
-  private static final int NARROW_REFS = 128;
-
-  private static final int WIDE_SIGHTINGS = 1 << 11;
-
-  /** Well inside the leader's memory. TIDs are near wall time, and only speed depends on it. */
-  private static final long MAX_AGE_MICROS = 3_000_000;
-
   /** An object as it was at {@code position}. */
   record Sighting(long id, long position, Head head, boolean withRefs) {}
 
-  private final AtomicReferenceArray<Sighting> slots = new AtomicReferenceArray<>(SLOTS);
-  private final AtomicReferenceArray<Sighting> wide = new AtomicReferenceArray<>(WIDE_SIGHTINGS);
+  private final GatewayTuning.Cache size;
+  private final AtomicReferenceArray<Sighting> slots;
+  private final AtomicReferenceArray<Sighting> wide;
   private final AtomicInteger wideNoted = new AtomicInteger();
 
-  void note(Sighting sighting) {
+  public Sightings(GatewayTuning.Cache size) { this.size = size; slots = new AtomicReferenceArray<>(size.slots()); wide = new AtomicReferenceArray<>(size.wideSlots()); }
+
+ void note(Sighting sighting) {
     Head head = sighting.head();
-    if (head.state() == StoreCalls.State.PRESENT && head.refs().length <= MAX_REFS) {
+    if (head.state() == StoreCalls.State.PRESENT && head.refs().length <= size.maxRefs()) {
       slots.setRelease(slot(sighting.id()), sighting);
-      if (head.refs().length > NARROW_REFS) {
+      if (head.refs().length > size.narrowRefs()) {
         Sighting oldest =
-            wide.getAndSet(wideNoted.getAndIncrement() & (WIDE_SIGHTINGS - 1), sighting);
+            wide.getAndSet(wideNoted.getAndIncrement() & (size.wideSlots() - 1), sighting);
         if (oldest != null) {
           slots.compareAndSet(slot(oldest.id()), oldest, null);
         }
@@ -50,12 +42,12 @@ public final class Sightings {
   /** {@code newest} is the end of the log, as far as the caller knows. */
   @Nullable Sighting find(long id, long newest) {
     Sighting found = slots.getAcquire(slot(id));
-    return found != null && found.id() == id && found.position() > newest - MAX_AGE_MICROS
+    return found != null && found.id() == id && found.position() > newest - size.maxAgeTids()
         ? found
         : null;
   }
 
-  private static int slot(long id) {
-    return (int) HashCommon.mix(id) & (SLOTS - 1);
+  private int slot(long id) {
+    return (int) HashCommon.mix(id) & (size.slots() - 1);
   }
 }

@@ -21,12 +21,14 @@ final class SnapshotReads {
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final Sightings sightings;
+ private final GatewayTuning tuning;
 
-  SnapshotReads(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings) {
+  SnapshotReads(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings, GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
+ this.tuning = tuning;
   }
 
   Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
@@ -118,7 +120,7 @@ final class SnapshotReads {
                       Role.STORE, new StoreCalls.Read(partition, need, at, piece, most));
                 };
             StoreCalls.ReadResult result =
-                bytes.fetch(most -> Pieces.read(store, own, most), SnapshotReads::sizeOf);
+                bytes.fetch(most -> Pieces.read(store, own, most, tuning.pieceBytes()), SnapshotReads::sizeOf);
             if (result instanceof StoreCalls.TooOld old) {
               throw tooOld(at, old.oldestSnapshot());
             }

@@ -24,19 +24,21 @@ import winnow.model.message.StoreCalls.State;
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
-  private static final int MAX_ASKED_AHEAD = 256;
+  
 
   private final Inspector inspector;
   private final Api.Transaction transaction;
   private final long nextId;
+ private final GatewayTuning tuning;
 
   /** No IdSet: that is slow for ids far apart, and these are still whatever the client sent. */
   private final Map<Code, LongArrayList> faults = new EnumMap<>(Code.class);
 
-  Validation(Inspector inspector, Api.Transaction transaction, long nextId) {
+  Validation(Inspector inspector, Api.Transaction transaction, long nextId, GatewayTuning tuning) {
     this.inspector = inspector;
     this.transaction = transaction;
     this.nextId = nextId;
+ this.tuning = tuning;
   }
 
   /** In a fiber: the proposal for the ledger, or a {@link Refusal}. */
@@ -115,7 +117,7 @@ final class Validation {
     LongArrayList links = new LongArrayList();
     for (Api.Put put : transaction.writes()) {
       if (put.version() == 0) {
-        if (links.size() + put.refs().length > MAX_ASKED_AHEAD) {
+        if (links.size() + put.refs().length > tuning.linksAskedAhead()) {
           return new long[0];
         }
         links.addElements(links.size(), put.refs());

@@ -13,6 +13,7 @@ import winnow.model.message.StoreCalls.Stored;
 
 /** An object's id is also the size of its body. */
 class PiecesTest {
+ private static final long PIECE_BYTES = GatewayTuning.STANDARD.pieceBytes();
   private static final long MIB = 1 << 20;
 
   private final List<long[]> answered = new ArrayList<>();
@@ -22,7 +23,7 @@ class PiecesTest {
   void aSmallReadIsOneQuestion() {
     long[] ids = LongStream.range(0, 1_000).toArray();
 
-    assertThat(idsIn(Pieces.read(this::store, ids, Api.MAX_READ_BYTES))).containsExactly(ids);
+    assertThat(idsIn(read(this::store, ids, Api.MAX_READ_BYTES))).containsExactly(ids);
     assertThat(questions).isOne();
   }
 
@@ -30,9 +31,9 @@ class PiecesTest {
   void aLargeReadComesInOrderAndOnlyALoneObjectExceedsAPiece() {
     long[] ids = LongStream.range(0, 5_000).map(i -> i % 1_000 == 7 ? 3 * MIB : i).toArray();
 
-    assertThat(idsIn(Pieces.read(this::store, ids, Api.MAX_READ_BYTES))).containsExactly(ids);
+    assertThat(idsIn(read(this::store, ids, Api.MAX_READ_BYTES))).containsExactly(ids);
     assertThat(answered)
-        .allMatch(piece -> piece.length == 1 || Arrays.stream(piece).sum() <= Pieces.PIECE_BYTES);
+        .allMatch(piece -> piece.length == 1 || Arrays.stream(piece).sum() <= PIECE_BYTES);
     assertThat(questions).isLessThan(200);
   }
 
@@ -40,8 +41,8 @@ class PiecesTest {
   void theLimitIsExactAcrossPieces() {
     long[] ids = {MIB, 3 * MIB, MIB, MIB, 1};
 
-    assertThat(idsIn(Pieces.read(this::store, ids, 6 * MIB + 1))).containsExactly(ids);
-    assertThat(Pieces.read(this::store, ids, 6 * MIB)).isInstanceOf(StoreCalls.TooLarge.class);
+    assertThat(idsIn(read(this::store, ids, 6 * MIB + 1))).containsExactly(ids);
+    assertThat(read(this::store, ids, 6 * MIB)).isInstanceOf(StoreCalls.TooLarge.class);
   }
 
   @Test
@@ -49,7 +50,7 @@ class PiecesTest {
     Pieces.Store expiring =
         (ids, most) -> answered.isEmpty() ? store(ids, most) : new StoreCalls.TooOld(9);
 
-    assertThat(Pieces.read(expiring, new long[] {2 * MIB, 2 * MIB}, Api.MAX_READ_BYTES))
+    assertThat(read(expiring, new long[] {2 * MIB, 2 * MIB}, Api.MAX_READ_BYTES))
         .isEqualTo(new StoreCalls.TooOld(9));
   }
 
@@ -69,4 +70,8 @@ class PiecesTest {
   private static long[] idsIn(ReadResult result) {
     return ((StoreCalls.Found) result).objects().stream().mapToLong(Stored::id).toArray();
   }
+
+  private static StoreCalls.ReadResult read(Pieces.Store store, long[] ids, long maxBytes) {
+ return Pieces.read(store, ids, maxBytes, PIECE_BYTES);
+ }
 }

@@ -10,7 +10,7 @@ import winnow.model.message.StoreCalls.State;
 class SightingsTest {
   private static final int OBJECTS = 100_000;
 
-  private final Sightings sightings = new Sightings();
+  private final Sightings sightings = new Sightings(GatewayTuning.STANDARD.cache());
 
   @Test
   void readingManyWideObjectsLeavesLittleBehind() {
