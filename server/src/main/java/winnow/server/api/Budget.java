@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import winnow.server.api.clients.OtherRequests;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,8 +64,8 @@ final class Budget {
   }
 
   /** Cuts a new connection off if it ever stalls with memory that others need. */
-  void watch(ChannelPipeline connection) {
-    ClientConnection.watch(connection, patience, refusals::get);
+  void watch(ChannelPipeline connection, OtherRequests others) {
+    ClientConnection.watch(connection, patience, refusals::get, others);
   }
 
   /** Admits a call, which must close its share. */

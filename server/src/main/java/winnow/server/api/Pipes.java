@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import winnow.server.api.clients.ClientConnection;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -43,6 +44,7 @@ record Pipes(
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     try {
       tokens.authenticate(request.headers());
+ ClientConnection.of(context).trust();
       return Pipe.open(context, request, budget.admitPipe(), this);
     } catch (Rejection rejection) {
       others.admit(context, request);

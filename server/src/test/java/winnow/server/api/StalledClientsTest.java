@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
 
 /** Clients that do not finish their requests, or do not take their replies. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StalledClientsTest {
   private static final int MIB = 1 << 20;
   private static final Duration SOON = Duration.ofMillis(200);

@@ -1,5 +1,7 @@
 package winnow.server.api.clients;
 
+import io.netty.util.ReferenceCountUtil;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +29,7 @@ import java.util.function.LongSupplier;
  */
 public final class ClientConnection extends ChannelDuplexHandler {
   private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf("winnow.client");
+ private static final int MAX_UNCOUNTED_STREAMS = 4;
 
   /**
    * How long a client may take.
@@ -42,21 +45,24 @@ public final class ClientConnection extends ChannelDuplexHandler {
   private final Channel channel;
   private final Patience patience;
   private final LongSupplier refusals;
+ private final OtherRequests others;
   private final SequencedSet<Transfer> transfers = new LinkedHashSet<>();
   private boolean watched;
+ private volatile boolean trusted;
 
   /** Bytes that were read, or offered to the socket. It belongs to the event loop. */
   private long traffic;
 
-  private ClientConnection(Channel channel, Patience patience, LongSupplier refusals) {
+  private ClientConnection(Channel channel, Patience patience, LongSupplier refusals, OtherRequests others) {
     this.channel = channel;
     this.patience = patience;
     this.refusals = refusals;
+ this.others = others;
   }
 
   /** {@code refusals} counts the calls that the gateway has had no room for. */
-  public static void watch(ChannelPipeline pipeline, Patience patience, LongSupplier refusals) {
-    ClientConnection connection = new ClientConnection(pipeline.channel(), patience, refusals);
+  public static void watch(ChannelPipeline pipeline, Patience patience, LongSupplier refusals, OtherRequests others) {
+    ClientConnection connection = new ClientConnection(pipeline.channel(), patience, refusals, others);
     pipeline.channel().attr(KEY).set(connection);
     pipeline.addFirst(connection);
   }
@@ -94,6 +100,11 @@ public final class ClientConnection extends ChannelDuplexHandler {
     return transfer;
   }
 
+  /** The client has shown a token. */
+  public void trust() {
+    trusted = true;
+  }
+
   /** Closes the socket itself: HTTP/2 and TLS would first wait for the client. */
   @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails to close is closed already.
   void cutOff() {
@@ -105,8 +116,22 @@ public final class ClientConnection extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!trusted && others.isSwamped()) {
+      ReferenceCountUtil.release(message);
+      cutOff();
+      return;
+    }
     count(message);
     context.fireChannelRead(message);
+    if (!trusted && uncountedStreams() > MAX_UNCOUNTED_STREAMS) {
+      cutOff();
+    }
+  }
+
+  /** The server answers malformed requests by itself, and a client need not take those answers. */
+  private synchronized int uncountedStreams() {
+    Http2ConnectionHandler http2 = channel.pipeline().get(Http2ConnectionHandler.class);
+    return http2 == null ? 0 : http2.connection().numActiveStreams() - transfers.size();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.server.api.clients;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -18,6 +19,9 @@ public final class OtherRequests {
   private final int most;
   private final SequencedMap<ServiceRequestContext, ClientConnection> open = new LinkedHashMap<>();
 
+  /** Also those that were cut off, until the server has let go of them. */
+  private final AtomicInteger held = new AtomicInteger();
+
   public OtherRequests(int most) {
     this.most = most;
   }
@@ -33,6 +37,7 @@ public final class OtherRequests {
   @SuppressWarnings("FutureReturnValueIgnored") // Neither draining nor forgetting can fail.
   public void admit(ServiceRequestContext context, HttpRequest request) {
     request.subscribe();
+ held.incrementAndGet();
     ClientConnection connection = ClientConnection.of(context);
     ClientConnection.Transfer transfer = connection.beginTransfer();
     ClientConnection oldest;
@@ -46,7 +51,16 @@ public final class OtherRequests {
     }
   }
 
+  /**
+   * Whether requests come faster than those that were cut off are freed. Until they have been,
+   * nothing may be read from a client that has shown no token.
+   */
+  boolean isSwamped() {
+    return held.get() > 2 * most;
+  }
+
   private synchronized void forget(ServiceRequestContext context) {
+    held.decrementAndGet();
     open.remove(context);
   }
 }
