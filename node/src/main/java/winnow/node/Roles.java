@@ -1,6 +1,5 @@
 package winnow.node;
 
-import winnow.database.gateway.GatewayTuning;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -14,6 +13,7 @@ import winnow.collector.bootstrap.GraphSender;
 import winnow.collector.index.Limits;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
+import winnow.database.gateway.GatewayTuning;
 import winnow.database.gateway.Sightings;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Founding;
@@ -104,13 +104,14 @@ public final class Roles {
   /** Returns one database for each of the host's lanes. */
   public static List<Database> startGateway(Host host, Peers peers) {
     Membership membership = new Membership(host, peers);
-    GatewayTuning tuning = GatewayTuning.STANDARD;
- Sightings sightings = new Sightings(tuning.cache());
+    GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
+    Sightings sightings = new Sightings(tuning.cache());
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
               Loop loop = host.newLoop("gateway-" + lane);
-              return new Gateway(loop, host.network(loop), membership.cluster(loop), sightings, tuning);
+              return new Gateway(
+                  loop, host.network(loop), membership.cluster(loop), sightings, tuning);
             })
         .toList();
   }

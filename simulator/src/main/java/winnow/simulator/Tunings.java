@@ -2,6 +2,7 @@ package winnow.simulator;
 
 import winnow.audit.AuditTuning;
 import winnow.collector.index.Limits;
+import winnow.database.gateway.GatewayTuning;
 import winnow.replica.ReplicaTuning;
 
 /**
@@ -92,6 +93,26 @@ final class Tunings {
         dice,
         AuditTuning.STANDARD,
         new AuditTuning(upTo(dice, 3), upTo(dice, 3), dice.oneOf(1_000L, 20_000L)));
+  }
+
+  static GatewayTuning gateway(Dice dice) {
+    var cache =
+        new GatewayTuning.Cache(
+            dice.oneOf(2, 16, 1_024),
+            upTo(dice, 8),
+            dice.below(3),
+            dice.oneOf(1, 4),
+            dice.oneOf(10_000L, 3_000_000L, 60_000_000L));
+    return either(
+        dice,
+        GatewayTuning.STANDARD,
+        new GatewayTuning(
+            dice.oneOf(64L, 1_024L, 65_536L),
+            dice.below(8),
+            dice.below(4),
+            dice.below(5),
+            dice.oneOf(200L, 20_000L),
+            either(dice, GatewayTuning.STANDARD.cache(), cache)));
   }
 
   private static <T> T either(Dice dice, T standard, T drawn) {

@@ -32,7 +32,9 @@ class UnfinishedStreamsTest {
       URI gateway = URI.create(cluster.access().gateways().getFirst());
       // The server itself refuses the last path, before any route is chosen.
       for (byte[] greeting :
-          new byte[][] {streams("/healthz", 0), streams("/v1/read", 0), streams("/..", END_STREAM)}) {
+          new byte[][] {
+            streams("/healthz", 0), streams("/v1/read", 0), streams("/..", END_STREAM)
+          }) {
         try (Closer sockets = Closer.create()) {
           for (int i = 0; i < CONNECTIONS; i++) {
             send(sockets.register(new Socket(gateway.getHost(), gateway.getPort())), greeting);

@@ -20,14 +20,19 @@ final class Commits {
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final Sightings sightings;
- private final GatewayTuning tuning;
+  private final GatewayTuning tuning;
 
-  Commits(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings, GatewayTuning tuning) {
+  Commits(
+      Loop loop,
+      Cluster cluster,
+      NewestPosition newestPosition,
+      Sightings sightings,
+      GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
- this.tuning = tuning;
+    this.tuning = tuning;
   }
 
   long commit(Api.Transaction transaction) {

@@ -24,7 +24,8 @@ public final class Gateway implements Database {
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
 
-  public Gateway(Loop loop, Network network, Cluster cluster, Sightings sightings, GatewayTuning tuning) {
+  public Gateway(
+      Loop loop, Network network, Cluster cluster, Sightings sightings, GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);

@@ -20,13 +20,13 @@ final class NewestPosition {
   record Located(Newest newest, IntToLongFunction settled) {}
 
   private final Cluster cluster;
- private final int maxIds;
+  private final int maxIds;
   private final Rounds<CommitCalls.Changes> rounds;
   private final LongArrayList unsentIds = new LongArrayList();
   private long known;
 
   NewestPosition(Loop loop, Cluster cluster, GatewayTuning tuning) {
- maxIds = tuning.locatedIds();
+    maxIds = tuning.locatedIds();
     this.cluster = cluster;
     rounds = new Rounds<>(loop, this::send);
   }

@@ -13,7 +13,6 @@ import winnow.model.message.StoreCalls.Stored;
  * Only an object that is alone in its piece may be larger than {@link GatewayTuning#pieceBytes}.
  */
 final class Pieces {
-  
 
   /** One question to a copy of the partition. */
   interface Store {

@@ -23,9 +23,13 @@ public final class Sightings {
   private final AtomicReferenceArray<Sighting> wide;
   private final AtomicInteger wideNoted = new AtomicInteger();
 
-  public Sightings(GatewayTuning.Cache size) { this.size = size; slots = new AtomicReferenceArray<>(size.slots()); wide = new AtomicReferenceArray<>(size.wideSlots()); }
+  public Sightings(GatewayTuning.Cache size) {
+    this.size = size;
+    slots = new AtomicReferenceArray<>(size.slots());
+    wide = new AtomicReferenceArray<>(size.wideSlots());
+  }
 
- void note(Sighting sighting) {
+  void note(Sighting sighting) {
     Head head = sighting.head();
     if (head.state() == StoreCalls.State.PRESENT && head.refs().length <= size.maxRefs()) {
       slots.setRelease(slot(sighting.id()), sighting);

@@ -21,14 +21,19 @@ final class SnapshotReads {
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final Sightings sightings;
- private final GatewayTuning tuning;
+  private final GatewayTuning tuning;
 
-  SnapshotReads(Loop loop, Cluster cluster, NewestPosition newestPosition, Sightings sightings, GatewayTuning tuning) {
+  SnapshotReads(
+      Loop loop,
+      Cluster cluster,
+      NewestPosition newestPosition,
+      Sightings sightings,
+      GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
- this.tuning = tuning;
+    this.tuning = tuning;
   }
 
   Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
@@ -120,7 +125,9 @@ final class SnapshotReads {
                       Role.STORE, new StoreCalls.Read(partition, need, at, piece, most));
                 };
             StoreCalls.ReadResult result =
-                bytes.fetch(most -> Pieces.read(store, own, most, tuning.pieceBytes()), SnapshotReads::sizeOf);
+                bytes.fetch(
+                    most -> Pieces.read(store, own, most, tuning.pieceBytes()),
+                    SnapshotReads::sizeOf);
             if (result instanceof StoreCalls.TooOld old) {
               throw tooOld(at, old.oldestSnapshot());
             }

@@ -24,12 +24,11 @@ import winnow.model.message.StoreCalls.State;
  */
 final class Validation {
   private static final int MAX_IDS_NAMED = 1_000;
-  
 
   private final Inspector inspector;
   private final Api.Transaction transaction;
   private final long nextId;
- private final GatewayTuning tuning;
+  private final GatewayTuning tuning;
 
   /** No IdSet: that is slow for ids far apart, and these are still whatever the client sent. */
   private final Map<Code, LongArrayList> faults = new EnumMap<>(Code.class);
@@ -38,7 +37,7 @@ final class Validation {
     this.inspector = inspector;
     this.transaction = transaction;
     this.nextId = nextId;
- this.tuning = tuning;
+    this.tuning = tuning;
   }
 
   /** In a fiber: the proposal for the ledger, or a {@link Refusal}. */

@@ -13,7 +13,7 @@ import winnow.model.message.StoreCalls.Stored;
 
 /** An object's id is also the size of its body. */
 class PiecesTest {
- private static final long PIECE_BYTES = GatewayTuning.STANDARD.pieceBytes();
+  private static final long PIECE_BYTES = GatewayTuning.STANDARD.pieceBytes();
   private static final long MIB = 1 << 20;
 
   private final List<long[]> answered = new ArrayList<>();
@@ -72,6 +72,6 @@ class PiecesTest {
   }
 
   private static StoreCalls.ReadResult read(Pieces.Store store, long[] ids, long maxBytes) {
- return Pieces.read(store, ids, maxBytes, PIECE_BYTES);
- }
+    return Pieces.read(store, ids, maxBytes, PIECE_BYTES);
+  }
 }

@@ -52,7 +52,9 @@ public final class ApiServer implements AutoCloseable {
     calls.addAll(new OperatorCalls(lanes).calls());
 
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
-    ServerBuilder builder = transport(settings).childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
+    ServerBuilder builder =
+        transport(settings)
+            .childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
     WebPage.serveOn(builder, others);
     builder.service(Pipes.PATH, new Pipes(application, tokens, budget, others, metrics));

@@ -1,11 +1,11 @@
 package winnow.server.api;
 
-import winnow.server.api.clients.OtherRequests;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;
 import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.clients.OtherRequests;
 
 /**
  * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are

@@ -95,7 +95,7 @@ final class CallService implements HttpService {
 
   private Call route(ServiceRequestContext context, RequestHeaders headers) {
     boolean operator = tokens.authenticate(headers);
- ClientConnection.of(context).trust();
+    ClientConnection.of(context).trust();
     Call call = byPath.get(context.path());
     if (call == null) {
       throw new Rejection(

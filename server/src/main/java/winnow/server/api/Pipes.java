@@ -1,6 +1,5 @@
 package winnow.server.api;
 
-import winnow.server.api.clients.ClientConnection;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -9,6 +8,7 @@ import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
 import winnow.v1.PipedCall;
 import winnow.v1.PipedReply;
@@ -44,7 +44,7 @@ record Pipes(
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     try {
       tokens.authenticate(request.headers());
- ClientConnection.of(context).trust();
+      ClientConnection.of(context).trust();
       return Pipe.open(context, request, budget.admitPipe(), this);
     } catch (Rejection rejection) {
       others.admit(context, request);

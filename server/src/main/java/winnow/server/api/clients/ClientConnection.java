@@ -1,7 +1,5 @@
 package winnow.server.api.clients;
 
-import io.netty.util.ReferenceCountUtil;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
@@ -11,7 +9,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -29,7 +29,7 @@ import java.util.function.LongSupplier;
  */
 public final class ClientConnection extends ChannelDuplexHandler {
   private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf("winnow.client");
- private static final int MAX_UNCOUNTED_STREAMS = 4;
+  private static final int MAX_UNCOUNTED_STREAMS = 4;
 
   /**
    * How long a client may take.
@@ -45,24 +45,27 @@ public final class ClientConnection extends ChannelDuplexHandler {
   private final Channel channel;
   private final Patience patience;
   private final LongSupplier refusals;
- private final OtherRequests others;
+  private final OtherRequests others;
   private final SequencedSet<Transfer> transfers = new LinkedHashSet<>();
   private boolean watched;
- private volatile boolean trusted;
+  private volatile boolean trusted;
 
   /** Bytes that were read, or offered to the socket. It belongs to the event loop. */
   private long traffic;
 
-  private ClientConnection(Channel channel, Patience patience, LongSupplier refusals, OtherRequests others) {
+  private ClientConnection(
+      Channel channel, Patience patience, LongSupplier refusals, OtherRequests others) {
     this.channel = channel;
     this.patience = patience;
     this.refusals = refusals;
- this.others = others;
+    this.others = others;
   }
 
   /** {@code refusals} counts the calls that the gateway has had no room for. */
-  public static void watch(ChannelPipeline pipeline, Patience patience, LongSupplier refusals, OtherRequests others) {
-    ClientConnection connection = new ClientConnection(pipeline.channel(), patience, refusals, others);
+  public static void watch(
+      ChannelPipeline pipeline, Patience patience, LongSupplier refusals, OtherRequests others) {
+    ClientConnection connection =
+        new ClientConnection(pipeline.channel(), patience, refusals, others);
     pipeline.channel().attr(KEY).set(connection);
     pipeline.addFirst(connection);
   }

@@ -1,11 +1,11 @@
 package winnow.server.api.clients;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds the requests that are not admitted as calls: probes, metrics, the page's files, and all
@@ -37,7 +37,7 @@ public final class OtherRequests {
   @SuppressWarnings("FutureReturnValueIgnored") // Neither draining nor forgetting can fail.
   public void admit(ServiceRequestContext context, HttpRequest request) {
     request.subscribe();
- held.incrementAndGet();
+    held.incrementAndGet();
     ClientConnection connection = ClientConnection.of(context);
     ClientConnection.Transfer transfer = connection.beginTransfer();
     ClientConnection oldest;
