@@ -5,7 +5,10 @@ import static winnow.cli.SharedCluster.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -32,9 +35,10 @@ class OperatorCommandsTest {
     long detach = cluster.detach(folder);
 
     assertThat(succeeds("preview", "--last", "1m"))
-        .containsPattern(folder + " +2 +5 B +(9|10) min.* " + detach);
+        .containsPattern(folder + " +2 +5 B +(9|10) min.* " + detach + " +0");
     assertThat(succeeds("explain", document))
-        .contains("is detached", "Commit " + detach, "grace window", "relink " + folder);
+        .contains(
+            "is detached", "Commit " + detach, "grace window", "relink " + folder + " --under 0");
 
     Output underItself = cluster.winnow("relink", folder, "--under", document);
     assertThat(underItself.exitCode()).isOne();
@@ -45,6 +49,41 @@ class OperatorCommandsTest {
 
     assertThat(cluster.client.read(0).getRefsList()).containsOnlyOnce(folder);
     assertThat(succeeds("explain", document)).contains("root -> " + folder + " -> " + document);
+  }
+
+  @Test
+  void theAdviceForTheEndOfALongChainNamesItsFirstLink() {
+    long folder = cluster.publish();
+    long[] chain = new long[1_200];
+    cluster.client.update(
+        transaction -> {
+          for (int link = chain.length - 1; link >= 0; link--) {
+            chain[link] =
+                transaction.create(
+                    link == chain.length - 1 ? List.of() : List.of(chain[link + 1]),
+                    ByteString.EMPTY);
+          }
+          transaction.link(folder, chain[0]);
+        });
+    cluster.client.update(transaction -> transaction.unlink(folder, chain[0]));
+
+    assertThat(succeeds("explain", chain[1_199]))
+        .contains("relink " + chain[0] + " --under " + folder, "(200 more)");
+  }
+
+  @Test
+  void aPreviewFindsADetachBehindManySmallOrphans() {
+    long folder = cluster.publish();
+    cluster.client.update(
+        transaction ->
+            IntStream.range(0, 60_000)
+                .forEach(_ -> transaction.create(List.of(), ByteString.EMPTY)));
+    cluster.detach(folder);
+
+    assertThat(succeeds("preview")).containsPattern(folder + " +2 +5 B");
+
+    succeeds("grace", "1s", "--yes");
+    awaitReclaimed(folder);
   }
 
   @Test

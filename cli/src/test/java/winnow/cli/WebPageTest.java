@@ -101,6 +101,18 @@ class WebPageTest {
     browser.findElement(By.cssSelector("#path li:nth-child(2) button")).click();
     awaitText("explanation", "Object " + folder + " is detached");
 
+    awaitText("explanation", "relink " + folder + " --under 0");
+
+    cluster.client.operator().relink(folder, 0);
+    awaitText("explanation", "is reachable");
+
+    cluster.client.update(transaction -> transaction.unlink(folder, document));
+    type("object", Keys.chord(Keys.CONTROL, "a") + document);
+    awaitText("explanation", "Object " + document + " is detached");
+    assertThat(browser.findElements(By.cssSelector("#path.cut li")))
+        .map(WebElement::getText)
+        .containsExactly(Long.toString(folder), Long.toString(document));
+
     String origins =
         "return performance.getEntriesByType('resource').map(entry => new URL(entry.name).origin)";
     assertThat(Set.<Object>copyOf((List<?>) browser.executeScript(origins)))

@@ -19,6 +19,8 @@ import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Pending;
@@ -112,6 +114,57 @@ class ExplainTest {
 
     assertThat(explain(tree[3]).lastUse()).isGreaterThan(detach);
     assertThat(explain(tree[2]).lastUse()).isEqualTo(detach);
+  }
+
+  @Test
+  void aLaterSaveIsNotBlamedForADetachEvenAfterTheFirstWindow() {
+    long folder = scene.plant(ROOT, 1, 1, false)[0];
+    long[] site = scene.plant(folder, 20, 2, true);
+    scene.edit().unlink(folder, site[0]).commit();
+    var cut = new Detachment(Cause.CUT_OFF, site[0], folder, scene.ledger.position());
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    scene.edit().link(site[19]).commit();
+    scene.world.runFor(1_500);
+
+    assertThat(explain(site[19]).detachment()).isEqualTo(cut);
+    assertThat(preview(0, 100).subtrees()).extracting(Subtree::detachment).containsExactly(cut);
+
+    scene.settle();
+    assertThat(explain(site[19]).detachedBy()).isEqualTo(cut.commit());
+  }
+
+  @Test
+  void neitherAMoveInsideWhatIsDetachedNorANewReferrerIsBlamed() {
+    long[] site = scene.plant(ROOT, 20, 2, true);
+    var cut = new Detachment(Cause.CUT_OFF, site[0], ROOT, detach(site[0]));
+    scene.edit().unlink(site[9], site[19]).link(site[5], site[19]).commit();
+    scene.edit().link(scene.farId(), site[19]).commit();
+
+    assertThat(explain(site[19]).detachment()).isEqualTo(cut);
+  }
+
+  @Test
+  void anOldMoveIsNotBlamedOnceTheDetachIsForgotten() {
+    long[] site = scene.plant(ROOT, 20, 2, true);
+    long moved = scene.plant(ROOT, 1, 1, false)[0];
+    scene.edit().unlink(ROOT, moved).link(site[9], moved).commit();
+    scene.edit().link(site[7], site[0]).commit();
+    detach(site[0]);
+    scene.edit().unlink(site[7], site[0]).commit();
+
+    assertThat(explain(moved).detachment().cause()).isEqualTo(Cause.UNKNOWN);
+  }
+
+  @Test
+  void aParentThatIsDetachedItselfIsNoAdvice() {
+    long[] tree = scene.plant(ROOT, 7, 2, false);
+    detach(tree[0]);
+    scene.edit().unlink(tree[0], tree[1]).commit();
+
+    assertThat(explain(tree[3]).detachment().cause()).isEqualTo(Cause.DROPPED);
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::top, subtree -> subtree.detachment().cause())
+        .containsExactlyInAnyOrder(tuple(tree[0], Cause.CUT_OFF), tuple(tree[1], Cause.DROPPED));
   }
 
   @ParameterizedTest

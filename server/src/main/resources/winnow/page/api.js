@@ -10,7 +10,8 @@
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[]}} Status
- * @typedef {{fate: string, summary: string, path: string[]}} Explanation
+ * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
+ *   formerParent?: string}} Explanation
  */
 
 const PATIENCE_MS = 8000;

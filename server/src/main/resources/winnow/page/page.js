@@ -5,6 +5,7 @@ import { charts } from "./charts.js";
 import { byId, bytes, count, element, time } from "./text.js";
 
 const POLL_MS = 1000;
+const EXPLAIN_AGAIN_MS = 2000;
 const MOST_SAMPLES = 1800;
 
 /** @type {import("./charts.js").Sample[]} */
@@ -107,18 +108,46 @@ function fill(table, headings, items, cells) {
 }
 
 /** @param {string} id */
-async function explain(id) {
-  const question = ++newestQuestion;
+function explain(id) {
   input("object").value = id;
+  showExplanation({ fate: "", summary: "Looking…", path: [] });
+  keepExplaining(id, ++newestQuestion);
+}
+
+/**
+ * An answer goes out of date, so it is asked for again until the object is gone.
+ * @param {string} id @param {number} question
+ */
+async function keepExplaining(id, question) {
+  if (question !== newestQuestion) return;
   const answer = await api
     .explain(token() ?? "", id)
     .catch((error) => ({ fate: "", summary: reason(error), path: [] }));
   if (question !== newestQuestion) return;
 
-  const cut = answer.fate === "DETACHED";
-  byId("explanation").textContent = answer.summary;
-  byId("path").className = cut ? "cut" : "";
-  byId("path").replaceChildren(...(cut ? ["0", ...answer.path] : answer.path).map(step));
+  showExplanation(answer);
+  if (answer.fate !== "RECLAIMED") setTimeout(keepExplaining, EXPLAIN_AGAIN_MS, id, question);
+}
+
+/** @param {api.Explanation} answer */
+function showExplanation({ fate, summary, path, omittedSteps, cutOff, formerParent }) {
+  const known = cutOff !== undefined && formerParent !== undefined;
+  const undo = known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "";
+  byId("explanation").textContent = summary + undo;
+
+  const steps = path.map(step);
+  if (Number(omittedSteps ?? 0) > 0) {
+    steps.unshift(...(known ? [step(cutOff)] : []), element("li", "", "…"));
+  }
+  if (known) steps.unshift(step(formerParent));
+  const look = known ? "detached cut" : fate === "REACHABLE" ? "" : "detached";
+  const drawn = `${look} ${steps.map((each) => each.textContent).join()}`;
+  // Drawing the same path again would take the focus from its buttons.
+  if (byId("path").dataset.drawn !== drawn) {
+    byId("path").dataset.drawn = drawn;
+    byId("path").className = look;
+    byId("path").replaceChildren(...steps);
+  }
 }
 
 /** @param {string} id */

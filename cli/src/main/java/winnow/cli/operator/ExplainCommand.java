@@ -24,10 +24,17 @@ public final class ExplainCommand extends ClusterCommand {
       screen.line(
           reply.getPathList().stream()
               .map(step -> step == 0 ? "root" : step.toString())
-              .collect(Collectors.joining(" -> ", "  ", "")));
+              .collect(
+                  Collectors.joining(
+                      " -> ",
+                      reply.getOmittedSteps() == 0
+                          ? "  "
+                          : "  (" + Figures.count(reply.getOmittedSteps()) + " more) -> ",
+                      "")));
     }
-    if (reply.getFate() == ExplainReply.Fate.DETACHED) {
-      screen.line("To keep it: winnow relink " + reply.getPath(0) + " --under PARENT");
+    if (reply.hasCutOff()) {
+      screen.line(
+          "To keep it: winnow relink " + reply.getCutOff() + " --under " + reply.getFormerParent());
     }
   }
 }

@@ -21,7 +21,7 @@ public final class PreviewCommand extends ClusterCommand {
   @Option(
       names = "--candidates",
       paramLabel = "N",
-      description = "About how many queued objects to examine (50000).")
+      description = "About how many queued objects to examine (500000, the most).")
   int candidates;
 
   @Override
@@ -44,17 +44,18 @@ public final class PreviewCommand extends ClusterCommand {
                 Figures.objects(reply.getTotalObjects()),
                 Figures.bytes(reply.getTotalBytes())));
     if (!reply.getComplete()) {
-      screen.line("Not all candidates were examined. Narrow --last, or raise --candidates.");
+      screen.line(
+          "Not all candidates were examined, so larger subtrees may be missing. Narrow --last.");
     }
     if (reply.getSubtreesCount() == 0) {
       return;
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY"));
+    rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT"));
     reply.getSubtreesList().stream().limit(MAX_ROWS).forEach(subtree -> rows.add(row(subtree)));
     screen.table(rows);
     if (reply.getTotalSubtrees() > MAX_ROWS) {
-      screen.line("These are the largest; --json lists more.");
+      screen.line("These are the largest that were found; --json lists more.");
     }
   }
 
@@ -65,6 +66,7 @@ public final class PreviewCommand extends ClusterCommand {
         atLeast + Figures.count(subtree.getObjects()),
         atLeast + Figures.bytes(subtree.getBytes()),
         subtree.getDueInMs() == 0 ? "now" : Figures.time(subtree.getDueInMs()),
-        subtree.getDetachedBy() == 0 ? "a sweep" : Long.toString(subtree.getDetachedBy()));
+        subtree.getDetachedBy() == 0 ? "not known" : Long.toString(subtree.getDetachedBy()),
+        subtree.hasFormerParent() ? Long.toString(subtree.getFormerParent()) : "not known");
   }
 }

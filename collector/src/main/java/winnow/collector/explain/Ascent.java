@@ -3,11 +3,14 @@ package winnow.collector.explain;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import winnow.collector.explain.Questions.Facts;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.StoreCalls;
 
 /**
  * A walk from one object toward the root that, unlike a sweep's, remembers its path and does not
@@ -30,10 +33,12 @@ final class Ascent {
   private final Long2LongOpenHashMap below = new Long2LongOpenHashMap();
 
   private final ArrayDeque<Untried> untried = new ArrayDeque<>();
+  private final Drops drops = new Drops();
   private IdSet unread = new IdSet();
   private Fate fate = Fate.UNDECIDED;
-  private long top;
-  private long detachedBy;
+  private long highest;
+  private Detachment detachment;
+
   private long lastUse;
   private long objects;
   private long bytes;
@@ -42,7 +47,8 @@ final class Ascent {
     this.atlas = atlas;
     this.reachable = reachable;
     this.detached = detached;
-    this.top = start;
+    highest = start;
+    detachment = Detachment.unknown(start);
   }
 
   /** Stops at the root or at one of {@code reachable}, and does not enter {@code detached}. */
@@ -50,6 +56,7 @@ final class Ascent {
     Ascent ascent = new Ascent(atlas, reachable, detached, id);
     ascent.find(id, NONE);
     ascent.run();
+    ascent.detachment = ascent.conclude();
     return ascent;
   }
 
@@ -57,13 +64,13 @@ final class Ascent {
     return fate;
   }
 
-  /** Where the walk succeeded, or else the object that lost a reference last. */
+  /** Where the walk succeeded, or else the top of the {@link #detachment}. */
   long top() {
-    return top;
+    return detachment.top();
   }
 
-  long detachedBy() {
-    return detachedBy;
+  Detachment detachment() {
+    return detachment;
   }
 
   long lastUse() {
@@ -81,7 +88,7 @@ final class Ascent {
 
   /** From {@link #top} down to the start. */
   long[] path() {
-    return LongStream.iterate(top, id -> id != NONE, below::get).toArray();
+    return LongStream.iterate(top(), id -> id != NONE, below::get).toArray();
   }
 
   /** The start and all that was found above it. */
@@ -107,17 +114,24 @@ final class Ascent {
     }
   }
 
+  private Detachment conclude() {
+    Optional<Detachment> culprit =
+        fate == Fate.REACHABLE ? Optional.empty() : drops.culprit(below::containsKey);
+    return culprit.orElse(Detachment.unknown(highest));
+  }
+
   private void visit(Facts row) {
+    if (row.state() == StoreCalls.State.RECLAIMED) {
+      drops.forget(atlas.floor());
+    }
     if (fate != Fate.UNDECIDED || !row.isPresent()) {
       return;
     }
     objects++;
     bytes += row.size();
     lastUse = Math.max(lastUse, row.used());
-    if (row.lost() > detachedBy || (row.lost() == detachedBy && row.referrers().length == 0)) {
-      detachedBy = row.lost();
-      top = row.id();
-    }
+    highest = row.id();
+    drops.add(row.id(), row.drop());
     if (row.lead() >= 0) {
       find(row.lead(), row.id());
     }
@@ -139,13 +153,17 @@ final class Ascent {
   }
 
   private void find(long id, long from) {
-    if (fate != Fate.UNDECIDED || below.containsKey(id) || detached.contains(id)) {
+    if (fate != Fate.UNDECIDED || below.containsKey(id)) {
+      return;
+    }
+    if (detached.contains(id)) {
+      drops.forget(Long.MAX_VALUE); // What cut that off is not looked for.
       return;
     }
     below.put(id, from);
     if (id == Ids.ROOT || reachable.contains(id)) {
       fate = Fate.REACHABLE;
-      top = id;
+      highest = id;
     } else {
       unread.add(id);
     }

@@ -34,6 +34,10 @@ final class Atlas {
     this.deadlineMs = deadlineMs;
   }
 
+  long floor() {
+    return replica.time().floor();
+  }
+
   boolean isOutOfTime() {
     return replica.loop().millis() >= deadlineMs;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
+import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
@@ -68,14 +69,15 @@ public final class ExplainService {
     Row row = reclaimed ? null : index.row(id);
     if (row == null) {
       StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
-      return new Questions.Facts(id, state, 0, 0, 0, Row.NO_HINT, new long[0], new long[0]);
+      return new Questions.Facts(
+          id, state, 0, 0, LastDrop.NONE, Row.NO_HINT, new long[0], new long[0]);
     }
     return new Questions.Facts(
         id,
         StoreCalls.State.PRESENT,
         row.size(),
         row.used(),
-        row.lost(),
+        row.drop(),
         row.lead(),
         index.referrers().list(id, row.referrers(), 0, paging.firstExplainIds()),
         index.referents().list(id, row.referents(), 0, paging.firstExplainIds()));
@@ -118,7 +120,7 @@ public final class ExplainService {
             id -> {
               Row row = index.row(id);
               if (row != null) {
-                links.add(new Questions.Link(id, row.lost(), row.lead()));
+                links.add(new Questions.Link(id, row.drop().commit(), row.lead()));
               }
             });
     links.addAll(history.links(question.ids()));

@@ -3,6 +3,8 @@ package winnow.collector.explain;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.replica.Replica;
@@ -28,23 +30,31 @@ final class Explainer {
       Ascent ascent = Ascent.from(id, atlas, new IdSet(), new IdSet());
       if (replica.reclaimed().contains(id)) {
         long at = history.reclaimedAt(id);
-        return new Explanation(Fate.RECLAIMED, new long[0], detachedBy(atlas, id), 0, at);
+        return new Explanation(
+            Fate.RECLAIMED,
+            new long[0],
+            new Detachment(Cause.UNKNOWN, id, 0, detachedBy(atlas, id)),
+            0,
+            at);
       }
       if (ascent.fate() == Fate.REACHABLE) {
-        return new Explanation(Fate.REACHABLE, ascent.path(), 0, 0, 0);
+        return new Explanation(Fate.REACHABLE, ascent.path(), ascent.detachment(), 0, 0);
       }
       if (ascent.fate() == Fate.DETACHED && ascent.objects() == 0) {
-        return new Explanation(Fate.ABSENT, new long[0], 0, 0, 0);
+        return new Explanation(Fate.ABSENT, new long[0], Detachment.unknown(id), 0, 0);
       }
       // Rows are read at different moments, so a move during the walk can hide a path.
       boolean steady = ascent.lastUse() <= position;
       if (steady || atlas.isOutOfTime()) {
-        long detachedBy = ascent.detachedBy();
-        if (ascent.fate() == Fate.DETACHED && detachedBy == 0) {
-          detachedBy = detachedBy(atlas, id);
-        }
         Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
-        return new Explanation(fate, ascent.path(), detachedBy, ascent.lastUse(), 0);
+        Detachment detachment = ascent.detachment();
+        if (fate == Fate.DETACHED
+            && detachment.cause() == Cause.DROPPED
+            && Ascent.from(detachment.parent(), atlas, new IdSet(), ascent.found()).fate()
+                == Fate.REACHABLE) {
+          detachment = detachment.withReachableParent();
+        }
+        return new Explanation(fate, ascent.path(), detachment, ascent.lastUse(), 0);
       }
       replica.awaitPosition(ascent.lastUse());
     }

@@ -2,12 +2,15 @@ package winnow.collector.explain;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.replica.Replica;
@@ -59,8 +62,30 @@ final class Previewer {
     }
     candidates.without(previewer.reachable).forEach(previewer::reconsider);
     previewer.subtrees.removeIf(
-        subtree -> question.since() > 0 && subtree.detachedBy() <= question.since());
+        subtree -> subtree.detachedBy() != 0 && subtree.detachedBy() <= question.since());
+    previewer.checkParentsOfTheLargest();
     return new ExplainCalls.Pending(previewer.subtrees, complete && !atlas.isOutOfTime());
+  }
+
+  /** Sorts the subtrees, and finds out which of the largest could be linked where they were. */
+  private void checkParentsOfTheLargest() {
+    subtrees.sort(Comparator.comparingLong(Subtree::objects).reversed());
+    subtrees
+        .subList(0, Math.min(subtrees.size(), ExplainCalls.MOST_SUBTREES))
+        .replaceAll(
+            subtree -> {
+              Detachment detachment = subtree.detachment();
+              return subtree.counted()
+                      && detachment.cause() == Cause.DROPPED
+                      && classify(detachment.parent(), detached).fate() == Fate.REACHABLE
+                  ? new Subtree(
+                      detachment.withReachableParent(),
+                      subtree.objects(),
+                      subtree.bytes(),
+                      subtree.lastUse(),
+                      true)
+                  : subtree;
+            });
   }
 
   private void examine(IdSet candidates) {
@@ -159,7 +184,6 @@ final class Previewer {
   }
 
   private static Subtree subtree(Ascent ascent, long objects, long bytes, boolean counted) {
-    return new Subtree(
-        ascent.top(), objects, bytes, ascent.detachedBy(), ascent.lastUse(), counted);
+    return new Subtree(ascent.detachment(), objects, bytes, ascent.lastUse(), counted);
   }
 }

@@ -1,6 +1,7 @@
 package winnow.collector.explain;
 
 import java.util.List;
+import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
@@ -20,7 +21,7 @@ final class Questions {
       StoreCalls.State state,
       int size,
       long used,
-      long lost,
+      LastDrop drop,
       long lead,
       long[] referrers,
       long[] referents) {

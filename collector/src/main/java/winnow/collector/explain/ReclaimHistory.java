@@ -54,7 +54,7 @@ public final class ReclaimHistory implements Index.Departures {
       Run run = noted.removeLast();
       noted.add(new Run(run.first(), run.length() + 1, run.lost(), run.parent()));
     } else {
-      noted.add(new Run(row.id(), 1, row.lost(), row.lead()));
+      noted.add(new Run(row.id(), 1, row.drop().commit(), row.lead()));
     }
   }
 
@@ -91,8 +91,9 @@ public final class ReclaimHistory implements Index.Departures {
   }
 
   private static boolean continues(Run run, Row row) {
-    boolean child = row.lead() >= run.first() && row.lead() < row.id() && row.lost() <= run.lost();
-    boolean sibling = row.lead() == run.parent() && row.lost() == run.lost();
+    boolean child =
+        row.lead() >= run.first() && row.lead() < row.id() && row.drop().commit() <= run.lost();
+    boolean sibling = row.lead() == run.parent() && row.drop().commit() == run.lost();
     return row.id() == run.first() + run.length() && (child || sibling);
   }
 

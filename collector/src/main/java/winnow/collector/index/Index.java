@@ -160,7 +160,8 @@ public final class Index {
       boolean dropped = use.referrers().dropped().length > 0;
       if ((dropped || use.kind() == Use.Kind.CREATED_ADRIFT) && mayBeQueued(use.id())) {
         queued.add(use.id());
-        row = row.withLost(tid);
+        long parent = dropped ? use.referrers().dropped()[0] : LastDrop.NO_PARENT;
+        row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, parent));
       }
       rows.put(row);
     }
@@ -187,7 +188,7 @@ public final class Index {
       }
     }
     int size = use.kind() == Use.Kind.REFERRED ? row.size() : use.size();
-    return new Row(id, size, tid, row.lost(), out, in, hint, secondHint);
+    return new Row(id, size, tid, row.lost(), out, in, hint, secondHint, row.drop());
   }
 
   private Row withoutReferrers(Row row, long[] dropped) {
@@ -220,7 +221,8 @@ public final class Index {
       if (row != null) {
         long[] dropped = released.referrers().toArray();
         departures.released(row, dropped);
-        rows.put(withoutReferrers(row, dropped));
+        rows.put(
+            withoutReferrers(row, dropped).withDrop(row.drop().releasedAt(replica.time().floor())));
         if (mayBeQueued(row.id())) {
           queued.add(row.id());
         }

@@ -124,6 +124,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
                 : referents.add(id, row.referents(), object.referents()),
             referrers.add(id, row.referrers(), newReferrers),
             hint,
-            Row.NO_HINT));
+            Row.NO_HINT,
+            LastDrop.NONE));
   }
 }

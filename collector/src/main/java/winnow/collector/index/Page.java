@@ -72,7 +72,8 @@ final class Page {
     }
     Decoder in = new Decoder(stored);
     in.skip(start(slot));
-    return in.count() == 0 ? null : Row.decode(id, in, storedBaseTid());
+    int length = in.count();
+    return length == 0 ? null : Row.decode(id, in, length, storedBaseTid());
   }
 
   /** Null removes the row. */

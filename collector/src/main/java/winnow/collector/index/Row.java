@@ -13,6 +13,7 @@ import winnow.model.codec.Encoder;
  * @param lost the greatest due TID with which it was queued, or 0; never above {@code used}
  * @param hint the referrer likeliest to lead to the root, or {@link #NO_HINT}
  * @param secondHint another referrer to try early, or {@link #NO_HINT}
+ * @param drop is stored last, and only if there is one. Release 0.1.0 stored none
  */
 public record Row(
     long id,
@@ -22,7 +23,8 @@ public record Row(
     Links referents,
     Links referrers,
     long hint,
-    long secondHint) {
+    long secondHint,
+    LastDrop drop) {
 
   public static final long NO_HINT = -1;
 
@@ -43,22 +45,27 @@ public record Row(
   }
 
   static Row empty(long id) {
-    return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, NO_HINT, NO_HINT);
+    return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, NO_HINT, NO_HINT, LastDrop.NONE);
   }
 
   Row withLost(long due) {
-    return new Row(id, size, used, Math.max(lost, due), referents, referrers, hint, secondHint);
+    return new Row(
+        id, size, used, Math.max(lost, due), referents, referrers, hint, secondHint, drop);
+  }
+
+  Row withDrop(LastDrop last) {
+    return new Row(id, size, used, lost, referents, referrers, hint, secondHint, last);
   }
 
   Row withHint(long referrer) {
-    return new Row(id, size, used, lost, referents, referrers, referrer, secondHint);
+    return new Row(id, size, used, lost, referents, referrers, referrer, secondHint, drop);
   }
 
   /** The row with only these referrers left, which must be all but {@code dropped} (ascending). */
   Row withoutReferrers(long[] dropped, Links left) {
     long first = Arrays.binarySearch(dropped, hint) < 0 ? hint : NO_HINT;
     long second = Arrays.binarySearch(dropped, secondHint) < 0 ? secondHint : NO_HINT;
-    return new Row(id, size, used, lost, referents, left, first, second);
+    return new Row(id, size, used, lost, referents, left, first, second, drop);
   }
 
   /** Short when {@code used} is near {@code baseTid}, and the references are near the id. */
@@ -69,10 +76,14 @@ public record Row(
     referrers.write(out, id);
     writeHint(out, hint);
     writeHint(out, secondHint);
+    if (!drop.equals(LastDrop.NONE)) {
+      drop.write(out, id, used);
+    }
     return out.toArray();
   }
 
-  static Row decode(long id, Decoder in, long baseTid) {
+  static Row decode(long id, Decoder in, int length, long baseTid) {
+    int after = in.remaining() - length;
     int size = (int) in.number();
     long used = baseTid + in.signed();
     long sinceLost = in.number();
@@ -80,7 +91,9 @@ public record Row(
     Links referents = Links.read(in, id);
     Links referrers = Links.read(in, id);
     long hint = readHint(in, id, referrers);
-    return new Row(id, size, used, lost, referents, referrers, hint, readHint(in, id, referrers));
+    long secondHint = readHint(in, id, referrers);
+    LastDrop drop = in.remaining() > after ? LastDrop.read(in, id, used) : LastDrop.NONE;
+    return new Row(id, size, used, lost, referents, referrers, hint, secondHint, drop);
   }
 
   private void writeHint(Encoder out, long referrer) {

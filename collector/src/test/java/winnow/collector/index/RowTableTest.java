@@ -61,7 +61,9 @@ class RowTableTest {
         Row row = table.get(id);
         assertThat(row == null ? null : row.used()).as("row %d", id).isEqualTo(uses.get(id));
         if (action == 0) {
-          table.put(new Row(id, 1, tid, 0, Links.NONE, Links.NONE, Row.NO_HINT, Row.NO_HINT));
+          table.put(
+              new Row(
+                  id, 1, tid, 0, Links.NONE, Links.NONE, Row.NO_HINT, Row.NO_HINT, LastDrop.NONE));
           uses.put(id, tid);
         } else if (action == 1) {
           table.remove(id);

@@ -4,6 +4,9 @@ import java.util.List;
 
 /** An operator's questions to the index. They only read. */
 public final class ExplainCalls {
+  /** A preview lists this many subtrees, and looks for the former parents of no more. */
+  public static final int MOST_SUBTREES = 1_000;
+
   /** A preview stops looking after this long, and says that it is incomplete. */
   public static final long PREVIEW_MS = 60_000;
 
@@ -22,21 +25,53 @@ public final class ExplainCalls {
     ABSENT
   }
 
+  /** How much is known of what detached an object. */
+  public enum Cause {
+    UNKNOWN,
+    /** The commit created the top, and nothing has linked it since. */
+    NEVER_LINKED,
+    /** The commit dropped the parent's reference to the top. The root may not reach the parent. */
+    DROPPED,
+    /** The same, and the root reaches the parent: linking the top there undoes the detach. */
+    CUT_OFF
+  }
+
+  /**
+   * Where something was detached.
+   *
+   * @param top if the cause is unknown, the highest object that was found
+   * @param parent has a meaning only if a reference was dropped
+   * @param commit 0 if it is unknown
+   */
+  public record Detachment(Cause cause, long top, long parent, long commit) {
+    public static Detachment unknown(long top) {
+      return new Detachment(Cause.UNKNOWN, top, 0, 0);
+    }
+
+    public Detachment withReachableParent() {
+      return new Detachment(Cause.CUT_OFF, top, parent, commit);
+    }
+  }
+
   /**
    * Why an object is kept, or when it went. A TID is 0 where it is unknown or does not apply.
    *
    * @param path down to the object: from the root, or else from the top of what was detached
-   * @param detachedBy the newest commit that dropped a reference to it or to something above it
+   * @param detachment of a reclaimed object, only the commit is known
    * @param lastUse the newest use of it or of anything above it, which starts its window
    */
   public record Explanation(
-      Fate fate, long[] path, long detachedBy, long lastUse, long reclaimedAt) {}
+      Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
+    public long detachedBy() {
+      return detachment.commit();
+    }
+  }
 
   /** Looks at up to {@code limit} candidates that were queued after the TID {@code since}. */
   public record Preview(int partition, long need, long since, int limit)
       implements Request<Pending> {}
 
-  /** {@code complete} is false if candidates were left unexamined. */
+  /** Largest first. {@code complete} is false if candidates were left unexamined. */
   public record Pending(List<Subtree> subtrees, boolean complete) {}
 
   /**
@@ -46,5 +81,13 @@ public final class ExplainCalls {
    *     unless a path from the root lies in the part that was not seen
    */
   public record Subtree(
-      long top, long objects, long bytes, long detachedBy, long lastUse, boolean counted) {}
+      Detachment detachment, long objects, long bytes, long lastUse, boolean counted) {
+    public long top() {
+      return detachment.top();
+    }
+
+    public long detachedBy() {
+      return detachment.commit();
+    }
+  }
 }

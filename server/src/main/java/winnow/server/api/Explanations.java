@@ -6,7 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import winnow.database.gateway.Database;
+import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.Status;
 import winnow.v1.ExplainReply;
@@ -15,7 +18,6 @@ import winnow.v1.PreviewReply;
 /** The index's explanations and previews as the API gives them, with what the ledger adds. */
 final class Explanations {
   private static final int MAX_PATH = 1_000;
-  private static final int MAX_SUBTREES = 1_000;
 
   private Explanations() {}
 
@@ -31,7 +33,12 @@ final class Explanations {
             .setLastUse(found.lastUse())
             .setReclaimedAt(found.reclaimedAt());
     long[] path = found.path();
-    Arrays.stream(path, Math.max(0, path.length - MAX_PATH), path.length).forEach(reply::addPath);
+    int omitted = Math.max(0, path.length - MAX_PATH);
+    reply.setOmittedSteps(omitted);
+    Arrays.stream(path, omitted, path.length).forEach(reply::addPath);
+    if (found.detachment().cause() == Cause.CUT_OFF) {
+      reply.setCutOff(found.detachment().top()).setFormerParent(found.detachment().parent());
+    }
     if (found.lastUse() > 0) {
       reply.setDueInMs(dueInMs(found.lastUse(), windowMs, status));
     }
@@ -47,24 +54,25 @@ final class Explanations {
             .setTotalSubtrees(all.size())
             .setTotalObjects(all.stream().mapToLong(ExplainCalls.Subtree::objects).sum())
             .setTotalBytes(all.stream().mapToLong(ExplainCalls.Subtree::bytes).sum());
-    List<ExplainCalls.Subtree> listed =
-        all.stream()
-            .sorted(Comparator.comparingLong(ExplainCalls.Subtree::objects).reversed())
-            .limit(MAX_SUBTREES)
-            .toList();
+    List<ExplainCalls.Subtree> listed = all.stream().limit(ExplainCalls.MOST_SUBTREES).toList();
+
     long[] windowsMs =
         database.windowsLeftMs(listed.stream().mapToLong(ExplainCalls.Subtree::lastUse).toArray());
     Status status = database.status();
     for (int i = 0; i < listed.size(); i++) {
       ExplainCalls.Subtree subtree = listed.get(i);
-      reply
-          .addSubtreesBuilder()
-          .setTop(subtree.top())
-          .setObjects(subtree.objects())
-          .setBytes(subtree.bytes())
-          .setDetachedBy(subtree.detachedBy())
-          .setDueInMs(dueInMs(subtree.lastUse(), windowsMs[i], status))
-          .setCounted(subtree.counted());
+      PreviewReply.Subtree.Builder row =
+          reply
+              .addSubtreesBuilder()
+              .setTop(subtree.top())
+              .setObjects(subtree.objects())
+              .setBytes(subtree.bytes())
+              .setDetachedBy(subtree.detachedBy())
+              .setDueInMs(dueInMs(subtree.lastUse(), windowsMs[i], status))
+              .setCounted(subtree.counted());
+      if (subtree.detachment().cause() == Cause.CUT_OFF) {
+        row.setFormerParent(subtree.detachment().parent());
+      }
     }
     return reply.build();
   }
@@ -79,21 +87,42 @@ final class Explanations {
               : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
       case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs, status);
       case UNDECIDED ->
-          "exists, but there was no time to find a path from the root or to rule one out."
+          "exists. Whether the root reaches it is not known: there was no time to look everywhere."
               + (found.detachedBy() == 0
                   ? ""
-                  : " Object %d, on the way up, lost a reference in commit %s. If that detached it: %s"
-                      .formatted(
-                          found.path()[0],
-                          moment(found.detachedBy()),
-                          keeper(found, windowMs, status)));
+                  : " On the way up, %s If that detached it: %s"
+                      .formatted(drop(found.detachment()), keeper(found, windowMs, status)));
     };
   }
 
   private static String detachment(Explanation found) {
-    return found.detachedBy() == 0
-        ? "The history does not say which commit detached it."
-        : "Commit " + moment(found.detachedBy()) + " left it unreachable.";
+    Detachment how = found.detachment();
+    return switch (how.cause()) {
+      case UNKNOWN ->
+          how.commit() == 0
+              ? "What cut it off is not known."
+              : "Commit "
+                  + moment(how.commit())
+                  + " was the last to detach it or something above it.";
+      case NEVER_LINKED -> "No commit is known to have cut it off: " + drop(how);
+      case DROPPED ->
+          "What cut it off is not known: %s But no path from the root to %d was found either."
+              .formatted(drop(how), how.parent());
+      case CUT_OFF ->
+          "Commit %s cut object %d off from its parent, %s."
+              .formatted(
+                  moment(how.commit()),
+                  how.top(),
+                  how.parent() == Ids.ROOT ? "the root" : "object " + how.parent());
+    };
+  }
+
+  private static String drop(Detachment how) {
+    return how.cause() == Cause.NEVER_LINKED
+        ? "commit %s created object %d without a link to it."
+            .formatted(moment(how.commit()), how.top())
+        : "commit %s dropped the reference from %d to %d."
+            .formatted(moment(how.commit()), how.parent(), how.top());
   }
 
   private static String keeper(Explanation found, long windowMs, Status status) {

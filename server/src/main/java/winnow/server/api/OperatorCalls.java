@@ -32,7 +32,7 @@ import winnow.v1.TicketReply;
 final class OperatorCalls {
   private static final int MAX_ORDER_BYTES = 4_096;
   private static final int RELINK_TRIES = 20;
-  private static final int DEFAULT_CANDIDATES = 50_000;
+
   private static final int MAX_CANDIDATES = 500_000;
 
   private final Lanes lanes;
@@ -134,7 +134,7 @@ final class OperatorCalls {
     if (Integer.toUnsignedLong(request.getCandidates()) > MAX_CANDIDATES) {
       throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
     }
-    int candidates = request.getCandidates() == 0 ? DEFAULT_CANDIDATES : request.getCandidates();
+    int candidates = request.getCandidates() == 0 ? MAX_CANDIDATES : request.getCandidates();
     long lastMs = inRange(request.getLastMs(), "lastMs");
     return lanes.run(
         database ->

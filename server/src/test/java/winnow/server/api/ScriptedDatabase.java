@@ -160,7 +160,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public ExplainCalls.Explanation explain(long id) {
     return new ExplainCalls.Explanation(
-        ExplainCalls.Fate.REACHABLE, new long[] {Ids.ROOT, id}, 0, 0, 0);
+        ExplainCalls.Fate.REACHABLE,
+        new long[] {Ids.ROOT, id},
+        ExplainCalls.Detachment.unknown(Ids.ROOT),
+        0,
+        0);
   }
 
   @Override

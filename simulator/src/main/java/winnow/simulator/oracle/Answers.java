@@ -151,6 +151,11 @@ public final class Answers {
       throw new Violation(
           WRONG_ANSWER, id + " is " + truth + ", and explained as " + explanation.fate());
     }
+    ExplainCalls.Detachment cut = explanation.detachment();
+    if (cut.cause() == ExplainCalls.Cause.CUT_OFF
+        && !(wasDropped(cut) && (!still || undoes(cut, id)))) {
+      throw new Violation(WRONG_ANSWER, id + " is wrongly explained by " + cut);
+    }
   }
 
   public void audit(AuditCalls.Findings findings) {
@@ -170,6 +175,19 @@ public final class Answers {
           UNCLEAN_AUDIT,
           findings + "; " + reachable + " of " + objects + " objects were reachable");
     }
+  }
+
+  private boolean wasDropped(ExplainCalls.Detachment cut) {
+    Life parent = graph.get(cut.parent());
+    return parent
+            .at(cut.commit() - 1)
+            .filter(before -> before.refs().contains(cut.top()))
+            .isPresent()
+        && !parent.at(cut.commit()).orElseThrow().refs().contains(cut.top());
+  }
+
+  private boolean undoes(ExplainCalls.Detachment cut, long id) {
+    return graph.isReachable(cut.parent()) && graph.reach(List.of(cut.top())).contains(id);
   }
 
   private boolean isCurrent(Asked asked, long tid) {

@@ -186,6 +186,12 @@ final class Mutants {
                   "collector/index/CandidateQueue",
                   "return Math.min(behindSinceMs,",
                   "return Math.min(NOT_BEHIND,")),
+          new Mutant(
+              "parent_reachable",
+              swap(
+                  "collector/explain/Explainer",
+                  "ascent.found()).fate() == Fate.REACHABLE",
+                  "ascent.found()).fate() != null")),
           new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
