@@ -16,7 +16,8 @@ public final class IdBits {
 
   public static IdBits of(IdSet ids) {
     IdBits bits = new IdBits();
-    ids.forEach(bits::add);
+    ids.forEachWord(bits.words::put);
+    bits.size = ids.size();
     return bits;
   }
 
@@ -67,12 +68,7 @@ public final class IdBits {
     Arrays.sort(ascending);
     IdSet ids = new IdSet();
     for (long word : ascending) {
-      for (long bits = bitsOf.applyAsLong(word); bits != 0; ) {
-        int first = Long.numberOfTrailingZeros(bits);
-        int length = Long.numberOfTrailingZeros(~(bits >>> first));
-        ids.addRun((word << WORD_BITS) + first, length);
-        bits &= bits + Long.lowestOneBit(bits); // The carry clears the run.
-      }
+      ids.addWord(word, bitsOf.applyAsLong(word));
     }
     return ids;
   }

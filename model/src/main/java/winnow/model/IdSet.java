@@ -1,19 +1,14 @@
 package winnow.model;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.ContainerPointer;
-import org.roaringbitmap.IntConsumer;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A set of non-negative ids, as one compressed bitmap for each 2^32 of them.
+ * A set of non-negative ids, as sorted 64-bit words. It takes a quarter of a byte for each id where
+ * they are dense, and eight to twelve where they are far apart.
  *
  * <p>Not thread-safe. A set that has been put in a message or a record must not change again.
  */
@@ -23,160 +18,202 @@ public final class IdSet {
     void accept(long first, int length);
   }
 
-  private static final long LOW_MASK = 0xFFFF_FFFFL;
+  /** Receives the ids {@code 64 * word + i}, for each bit {@code i} of a mask that is not zero. */
+  public interface WordConsumer {
+    void accept(long word, long mask);
+  }
 
-  /** By the ids' high halves. No bitmap is empty, so work follows what the set holds now. */
-  private final NavigableMap<Integer, RoaringBitmap> spans = new TreeMap<>();
+  private Words words;
+
+  public IdSet() {
+    this(new Words());
+  }
+
+  private IdSet(Words words) {
+    this.words = words;
+  }
 
   public static IdSet of(long... ids) {
+    long[] sorted = ids.clone();
+    Arrays.sort(sorted);
     IdSet set = new IdSet();
-    for (long id : ids) {
-      set.add(id);
+    Words.Cursor end = set.cursor();
+    for (long id : sorted) {
+      end.add(id >>> 6, 1L << id);
     }
     return set;
   }
 
   /** Returns whether the id is new to the set. */
   public boolean add(long id) {
-    return lowsOrNew(high(id)).checkedAdd((int) id);
+    return cursor().add(id >>> 6, 1L << id) != 0;
   }
 
   /** Adds consecutive ids, which must share a block. */
   public void addRun(long first, int length) {
-    if (length == 1) {
-      lowsOrNew(high(first)).add((int) first);
-    } else if (length > 1) {
-      lowsOrNew(high(first)).add(first & LOW_MASK, (first & LOW_MASK) + length);
+    Words.Cursor cursor = cursor();
+    for (long id = first, left = length; left > 0; ) {
+      long inWord = Math.min(left, 64 - (id & 63));
+      cursor.add(id >>> 6, -1L >>> -inWord << id);
+      id += inWord;
+      left -= inWord;
     }
+  }
+
+  public void addWord(long word, long mask) {
+    cursor().add(word, mask);
   }
 
   /** Returns whether the id was in the set. */
   public boolean remove(long id) {
-    RoaringBitmap lows = spans.get(high(id));
-    if (lows == null || !lows.checkedRemove((int) id)) {
-      return false;
-    }
-    dropIfEmpty(high(id), lows);
-    return true;
+    return cursor().remove(id >>> 6, 1L << id) != 0;
   }
 
   public boolean contains(long id) {
-    RoaringBitmap lows = spans.get(high(id));
-    return lows != null && lows.contains((int) id);
+    return (maskOf(id >>> 6) & 1L << id) != 0;
+  }
+
+  /** Which of the ids from {@code 64 * word} on are in the set. */
+  public long maskOf(long word) {
+    return cursor().seek(word);
   }
 
   public void addAll(IdSet other) {
-    other.spans.forEach((high, theirs) -> lowsOrNew(high).or(theirs));
+    if (isEmpty()) {
+      words = other.words.copy();
+    } else {
+      other.forEachWord(cursor()::add);
+    }
   }
 
   public void removeAll(IdSet other) {
-    for (int high : sharedSpans(other)) {
-      RoaringBitmap lows = lows(high);
-      lows.andNot(other.lows(high));
-      dropIfEmpty(high, lows);
+    if (words.leaves() <= other.words.leaves()) {
+      words = without(other).words;
+    } else {
+      other.forEachWord(cursor()::remove);
     }
   }
 
   public boolean intersects(IdSet other) {
-    for (int high : sharedSpans(other)) {
-      if (RoaringBitmap.intersects(lows(high), other.lows(high))) {
+    if (other.words.leaves() < words.leaves()) {
+      return other.intersects(this);
+    }
+    Words.Cursor theirs = other.cursor();
+    for (Words.Cursor own = cursor(); own.isValid(); own.advance()) {
+      if ((own.mask() & theirs.seek(own.word())) != 0) {
         return true;
       }
     }
     return false;
   }
 
-  /** A new set of the ids that are in both. */
+  /** A new set of the ids that are in both. It takes time by the smaller. */
   public IdSet and(IdSet other) {
-    IdSet both = new IdSet();
-    for (int high : sharedSpans(other)) {
-      both.put(high, RoaringBitmap.and(lows(high), other.lows(high)));
-    }
-    return both;
+    return other.words.leaves() < words.leaves() ? other.filter(this, 0) : filter(other, 0);
   }
 
-  /** A new set of the ids that are not in {@code other}. */
+  /**
+   * A new set of the ids that are not in {@code other}. It costs little that {@code other} is
+   * large.
+   */
   public IdSet without(IdSet other) {
-    IdSet rest = new IdSet();
-    spans.forEach(
-        (high, lows) -> {
-          RoaringBitmap theirs = other.spans.get(high);
-          rest.put(high, theirs == null ? lows.clone() : RoaringBitmap.andNot(lows, theirs));
-        });
-    return rest;
+    return other.isEmpty() ? copy() : filter(other, -1L);
   }
 
   public IdSet copy() {
-    return without(new IdSet());
+    return new IdSet(words.copy());
   }
 
   /** Removes and returns the lowest {@code count} ids, or all if there are fewer. */
   public IdSet take(int count) {
-    IdSet taken = new IdSet();
-    while (count > 0 && !isEmpty()) {
-      int high = spans.firstKey();
-      RoaringBitmap lows = lows(high);
-      RoaringBitmap lowest = lows.limit(count);
-      lows.remove(0L, (lowest.last() & LOW_MASK) + 1);
-      dropIfEmpty(high, lows);
-      count -= lowest.getCardinality();
-      taken.put(high, lowest);
+    if (size() <= count) {
+      IdSet all = new IdSet(words);
+      words = new Words();
+      return all;
     }
+    IdSet taken = new IdSet();
+    Words.Cursor end = taken.cursor();
+    Words.Cursor own = cursor();
+    for (; own.isValid() && taken.size() + Long.bitCount(own.mask()) <= count; own.advance()) {
+      end.add(own.word(), own.mask());
+    }
+    long word = own.word();
+    long part = Long.expand((1L << (count - taken.size())) - 1, own.mask());
+    words.dropBelow(word, taken.size());
+    end.add(word, cursor().remove(word, part));
     return taken;
   }
 
   /** The lowest id at or above {@code from}, or -1. */
   public long next(long from) {
-    for (var span = spans.ceilingEntry(high(from));
-        span != null;
-        span = spans.higherEntry(span.getKey())) {
-      long low = span.getValue().nextValue(span.getKey() == high(from) ? (int) from : 0);
-      if (low >= 0) {
-        return base(span.getKey()) | low;
-      }
+    Words.Cursor cursor = cursor();
+    long here = cursor.seek(from >>> 6);
+    if ((here & -1L << from) != 0) {
+      return (from & -64) | Long.numberOfTrailingZeros(here & -1L << from);
     }
-    return -1;
+    if (here != 0) {
+      cursor.advance();
+    }
+    return cursor.isValid() ? cursor.word() << 6 | Long.numberOfTrailingZeros(cursor.mask()) : -1;
   }
 
   public boolean isEmpty() {
-    return spans.isEmpty();
+    return size() == 0;
   }
 
   public long size() {
-    long size = 0;
-    for (RoaringBitmap lows : spans.values()) {
-      size += lows.getLongCardinality();
+    return words.ids();
+  }
+
+  /** About how much of the heap it takes. */
+  public long bytes() {
+    return words.bytes();
+  }
+
+  /** Visits the words in ascending order. */
+  public void forEachWord(WordConsumer action) {
+    for (Words.Cursor own = cursor(); own.isValid(); own.advance()) {
+      action.accept(own.word(), own.mask());
     }
-    return size;
   }
 
   /** Visits the ids in ascending order. */
   public void forEach(LongConsumer action) {
-    spans.forEach(
-        (high, lows) -> {
-          long base = base(high);
-          lows.forEach((IntConsumer) low -> action.accept(base | (low & LOW_MASK)));
-        });
+    for (Words.Cursor own = cursor(); own.isValid(); own.advance()) {
+      long base = own.word() << 6;
+      for (long mask = own.mask(); mask != 0; mask &= mask - 1) {
+        action.accept(base | Long.numberOfTrailingZeros(mask));
+      }
+    }
   }
 
   /** Visits the ids in ascending runs, which end at block boundaries. */
   public void forEachRun(RunConsumer action) {
-    spans.forEach(
-        (high, lows) -> {
-          for (ContainerPointer at = lows.getContainerPointer();
-              at.getContainer() != null;
-              at.advance()) {
-            Runs.visit(at.getContainer(), base(high) | ((long) at.key() << 16), action);
-          }
-        });
+    long first = 0;
+    int length = 0;
+    for (Words.Cursor own = cursor(); own.isValid(); own.advance()) {
+      for (long mask = own.mask(); mask != 0; mask &= mask + Long.lowestOneBit(mask)) {
+        int bit = Long.numberOfTrailingZeros(mask);
+        long id = own.word() << 6 | bit;
+        if (length > 0 && (id != first + length || Ids.block(id) != Ids.block(first))) {
+          action.accept(first, length);
+          length = 0;
+        }
+        first = length == 0 ? id : first;
+        length += Long.numberOfTrailingZeros(~(mask >>> bit));
+      }
+    }
+    if (length > 0) {
+      action.accept(first, length);
+    }
   }
 
   /** Visits the lowest id in each block that has any, ascending. */
   public void forEachBlock(LongConsumer action) {
-    for (long id = next(0); id >= 0; ) {
+    for (Words.Cursor own = cursor(); own.isValid(); ) {
+      long id = own.word() << 6 | Long.numberOfTrailingZeros(own.mask());
       action.accept(id);
-      long nextBlock = Ids.nextBlock(id);
-      id = nextBlock < 0 ? -1 : next(nextBlock);
+      own.seek(Ids.nextBlock(id) >>> 6);
     }
   }
 
@@ -190,11 +227,14 @@ public final class IdSet {
   /** The non-empty share of each partition. */
   public NavigableMap<Integer, IdSet> byPartition(int partitions) {
     NavigableMap<Integer, IdSet> shares = new TreeMap<>();
-    forEachRun(
-        (first, length) ->
-            shares
-                .computeIfAbsent(Ids.partition(first, partitions), _ -> new IdSet())
-                .addRun(first, length));
+    for (Words.Cursor own = cursor(); own.isValid(); ) {
+      long first = own.word() << 6;
+      Words.Cursor end =
+          shares.computeIfAbsent(Ids.partition(first, partitions), _ -> new IdSet()).cursor();
+      for (; own.isValid() && Ids.block(own.word() << 6) == Ids.block(first); own.advance()) {
+        end.add(own.word(), own.mask());
+      }
+    }
     return shares;
   }
 
@@ -213,41 +253,21 @@ public final class IdSet {
     return size() <= 32 ? Arrays.toString(toArray()) : size() + " ids from " + next(0);
   }
 
-  private static int high(long id) {
-    return (int) (id >>> 32);
+  private Words.Cursor cursor() {
+    return words.new Cursor();
   }
 
-  private static long base(int high) {
-    return (long) high << 32;
-  }
-
-  private RoaringBitmap lows(int high) {
-    return Objects.requireNonNull(spans.get(high));
-  }
-
-  private RoaringBitmap lowsOrNew(int high) {
-    return spans.computeIfAbsent(high, _ -> new RoaringBitmap());
-  }
-
-  private void put(int high, RoaringBitmap lows) {
-    if (!lows.isEmpty()) {
-      spans.put(high, lows);
+  /** The ids whose bit in {@code other}, flipped by {@code flip}, is set. */
+  private IdSet filter(IdSet other, long flip) {
+    IdSet kept = new IdSet();
+    Words.Cursor end = kept.cursor();
+    Words.Cursor theirs = other.cursor();
+    for (Words.Cursor own = cursor(); own.isValid(); own.advance()) {
+      long mask = own.mask() & (theirs.seek(own.word()) ^ flip);
+      if (mask != 0) {
+        end.add(own.word(), mask);
+      }
     }
-  }
-
-  private void dropIfEmpty(int high, RoaringBitmap lows) {
-    if (lows.isEmpty()) {
-      spans.remove(high);
-    }
-  }
-
-  /** Takes time by the smaller set. */
-  private List<Integer> sharedSpans(IdSet other) {
-    if (other.spans.size() < spans.size()) {
-      return other.sharedSpans(this);
-    }
-    List<Integer> shared = new ArrayList<>(spans.keySet());
-    shared.removeIf(high -> !other.spans.containsKey(high));
-    return shared;
+    return kept;
   }
 }

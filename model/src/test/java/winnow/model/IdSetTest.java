@@ -103,6 +103,47 @@ class IdSetTest {
     assertThat(set.isEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 20_000_000, Long.MAX_VALUE})
+  void aSetOfManyLeavesAgreesWithASortedSetThroughRandomChanges(long range) {
+    SplittableRandom random = new SplittableRandom(range);
+    NavigableSet<Long> model = new TreeSet<>();
+    IdSet set = new IdSet();
+    for (int step = 0; step < 300; step++) {
+      long from = random.nextLong(range / 2);
+      Set<Long> some =
+          new TreeSet<>(random.longs(random.nextInt(3_000), from, range).boxed().toList());
+      model.tailSet(from).stream().limit(random.nextInt(1_500)).forEach(some::add);
+      switch (random.nextInt(7)) {
+        case 0, 1 -> {
+          set.addAll(setOf(some));
+          model.addAll(some);
+        }
+        case 2, 3 -> some.forEach(id -> assertThat(set.add(id)).isEqualTo(model.add(id)));
+        case 4 -> {
+          set.removeAll(setOf(some));
+          model.removeAll(some);
+        }
+        case 5 -> some.forEach(id -> assertThat(set.remove(id)).isEqualTo(model.remove(id)));
+        default ->
+            set.take(random.nextInt(2_000))
+                .forEach(id -> assertThat(id).isEqualTo(model.pollFirst()));
+      }
+      assertThat(set.size()).isEqualTo(model.size());
+      assertThat(set.next(from)).isEqualTo(Objects.requireNonNullElse(model.ceiling(from), -1L));
+      assertThat(Arrays.equals(set.toArray(), array(model.stream()))).isTrue();
+    }
+  }
+
+  @Test
+  void scatteredIdsTakeAFewBytesEach() {
+    IdSet set = new IdSet();
+    new SplittableRandom(1).longs(100_000, 0, 1L << 61).forEach(set::add);
+
+    assertThat(set.bytes()).isLessThan(12 * set.size());
+    assertThat(set.copy().bytes()).isLessThan(9 * set.size());
+  }
+
   @Test
   void consecutiveBlocksSpreadEvenly() {
     int[] blocks = new int[24];
