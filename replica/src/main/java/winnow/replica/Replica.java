@@ -37,6 +37,9 @@ public interface Replica {
   /** Where the state keeps files of its own. They are copied with the rows. */
   String filesFolder();
 
+  /** Where the table is, for measuring it. */
+  String rowsFolder();
+
   /** Whether a peer is copying this replica. Until it is done no file may be punched or deleted. */
   boolean filesPinned();
 

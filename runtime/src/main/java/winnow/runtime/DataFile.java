@@ -1,5 +1,7 @@
 package winnow.runtime;
 
+import java.util.function.LongConsumer;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** A file of raw bytes. A crash may drop any write or punch since the last {@link #sync}. */
@@ -12,6 +14,26 @@ public interface DataFile extends AutoCloseable {
 
   /** Holes, and whatever lies past the end, read as zeros. */
   byte[] read(long offset, int length);
+
+  /** Like {@link #read}, but a page that the disk cannot read is zeros too, and is reported. */
+  default byte[] readOrZeros(long offset, int length, LongConsumer onUnreadablePage) {
+    try {
+      return read(offset, length);
+    } catch (UncheckedIOException _) {
+      byte[] bytes = new byte[length];
+      for (int done = 0; done < length; ) {
+        long at = offset + done;
+        int part = (int) Math.min(length - done, PAGE_BYTES - at % PAGE_BYTES);
+        try {
+          System.arraycopy(read(at, part), 0, bytes, done, part);
+        } catch (UncheckedIOException _) {
+          onUnreadablePage.accept(at - at % PAGE_BYTES);
+        }
+        done += part;
+      }
+      return bytes;
+    }
+  }
 
   /** Gives whole pages back to the file system. The size stays. */
   void punch(long offset, long length);

@@ -8,7 +8,8 @@ import winnow.model.message.Heartbeat;
  * opens.
  *
  * <p>Damage throws {@link Damaged}. Any other failure, such as a failed fsync, throws {@link
- * java.io.UncheckedIOException}, which nobody catches: the node stops.
+ * java.io.UncheckedIOException}, which stops the node unless it comes from reading a
+ * body.
  */
 public interface Disk {
   /** Opens the sorted table in this folder, creating it if need be. */
@@ -22,6 +23,12 @@ public interface Disk {
 
   /** Durably removes a file, or a folder and all in it, if it exists. All of it must be closed. */
   void delete(String path);
+
+  /** The length of a file; 0 if it does not exist. */
+  long size(String path);
+
+  /** The space that a file, or a folder and all in it, takes up, as the file system counts it. */
+  long allocatedBytes(String path);
 
   long freeBytes();
 

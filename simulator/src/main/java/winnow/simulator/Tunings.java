@@ -1,5 +1,8 @@
 package winnow.simulator;
 
+import winnow.runtime.DataFile;
+import winnow.replica.CopySizes;
+import winnow.database.store.StoreTuning;
 import winnow.audit.AuditTuning;
 import winnow.collector.index.Limits;
 import winnow.database.gateway.GatewayTuning;
@@ -121,5 +124,41 @@ final class Tunings {
 
   private static int upTo(Dice dice, int most) {
     return 1 + dice.below(most);
+  }
+
+  static StoreTuning store(Dice dice) {
+    StoreTuning standard = StoreTuning.STANDARD;
+    return new StoreTuning(
+        dice.oneOf(
+            standard.purging(),
+            new StoreTuning.Purging(
+                upTo(dice, 4), upTo(dice, 4), upTo(dice, 2), upTo(dice, 4), upTo(dice, 4))),
+        dice.oneOf(
+            standard.cleaning(),
+            new StoreTuning.Cleaning(
+                dice.oneOf(1L, 200L),
+                dice.oneOf(200L, 2_000L),
+                upTo(dice, 4),
+                upTo(dice, 2),
+                upTo(dice, 2),
+                dice.oneOf(0L, 4_096L),
+                dice.oneOf(10L, 5_000L),
+                upTo(dice, 2),
+                upTo(dice, 3))),
+        dice.oneOf(
+            standard.reading(),
+            new StoreTuning.Reading(
+                dice.oneOf(0, 1_000), upTo(dice, 3), dice.oneOf(0L, 1_000L), upTo(dice, 4), dice.oneOf(1L, 1_000L))),
+        dice.oneOf(
+            standard.checking(),
+            new StoreTuning.Checking(
+                dice.oneOf(2_000L, 60_000L), upTo(dice, 8), dice.oneOf(1L, 10_000L), upTo(dice, 3), 2_000)));
+  }
+
+  static CopySizes copies(Dice dice) {
+    int bytes = upTo(dice, 4) * 16 * DataFile.PAGE_BYTES;
+    return dice.oneOf(
+        CopySizes.STANDARD,
+        new CopySizes(dice.oneOf(200, 2_000), bytes, DataFile.PAGE_BYTES, 4 * bytes, 1));
   }
 }

@@ -35,6 +35,11 @@ final class Handle {
     }
   }
 
+  void beforeRead() {
+    check();
+    disk.beforeRead();
+  }
+
   /** Comes before a change that may need so much new space. */
   void step(long bytes) {
     check();

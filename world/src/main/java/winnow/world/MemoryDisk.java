@@ -1,5 +1,6 @@
 package winnow.world;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class MemoryDisk implements Disk {
   private long foreignBytes;
   private int stepsToCrash = -1;
   private int stepsToFailure = -1;
+  private int readsToFail;
   private int life;
   private @Nullable Runnable stall;
 
@@ -94,6 +96,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public long size(String path) {
+    return contents.get(path) instanceof StoredFile file ? file.size() : 0;
+  }
+
+  @Override
   public long freeBytes() {
     return Math.max(0, totalBytes - foreignBytes - allocatedBytes(""));
   }
@@ -106,6 +113,7 @@ public final class MemoryDisk implements Disk {
   /**
    * The space under a path: the pages of files, and the rows of tables until they are compacted.
    */
+  @Override
   public long allocatedBytes(String path) {
     return under(path).stream().mapToLong(name -> stored(name).allocatedBytes()).sum();
   }
@@ -139,11 +147,12 @@ public final class MemoryDisk implements Disk {
     stepsToFailure = steps;
   }
 
-  /** Undoes {@link #fill}, {@link #crashAfter} and {@link #failAfter}. */
+  /** Undoes {@link #fill}, {@link #crashAfter}, {@link #failAfter} and {@link #failReads}. */
   public void relent() {
     foreignBytes = 0;
     stepsToCrash = -1;
     stepsToFailure = -1;
+    readsToFail = 0;
   }
 
   /** Flips the bits of one byte of a file. */
@@ -154,6 +163,42 @@ public final class MemoryDisk implements Disk {
   /** Flips a seeded byte of a file, or makes all use of a table throw {@link Damaged}. */
   public void damage(String path) {
     stored(path).damage(random);
+  }
+
+  /**
+   * Makes the page at this offset unreadable, until all of it is written again or punched. As
+   * behind a page cache, a write to only part of it fails too.
+   */
+  public void spoilPage(String path, long offset) {
+    ((StoredFile) stored(path)).spoil(offset);
+  }
+
+  /** Makes a seeded page of a file unreadable. */
+  public void spoilPage(String path) {
+    StoredFile file = (StoredFile) stored(path);
+    file.anyOffset(random).ifPresent(file::spoil);
+  }
+
+  /** Fails so many of the next reads of files with an I/O error. The bytes stay as they are. */
+  public void failReads(int reads) {
+    readsToFail = reads;
+  }
+
+  /** Cuts a file short, behind the back of any program that has it open. */
+  public void shorten(String path, long size) {
+    StoredFile file = (StoredFile) stored(path);
+    file.truncate(size);
+    file.sync();
+  }
+
+  /** Removes a file of a stopped program. */
+  public void lose(String path) {
+    contents.remove(path);
+  }
+
+  /** The first of the files that holds these bytes, even on a page that cannot be read. */
+  public Optional<String> find(byte[] bytes) {
+    return files("").stream().filter(name -> ((StoredFile) stored(name)).holds(bytes)).findFirst();
   }
 
   /** Crashes the machine and empties its disk. */
@@ -214,6 +259,14 @@ public final class MemoryDisk implements Disk {
       throw new PowerCut();
     }
     if (stepsToFailure >= 0 && stepsToFailure-- == 0) {
+      throw new Failure("Input/output error");
+    }
+  }
+
+  /** Comes before each read of a file. */
+  void beforeRead() {
+    if (readsToFail > 0) {
+      readsToFail--;
       throw new Failure("Input/output error");
     }
   }

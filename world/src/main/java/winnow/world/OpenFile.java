@@ -19,7 +19,7 @@ record OpenFile(StoredFile file, Handle handle) implements DataFile {
 
   @Override
   public byte[] read(long offset, int length) {
-    handle.check();
+    handle.beforeRead();
     return file.read(offset, length);
   }
 

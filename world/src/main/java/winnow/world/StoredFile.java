@@ -1,5 +1,8 @@
 package winnow.world;
 
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +23,8 @@ final class StoredFile extends Stored {
   /** What each page that changed since the last sync held at that sync. */
   private final NavigableMap<Long, byte[]> synced = new TreeMap<>();
 
+  private final NavigableSet<Long> unreadable = new TreeSet<>();
+
   private long size;
   private long syncedSize;
 
@@ -31,7 +36,8 @@ final class StoredFile extends Stored {
     long at = offset;
     while (bytes.hasRemaining()) {
       int length = Math.min(bytes.remaining(), PAGE - (int) (at % PAGE));
-      byte[] page = page(at / PAGE).clone();
+      byte[] page = length == PAGE ? new byte[PAGE] : readable(at / PAGE).clone();
+      unreadable.remove(at / PAGE);
       bytes.get(page, (int) (at % PAGE), length);
       replace(at / PAGE, page);
       at += length;
@@ -44,7 +50,7 @@ final class StoredFile extends Stored {
     for (int done = 0; done < length; ) {
       long at = offset + done;
       int part = Math.min(length - done, PAGE - (int) (at % PAGE));
-      System.arraycopy(page(at / PAGE), (int) (at % PAGE), bytes, done, part);
+      System.arraycopy(readable(at / PAGE), (int) (at % PAGE), bytes, done, part);
       done += part;
     }
     return bytes;
@@ -63,6 +69,8 @@ final class StoredFile extends Stored {
       if (to - from < PAGE) {
         page = page(number).clone();
         Arrays.fill(page, from, to, (byte) 0);
+      } else {
+        unreadable.remove(number);
       }
       replace(number, page);
     }
@@ -84,6 +92,35 @@ final class StoredFile extends Stored {
     pages.put(offset / PAGE, page);
   }
 
+  void spoil(long offset) {
+    unreadable.add(offset / PAGE);
+  }
+
+  /** A seeded offset that is in no hole. */
+  OptionalLong anyOffset(RandomGenerator random) {
+    if (pages.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long start = List.copyOf(pages.keySet()).get(random.nextInt(pages.size())) * PAGE;
+    return OptionalLong.of(start + random.nextLong(Math.clamp(size - start, 1, PAGE)));
+  }
+
+  /** Whether the file has these bytes, which are at most a page, anywhere. */
+  boolean holds(byte[] wanted) {
+    byte[] both = new byte[2 * PAGE];
+    for (long number : pages.keySet()) {
+      System.arraycopy(page(number), 0, both, 0, PAGE);
+      System.arraycopy(page(number + 1), 0, both, PAGE, PAGE);
+      for (int at = 0; at < PAGE; at++) {
+        if (both[at] == wanted[0]
+            && Arrays.equals(both, at, at + wanted.length, wanted, 0, wanted.length)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   @Override
   long allocatedBytes() {
     return (long) pages.size() * PAGE;
@@ -94,6 +131,7 @@ final class StoredFile extends Stored {
     StoredFile copy = new StoredFile();
     copy.pages.putAll(pages);
     copy.synced.putAll(synced);
+    copy.unreadable.addAll(unreadable);
     copy.size = size;
     copy.syncedSize = syncedSize;
     return copy;
@@ -114,10 +152,7 @@ final class StoredFile extends Stored {
 
   @Override
   void damage(RandomGenerator random) {
-    if (!pages.isEmpty()) {
-      long start = List.copyOf(pages.keySet()).get(random.nextInt(pages.size())) * PAGE;
-      flip(start + random.nextLong(Math.clamp(size - start, 1, PAGE)));
-    }
+    anyOffset(random).ifPresent(this::flip);
   }
 
   private static byte[] tear(byte[] old, byte[] recent, RandomGenerator random) {
@@ -128,6 +163,13 @@ final class StoredFile extends Stored {
       }
     }
     return page;
+  }
+
+  private byte[] readable(long number) {
+    if (unreadable.contains(number)) {
+      throw new MemoryDisk.Failure("Input/output error");
+    }
+    return page(number);
   }
 
   private byte[] page(long number) {

@@ -10,39 +10,55 @@ import winnow.runtime.Keys;
 final class Compaction {
   private static final long PAUSE_MS = 5_000;
 
-  /** Once all is quiet, a change to one object in this many is worth rewriting the rows. */
+  /** Once all is quiet, one removed byte in this many is worth rewriting the table. */
   private static final int QUIET_SHARE = 100;
 
-  /** While changes go on, fewer than this are not worth a compaction, however small the rows. */
-  private static final int BUSY_CHURN = 100_000;
+  /** While changes go on, less than this is not worth a compaction, however small the table. */
+  private static final long BUSY_BYTES = 100_000L * Totals.HEADER_BYTES;
 
   private final Replica replica;
-  private final Contents contents;
+  private final Totals totals;
   private final Purge purge;
-  private long churnBefore;
+  private final Gauge tableGauge;
+  private long removedBefore;
+  private long dueMs = Long.MAX_VALUE;
 
   Compaction(Replica replica, Contents contents, Purge purge) {
     this.replica = replica;
-    this.contents = contents;
+    this.totals = contents.totals();
     this.purge = purge;
+    tableGauge = new Gauge(replica.counters(), "store_table_bytes");
   }
 
   void start() {
     replica.loop().repeat(PAUSE_MS, this::turn);
   }
 
+  /** When the compaction that is under way fell due, or {@code nowMs} if there is none. */
+  long settledMs(long nowMs) {
+    return Math.min(nowMs, dueMs);
+  }
+
+  void close() {
+    tableGauge.show(0);
+  }
+
   private void turn() {
-    Totals totals = contents.totals();
-    long churn = totals.churn;
-    boolean quiet = churn == churnBefore;
-    long enough = quiet ? totals.objects / QUIET_SHARE : Math.max(totals.objects, BUSY_CHURN);
+    long tableBytes =
+        replica.loop().offload(() -> replica.disk().allocatedBytes(replica.rowsFolder())).await();
+    tableGauge.show(tableBytes);
+    long removed = totals.removedRowBytes;
+    boolean quiet = removed == removedBefore;
+    long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
     // In the middle of a burst it would rewrite the rows that are about to go.
-    if (churn > enough && !purge.isInBurst()) {
+    if (removed > enough && !purge.isInBurst()) {
+      dueMs = replica.time().clockMs();
       replica.awaitSaved();
       replica.pace(0);
       replica.rows().compact(Keys.of('a'), Keys.after('z'));
-      totals.churn -= churn;
+      totals.removedRowBytes -= removed;
+      dueMs = Long.MAX_VALUE;
     }
-    churnBefore = totals.churn;
+    removedBefore = totals.removedRowBytes;
   }
 }

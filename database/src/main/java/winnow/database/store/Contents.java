@@ -7,26 +7,31 @@ import winnow.runtime.KeyValueReader;
 
 /** All that one copy of a partition holds, in rows and in segments. */
 record Contents(
+    StoreTuning tuning,
     KeyValueReader rows,
     Totals totals,
     Headers headers,
     OldVersions oldVersions,
     Segments segments,
     Space space,
-    Deaths deaths) {
+    Deaths deaths,
+    Damage damage) {
 
-  static Contents open(Replica replica) {
+  static Contents open(Replica replica, StoreTuning tuning) {
     Totals totals = new Totals(replica.rows(), replica.counters());
     Space space = new Space(replica.rows());
-    Deaths deaths = new Deaths(replica, totals);
+    Deaths deaths = new Deaths(replica, totals, tuning.cleaning());
+    Damage damage = new Damage(replica);
     return new Contents(
+        tuning,
         replica.rows(),
         totals,
-        new Headers(replica.rows()),
-        new OldVersions(replica, totals, deaths),
-        new Segments(replica, totals, space),
+        new Headers(replica.rows(), totals),
+        new OldVersions(replica, totals, deaths, tuning.purging()),
+        new Segments(replica, totals, space, damage, tuning.reading()),
         space,
-        deaths);
+        deaths,
+        damage);
   }
 
   void write(long tid, Write write) {
@@ -56,5 +61,6 @@ record Contents(
   void close() {
     segments.close();
     totals.close();
+    damage.close();
   }
 }

@@ -9,24 +9,14 @@ import java.util.function.LongUnaryOperator;
 import winnow.replica.Replica;
 
 /**
- * The addresses that nothing points to any more, until the {@link Cleaner} has returned their
- * space.
+ * The addresses that nothing points to any more, until the {@link Cleaner} has erased them and
+ * returned their space.
  *
  * <p>A death is only appended to a backlog, with no look-up. The saved ones are sorted by region in
  * memory, where they wait for their neighbours: the longer, the more it would cost to return each
  * byte now. An item leaves the backlog once all its regions are done.
  */
 final class Deaths {
-  private static final long LEAST_WAIT_MS = 2_000;
-  private static final long LONGEST_WAIT_MS = 15_000;
-
-  /**
-   * These bound the memory. Beyond either all are due at once, and newer deaths stay in the rows.
-   */
-  private static final int MAX_RANGES = 65_536;
-
-  private static final int MAX_REGIONS = 4_096;
-
   private static final int RANGES_A_TURN = 1_024;
 
   /** What has died in one region. */
@@ -54,15 +44,16 @@ final class Deaths {
     }
 
     /** Its age, in waits. It costs a punch for each range, or else writing all the rest. */
-    private double ripeness(long nowMs) {
+    private double ripeness(long nowMs, StoreTuning.Cleaning tuning) {
       long cost = Math.min((long) count * Repack.PUNCH_BYTES, Region.BYTES - bytes);
       return (double) (nowMs - sinceMs)
-          / Math.clamp(LEAST_WAIT_MS * cost / bytes, LEAST_WAIT_MS, LONGEST_WAIT_MS);
+          / Math.clamp(tuning.leastWaitMs() * cost / bytes, tuning.leastWaitMs(), tuning.longestWaitMs());
     }
   }
 
   private final Replica replica;
   private final Totals totals;
+  private final StoreTuning.Cleaning tuning;
   private final Backlog<Ranges> backlog;
   private final List<LongUnaryOperator> sources = new ArrayList<>();
 
@@ -77,7 +68,8 @@ final class Deaths {
   private long sorted;
   private long saved;
 
-  Deaths(Replica replica, Totals totals) {
+  Deaths(Replica replica, Totals totals, StoreTuning.Cleaning tuning) {
+    this.tuning = tuning;
     this.replica = replica;
     this.totals = totals;
     backlog = new Backlog<>(replica.rows(), Kinds.TO_CLEAN, Ranges.class);
@@ -140,8 +132,8 @@ final class Deaths {
     sort();
     long nowMs = replica.loop().millis();
     return waiting.values().stream()
-        .filter(dead -> isFull() || dead.ripeness(nowMs) >= 1)
-        .sorted(Comparator.comparingDouble(dead -> -dead.ripeness(nowMs)))
+        .filter(dead -> isFull() || dead.ripeness(nowMs, tuning) >= 1)
+        .sorted(Comparator.comparingDouble(dead -> -dead.ripeness(nowMs, tuning)))
         .toList();
   }
 
@@ -157,7 +149,7 @@ final class Deaths {
   }
 
   private boolean isFull() {
-    return waitingRanges >= MAX_RANGES || waiting.size() >= MAX_REGIONS;
+    return waitingRanges >= tuning.maxRanges() || waiting.size() >= tuning.maxRegions();
   }
 
   private void sort() {

@@ -23,12 +23,14 @@ final class Headers {
   private static final int DENSE_IDS = 128;
 
   private final Rows rows;
+  private final Totals totals;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
   private final boolean[] changed = new boolean[CACHED_PAGES];
   private long lastFetched;
   private int missesInOrder;
 
-  Headers(Rows rows) {
+  Headers(Rows rows, Totals totals) {
+    this.totals = totals;
     this.rows = rows;
   }
 
@@ -76,7 +78,10 @@ final class Headers {
 
   private void dropWideRefs(@Nullable Header header) {
     if (header != null && header.inlineRefs() == null) {
-      rows.delete(Header.wideKey(header.id()));
+      byte[] key = Header.wideKey(header.id());
+      byte[] row = rows.get(key);
+      totals.removedRowBytes += row == null ? 0 : row.length;
+      rows.delete(key);
     }
   }
 

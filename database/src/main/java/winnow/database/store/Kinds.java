@@ -5,6 +5,12 @@ final class Kinds {
   /** One row: {@link Totals}. */
   static final char TOTALS = 'a';
 
+  /** One row, while every body is being checked: how far that has got. See {@link Damage}. */
+  static final char TO_CHECK = 'c';
+
+  /** By id and version: a body that failed its checksum, and is not repaired yet. */
+  static final char DAMAGED = 'd';
+
   /** By page of ids: the newest {@link Header} of each. */
   static final char HEADERS = 'h';
 

@@ -20,10 +20,6 @@ import winnow.runtime.Keys;
  * costs its edits, not its width. Versions go oldest first, which never breaks such a chain.
  */
 final class OldVersions {
-  /** About one version in this many keeps all its references, which bounds a chain. */
-  private static final int CHAIN = 32;
-
-  private static final int VERSIONS_AN_ITEM = 256;
   private static final long POLL_MS = 500;
 
   /** {@code refs} turns the references of the version that replaced this one into its own. */
@@ -35,12 +31,20 @@ final class OldVersions {
   /** In TID order. */
   record Group(List<Replaced> versions) {}
 
+  /** A version without its references, and the TID that replaced it. */
+  record Listed(Header header, long replacedAt) {
+    byte[] nextKey() {
+      return key(header.id(), replacedAt + 1);
+    }
+  }
+
   private static final Codec<Row> ROW = Codec.of(Row.class);
 
   private final Replica replica;
   private final Rows rows;
   private final Totals totals;
   private final Deaths deaths;
+  private final StoreTuning.Purging tuning;
   private final Backlog<Group> toPrune;
   private final List<Replaced> recent = new ArrayList<>();
   private final LongAdder pruned;
@@ -51,7 +55,8 @@ final class OldVersions {
   /** The last TID in the oldest group, or 0 if it has not been read. */
   private long oldestDueAt;
 
-  OldVersions(Replica replica, Totals totals, Deaths deaths) {
+  OldVersions(Replica replica, Totals totals, Deaths deaths, StoreTuning.Purging tuning) {
+    this.tuning = tuning;
     this.replica = replica;
     this.rows = replica.rows();
     this.totals = totals;
@@ -68,12 +73,15 @@ final class OldVersions {
 
   /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
   void keep(Header previous, long tid, Write write) {
-    boolean whole = previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % CHAIN == 0;
+    boolean whole = previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
     Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
     Body body = previous.body();
-    rows.put(key(write.id(), tid), ROW.encode(new Row(previous.version(), body, refs)));
+    byte[] row = ROW.encode(new Row(previous.version(), body, refs));
+    rows.put(key(write.id(), tid), row);
+    totals.oldVersions++;
+    totals.oldVersionRowBytes += row.length;
     recent.add(new Replaced(write.id(), tid, body.address(), body.size()));
-    if (recent.size() == VERSIONS_AN_ITEM) {
+    if (recent.size() == tuning.versionsAnItem()) {
       flush();
     }
   }
@@ -103,6 +111,19 @@ final class OldVersions {
     return new Header(id, chain.getFirst().version(), chain.getFirst().body(), refs);
   }
 
+  /** Up to {@code limit} versions, in the order of their keys. */
+  List<Listed> list(byte[] from, int limit) {
+    List<Listed> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan = rows.scan(from, Keys.after(Kinds.OLD_VERSIONS))) {
+      while (found.size() < limit && scan.next()) {
+        Row row = ROW.decode(scan.value());
+        var header = new Header(Keys.number(scan.key(), 0), row.version(), row.body(), null);
+        found.add(new Listed(header, Keys.number(scan.key(), 1)));
+      }
+    }
+    return found;
+  }
+
   void flush() {
     if (!recent.isEmpty()) {
       if (toPrune.size() == 0) {
@@ -130,11 +151,23 @@ final class OldVersions {
       deaths.add(bodies.build());
       toPrune.removeOldest(1);
       oldestDueAt = 0;
-      totals.churn += group.versions().size();
+      countRemoved(group.versions().size());
       pruned.add(group.versions().size());
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);
+  }
+
+  /**
+   * Looking up each row's size would double the work, so they count at the mean of all that are
+   * kept. The sum is exact once the last has gone.
+   */
+  private void countRemoved(int versions) {
+    long kept = Math.max(totals.oldVersions, versions);
+    long bytes = (long) ((double) totals.oldVersionRowBytes * versions / kept);
+    totals.oldVersions = kept - versions;
+    totals.oldVersionRowBytes -= bytes;
+    totals.removedRowBytes += bytes + (long) versions * Totals.HEADER_BYTES;
   }
 
   private boolean isDue(Notice.Tick time) {

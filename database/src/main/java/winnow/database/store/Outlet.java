@@ -13,16 +13,16 @@ import winnow.runtime.Unavailable;
  * Serves exports: headers from a checkpoint, and bodies from segments that are pinned meanwhile.
  */
 final class Outlet {
-  private static final int MAX_OBJECTS = 4_096;
-  private static final long MAX_BYTES = 2 << 20;
   private static final int MAX_BLOCKS = 256;
 
   private final Replica replica;
   private final Bodies bodies;
+  private final StoreTuning.Reading tuning;
   private long pinnedSince;
   private long pinnedUntilMs = Long.MIN_VALUE;
 
-  Outlet(Replica replica, Bodies bodies) {
+  Outlet(Replica replica, Bodies bodies, StoreTuning.Reading tuning) {
+    this.tuning = tuning;
     this.replica = replica;
     this.bodies = bodies;
   }
@@ -46,12 +46,12 @@ final class Outlet {
     Replica.Checkpoint checkpoint = pinnedCheckpoint(request.marker());
     Reclaimed reclaimed = checkpoint.reclaimed();
     List<Header> listed =
-        HeaderPage.scan(checkpoint.rows(), _ -> true, request.from(), MAX_OBJECTS);
+        HeaderPage.scan(checkpoint.rows(), _ -> true, request.from(), tuning.exportObjects());
     List<Header> headers = new ArrayList<>();
     List<long[]> refs = new ArrayList<>();
     long next = -1;
     long size = 0;
-    for (int i = 0; i < listed.size() && size < MAX_BYTES; i++) {
+    for (int i = 0; i < listed.size() && size < tuning.exportBytes(); i++) {
       Header header = listed.get(i);
       next = header.id() + 1;
       if (!reclaimed.contains(header.id())) {

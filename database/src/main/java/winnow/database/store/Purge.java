@@ -10,16 +10,11 @@ import winnow.replica.Replica;
  * pruning anyway.
  */
 final class Purge {
-  private static final int IDS_AN_ITEM = 32_768;
-
-  /** Larger sets queue apart, so that everyday orphans do not wait behind a burst. */
-  private static final int BULK_IDS = 1_024;
-
-  private static final int PAGES_A_SLICE = 512;
   private static final long GATHER_MS = 250;
 
   private final Replica replica;
   private final Contents contents;
+  private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> everyday;
   private final Backlog<IdSet> bulk;
   private final LongAdder purged;
@@ -27,6 +22,7 @@ final class Purge {
   Purge(Replica replica, Contents contents) {
     this.replica = replica;
     this.contents = contents;
+    tuning = contents.tuning().purging();
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
     purged = replica.counters().get("store_purged_objects");
@@ -40,9 +36,9 @@ final class Purge {
   }
 
   void add(IdSet reclaimed) {
-    Backlog<IdSet> backlog = reclaimed.size() < BULK_IDS ? everyday : bulk;
+    Backlog<IdSet> backlog = reclaimed.size() < tuning.bulkIds() ? everyday : bulk;
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
-      backlog.add(replica.time().clockMs(), rest.take(IDS_AN_ITEM));
+      backlog.add(replica.time().clockMs(), rest.take(tuning.idsAnItem()));
     }
   }
 
@@ -56,7 +52,7 @@ final class Purge {
     replica.loop().sleep(Math.max(0, GATHER_MS - (replica.time().clockMs() - dueMs)));
     IdSet gathered = new IdSet();
     int items = 0;
-    while (items < backlog.size() && gathered.size() < BULK_IDS) {
+    while (items < backlog.size() && gathered.size() < tuning.bulkIds()) {
       gathered.addAll(backlog.get(items++).work());
     }
     long[] ids = gathered.toArray();
@@ -68,7 +64,7 @@ final class Purge {
 
   /** A header and its body go in one step, so an item that a crash cut short can be done again. */
   private int purgeSome(long[] ids, int next, long dueMs) {
-    Slice slice = Slice.await(replica, dueMs, PAGES_A_SLICE);
+    Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
     Ranges.Builder bodies = new Ranges.Builder();
     int removed = 0;
     do {
@@ -84,7 +80,7 @@ final class Purge {
     } while (next < ids.length && slice.hasRoom());
     contents.deaths().add(bodies.build());
     contents.totals().objects -= removed;
-    contents.totals().churn += removed;
+    contents.totals().removedRowBytes += (long) removed * Totals.HEADER_BYTES;
     purged.add(removed);
     return next;
   }

@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -71,6 +73,35 @@ record Ranges(long[] bounds) {
       bytes += end(i) - start(i);
     }
     return bytes;
+  }
+
+  /** The addresses of this set that are not in the other. */
+  Ranges without(Ranges other) {
+    Builder rest = new Builder();
+    for (int i = 0; i < count(); i++) {
+      long from = start(i);
+      for (int j = other.firstEndingAfter(from); j < other.count() && other.start(j) < end(i); j++) {
+        rest.add(from, Math.max(from, other.start(j)));
+        from = other.end(j);
+      }
+      rest.add(from, Math.max(from, end(i)));
+    }
+    return rest.build();
+  }
+
+  boolean overlaps(long from, long to) {
+    int first = firstEndingAfter(from);
+    return first < count() && start(first) < to;
+  }
+
+  /** The set in parts of at most so many ranges. */
+  List<Ranges> split(int ranges) {
+    List<Ranges> parts = new ArrayList<>();
+    for (int from = 0; from < bounds.length; from += 2 * ranges) {
+      int to = Math.min(bounds.length, from + 2 * ranges);
+      parts.add(new Ranges(Arrays.copyOfRange(bounds, from, to)));
+    }
+    return parts;
   }
 
   /** Cuts the set at multiples of {@code unitBytes}, and visits the units that hold any of it. */

@@ -12,9 +12,6 @@ import winnow.replica.Replica;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
-  /** A larger answer waits its turn for memory. */
-  private static final long SMALL_BYTES = 256 << 10;
-
   /** An answer is held as it was read, in the encoder's growing buffer, and as it is sent. */
   private static final int COPIES = 4;
 
@@ -33,7 +30,7 @@ final class Reads {
 
   StoreCalls.ReadResult read(StoreCalls.Read request) {
     replica.awaitPosition(request.need());
-    long allowed = Math.min(request.maxBytes(), SMALL_BYTES);
+    long allowed = Math.min(request.maxBytes(), contents.tuning().reading().smallAnswerBytes());
     StoreCalls.ReadResult result = read(request, allowed);
     if (result instanceof StoreCalls.TooLarge && allowed < request.maxBytes()) {
       long bytes = answerBytes(request);

@@ -138,6 +138,25 @@ final class Region {
     return Arrays.stream(pieces).map(Region::length).sum();
   }
 
+  /** The positions in {@link SegmentFiles} of all that is live. */
+  Ranges positions() {
+    Ranges.Builder positions = new Ranges.Builder();
+    for (long piece : pieces) {
+      positions.add(position(place(piece)), position(place(piece)) + length(piece));
+    }
+    return positions.build();
+  }
+
+  /** The positions of all its pages, used or not. */
+  Ranges allPositions() {
+    long spare = position(BYTES);
+    return new Ranges.Builder().add(start(), start() + BYTES).add(spare, spare + BYTES).build();
+  }
+
+  long pageBytes() {
+    return (long) pagesInUse().cardinality() * PAGE;
+  }
+
   BitSet pagesInUse() {
     BitSet pages = new BitSet(PAGES);
     for (long piece : pieces) {

@@ -13,7 +13,7 @@ import winnow.database.store.SegmentFiles.Span;
  *
  * <p>It weighs bytes written and punches against bytes returned. So a lone hole is punched and its
  * ragged edges are moved, a region full of small holes is written anew and goes in one punch, and
- * specks stay until more dies round them.
+ * specks are only zeroed until more dies round them.
  */
 final class Repack {
   /** The most bytes that may be written for each byte that comes back. */
@@ -44,7 +44,8 @@ final class Repack {
     BitSet emptied = choose(live, unwritten);
     int bytes = emptied.stream().map(page -> live[page]).sum();
     boolean gains = Math.ceilDiv(bytes, PAGE) < emptied.stream().filter(p -> live[p] > 0).count();
-    after = gains ? pack(rest, emptied, freePages(Math.ceilDiv(bytes, PAGE))) : rest;
+    boolean fits = Math.ceilDiv(bytes, PAGE) <= PAGES - usedBefore.cardinality();
+    after = gains && fits ? pack(rest, emptied, freePages(Math.ceilDiv(bytes, PAGE))) : rest;
   }
 
   /** The region once {@link #move} is done. */
@@ -56,12 +57,12 @@ final class Repack {
     return movedBytes;
   }
 
-  long returnedBytes() {
-    return (long) (usedBefore.cardinality() - after.pagesInUse().cardinality()) * PAGE;
-  }
-
-  /** Blocks. It writes only to pages that were free, so the region as it was stays readable. */
-  void move(SegmentFiles files) {
+  /**
+   * Blocks. It writes only to pages that were free, so the region as it was stays readable. A body
+   * keeps its checksum when it moves, so no move can make damage pass for sound. It returns false,
+   * and moves nothing, if the disk does not give all the bytes.
+   */
+  boolean move(SegmentFiles files) {
     byte[] packed = new byte[movedBytes];
     List<Span> from = new ArrayList<>();
     List<Span> to = new ArrayList<>();
@@ -71,29 +72,11 @@ final class Repack {
       to.add(new Span(after.position(move.to()), packed, at, move.length()));
       at += move.length();
     }
-    files.read(from);
-    files.write(to);
-  }
-
-  /**
-   * The positions to punch, each with the holes beside it, so that neighbours join.
-   *
-   * @param all also those that should be holes already
-   */
-  Ranges holes(boolean all) {
-    BitSet used = after.pagesInUse();
-    Ranges.Builder holes = new Ranges.Builder();
-    for (int first = used.nextClearBit(0); first < PAGES; ) {
-      int fileEnd = first < PAGES / 2 ? PAGES / 2 : PAGES;
-      int nextUsed = used.nextSetBit(first);
-      int end = nextUsed < 0 ? fileEnd : Math.min(nextUsed, fileEnd);
-      if (all || !usedBefore.get(first, end).isEmpty()) {
-        long position = after.position(first * PAGE);
-        holes.add(position, position + (long) (end - first) * PAGE);
-      }
-      first = used.nextClearBit(end);
+    if (!files.reach(from) || !files.read(from)) {
+      return false;
     }
-    return holes.build();
+    files.write(to);
+    return true;
   }
 
   /** The most profitable runs of pages. Each costs a punch, and they cover all that are dead. */

@@ -1,5 +1,10 @@
 package winnow.database.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.UncheckedIOException;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,9 +38,17 @@ final class SegmentFiles implements AutoCloseable {
 
   private final Disk disk;
   private final String folder;
+  private final Consumer<String> onDamage;
   private final Long2ObjectLinkedOpenHashMap<DataFile> open = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** For reading alone. */
   SegmentFiles(Disk disk, String folder) {
+    this(disk, folder, _ -> {});
+  }
+
+  /** {@code onDamage} hears, on the caller's thread, of damage that a write has met and hidden. */
+  SegmentFiles(Disk disk, String folder, Consumer<String> onDamage) {
+    this.onDamage = onDamage;
     this.disk = disk;
     this.folder = folder;
   }
@@ -53,8 +66,22 @@ final class SegmentFiles implements AutoCloseable {
         .toArray();
   }
 
-  /** Fills the spans. Nothing is checked. */
-  void read(List<Span> spans) {
+  /** The length of a file, without opening or creating it. */
+  long size(long file) {
+    return disk.size(path(file));
+  }
+
+  /** Whether the files are long enough to hold the spans. */
+  boolean reach(List<Span> spans) {
+    Map<Long, Long> ends = new TreeMap<>();
+    spans.forEach(span -> ends.merge(span.position() / SEGMENT_BYTES, span.end(), Math::max));
+    return ends.entrySet().stream()
+        .allMatch(end -> end.getValue() <= end.getKey() * SEGMENT_BYTES + size(end.getKey()));
+  }
+
+  /** Fills the spans, unchecked. Pages that cannot be read give zeros, and then it returns false. */
+  boolean read(List<Span> spans) {
+    LongArrayList unreadable = new LongArrayList();
     for (int first = 0, next = 1; first < spans.size(); first = next++) {
       long from = spans.get(first).position();
       while (next < spans.size()
@@ -63,20 +90,22 @@ final class SegmentFiles implements AutoCloseable {
         next++;
       }
       int length = (int) (spans.get(next - 1).end() - from);
-      byte[] all = file(from / SEGMENT_BYTES).read(from % SEGMENT_BYTES, length);
+      byte[] all = file(from / SEGMENT_BYTES).readOrZeros(from % SEGMENT_BYTES, length, unreadable::add);
       for (Span span : spans.subList(first, next)) {
         System.arraycopy(
             all, (int) (span.position() - from), span.bytes(), span.offset(), span.length());
       }
     }
+    return unreadable.isEmpty();
   }
 
-  /** Writes and fsyncs. The spans are of one array. */
+  /** Writes and fsyncs. */
   void write(List<Span> spans) {
     for (int first = 0, next = 1; first < spans.size(); first = next++) {
       Span span = spans.get(first);
       while (next < spans.size()
           && follows(spans.get(next - 1), spans.get(next), 0)
+          && spans.get(next).bytes() == span.bytes()
           && spans.get(next).offset() - span.offset()
               == spans.get(next).position() - span.position()) {
         next++;
@@ -84,9 +113,7 @@ final class SegmentFiles implements AutoCloseable {
       int length = (int) (spans.get(next - 1).end() - span.position());
       long number = span.position() / SEGMENT_BYTES;
       DataFile file = file(number);
-      file.write(
-          span.position() % SEGMENT_BYTES,
-          ByteBuffer.wrap(span.bytes(), span.offset(), length).slice());
+      write(new Span(span.position(), span.bytes(), span.offset(), length));
       if (next == spans.size() || spans.get(next).position() / SEGMENT_BYTES != number) {
         file.sync();
       }
@@ -97,8 +124,64 @@ final class SegmentFiles implements AutoCloseable {
   void append(long address, byte[] bytes, int length) {
     for (int done = 0; done < length; ) {
       int part = (int) Math.min(length - done, SEGMENT_BYTES - (address + done) % SEGMENT_BYTES);
+      if (file((address + done) / SEGMENT_BYTES).size() < (address + done) % SEGMENT_BYTES) {
+        onDamage.accept(path((address + done) / SEGMENT_BYTES) + " has lost its end");
+      }
       write(List.of(new Span(address + done, bytes, done, part)));
       done += part;
+    }
+  }
+
+  /** Writes zeros over positions that each lie in one file. It does not fsync. */
+  void zero(Ranges positions) {
+    for (int i = 0; i < positions.count(); i++) {
+      int length = (int) (positions.end(i) - positions.start(i));
+      write(new Span(positions.start(i), new byte[length], 0, length));
+    }
+  }
+
+  /** Punches whole pages, at positions that each lie in one file. It does not fsync. */
+  void punch(Ranges positions) {
+    for (int i = 0; i < positions.count(); i++) {
+      long start = positions.start(i);
+      file(start / SEGMENT_BYTES).punch(start % SEGMENT_BYTES, positions.end(i) - start);
+    }
+  }
+
+  /** Cuts a segment to a length. */
+  void truncate(long segment, long size) {
+    DataFile file = file(segment);
+    overUnreadablePages(segment, size, 1, () -> file.truncate(size));
+  }
+
+  private void write(Span span) {
+    long number = span.position() / SEGMENT_BYTES;
+    long offset = span.position() % SEGMENT_BYTES;
+    DataFile file = file(number);
+    overUnreadablePages(
+        number,
+        offset,
+        span.length(),
+        () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
+  }
+
+  /**
+   * The kernel reads a page before it changes part of it, so an unreadable page fails such changes
+   * for good. It is punched to make way. The other bodies on it then fail their checksums instead.
+   */
+  private void overUnreadablePages(long number, long offset, int length, Runnable change) {
+    try {
+      change.run();
+    } catch (UncheckedIOException failure) {
+      DataFile file = file(number);
+      LongArrayList unreadable = new LongArrayList();
+      file.readOrZeros(offset, length, unreadable::add);
+      if (unreadable.isEmpty()) {
+        throw failure;
+      }
+      onDamage.accept(path(number) + " has a page that cannot be read");
+      unreadable.forEach((long page) -> file.punch(page, DataFile.PAGE_BYTES));
+      change.run();
     }
   }
 
@@ -144,7 +227,7 @@ final class SegmentFiles implements AutoCloseable {
         && later.position() / SEGMENT_BYTES == earlier.position() / SEGMENT_BYTES;
   }
 
-  private String path(long number) {
+  String path(long number) {
     return folder + "/" + segmentOf(number) + (number < FIRST_SPARE ? "" : "-spare") + SUFFIX;
   }
 }

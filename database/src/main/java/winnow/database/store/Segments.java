@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,10 +21,6 @@ import winnow.runtime.Promise;
  * waits for a file.
  */
 final class Segments {
-  /** A read of more than this leaves the loop. */
-  private static final int MAX_INLINE_BYTES = 256 << 10;
-
-  private static final int MAX_INLINE_BODIES = 256;
   private static final byte[] NO_BYTES = {};
 
   /** Consecutive bodies that the files may not hold yet. */
@@ -49,18 +46,22 @@ final class Segments {
   private final Replica replica;
   private final Totals totals;
   private final Space space;
+  private final StoreTuning.Reading tuning;
   private final Supplier<SegmentFiles> opener;
   private final SegmentFiles files;
   private final ArrayDeque<Tail> tails = new ArrayDeque<>();
   private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
+  private Promise<Boolean> lastAlone = Promise.of(true);
 
-  Segments(Replica replica, Totals totals, Space space) {
+  Segments(Replica replica, Totals totals, Space space, Damage damage, StoreTuning.Reading tuning) {
+    this.tuning = tuning;
     this.space = space;
     this.replica = replica;
     this.totals = totals;
     Disk disk = replica.disk();
     String folder = replica.filesFolder();
-    opener = () -> new SegmentFiles(disk, folder);
+    Consumer<String> onDamage = why -> replica.loop().execute(() -> damage.checkAll(why));
+    opener = () -> new SegmentFiles(disk, folder, onDamage);
     files = opener.get();
     tails.add(new Tail(totals.end));
     dropStrays();
@@ -72,8 +73,8 @@ final class Segments {
       long saved = totals.end - segment * SegmentFiles.SEGMENT_BYTES;
       if (saved <= 0) {
         files.delete(segment);
-      } else if (saved < SegmentFiles.SEGMENT_BYTES && files.file(segment).size() > saved) {
-        files.file(segment).truncate(saved);
+      } else if (saved < SegmentFiles.SEGMENT_BYTES && files.size(segment) > saved) {
+        files.truncate(segment, saved);
       }
     }
   }
@@ -85,7 +86,6 @@ final class Segments {
     Body body = new Body(totals.end, bytes.length, Body.checksum(bytes));
     tails.getLast().add(bytes);
     totals.end += bytes.length;
-    totals.fileBytes += bytes.length;
     totals.liveBytes += bytes.length;
     return body;
   }
@@ -104,7 +104,9 @@ final class Segments {
     }
     tails.add(new Tail(totals.end));
     return () -> {
-      withOwnFiles(own -> own.append(tail.start, tail.bytes, tail.size));
+      try (SegmentFiles own = opener.get()) {
+        own.append(tail.start, tail.bytes, tail.size);
+      }
       tail.written = true;
     };
   }
@@ -126,7 +128,7 @@ final class Segments {
       }
     }
     List<Span> spans = space.locate(onDisk, blanks);
-    if (size <= MAX_INLINE_BYTES && spans.size() <= MAX_INLINE_BODIES) {
+    if (size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) {
       files.read(spans);
     } else {
       offload(own -> own.read(spans));
@@ -134,19 +136,63 @@ final class Segments {
     return bytes;
   }
 
-  /** In a fiber: writes a body again, wherever it lies now. False if its space has been freed. */
-  boolean restore(Body body, byte[] bytes) {
-    List<Span> spans = space.locate(List.of(body), List.of(bytes));
-    offload(own -> own.write(spans));
-    return !spans.isEmpty();
+  /** In a fiber: writes bodies again, wherever they lie now. What has been freed is left out. */
+  void restore(List<Body> bodies, List<byte[]> bytes) {
+    alone(
+        () -> {
+          List<Span> spans = space.locate(bodies, bytes);
+          offload(own -> own.write(spans));
+        });
+  }
+
+  /**
+   * In a fiber: runs a repair or a move once earlier ones have ended. Otherwise a move could read
+   * damaged bytes, and carry them away from under their repair.
+   */
+  void alone(Runnable work) {
+    Promise<Boolean> earlier = lastAlone;
+    Promise<Boolean> done = new Promise<>();
+    lastAlone = done;
+    earlier.await();
+    try {
+      work.run();
+    } finally {
+      done.complete(true);
+    }
+  }
+
+  /** The length of a segment or a spare file; 0 if it is missing. */
+  long size(long file) {
+    return files.size(file);
+  }
+
+  String path(long file) {
+    return files.path(file);
   }
 
   /** In a fiber: waits for blocking work on the files. */
   void offload(Consumer<SegmentFiles> work) {
-    Promise<Boolean> done = replica.loop().startOffloaded(() -> withOwnFiles(work));
+    attempt(
+        own -> {
+          work.accept(own);
+          return true;
+        });
+  }
+
+  /** In a fiber: like {@link #offload}, for work that says whether it succeeded. */
+  boolean attempt(Predicate<SegmentFiles> work) {
+    Promise<Boolean> done =
+        replica
+            .loop()
+            .offload(
+                () -> {
+                  try (SegmentFiles own = opener.get()) {
+                    return work.test(own);
+                  }
+                });
     running.add(done);
     done.whenDone(() -> running.remove(done));
-    done.await();
+    return done.await();
   }
 
   /** In a fiber: waits until no read or repair can still be at a page that is free now. */
@@ -162,12 +208,6 @@ final class Segments {
 
   void close() {
     files.close();
-  }
-
-  private void withOwnFiles(Consumer<SegmentFiles> work) {
-    try (SegmentFiles own = opener.get()) {
-      work.accept(own);
-    }
   }
 
   private byte @Nullable [] fromMemory(Body body) {

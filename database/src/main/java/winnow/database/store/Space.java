@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.database.store.SegmentFiles.Span;
@@ -39,6 +41,27 @@ final class Space {
       }
     }
     return spans;
+  }
+
+  /** The least length of each of a segment's files that holds live bytes below {@code written}. */
+  Map<Long, Long> lengths(long segment, long written) {
+    Map<Long, Long> lengths = new TreeMap<>();
+    long first = segment * REGIONS_A_SEGMENT;
+    long end = Math.min(first + REGIONS_A_SEGMENT, Math.ceilDiv(written, Region.BYTES));
+    for (long number = first; number < end; number++) {
+      Region region = region(number);
+      region.forEach(
+          0,
+          (int) Math.min(Region.BYTES, written - region.start()),
+          (_, place, length) -> {
+            long position = region.position(place);
+            lengths.merge(
+                position / SegmentFiles.SEGMENT_BYTES,
+                position % SegmentFiles.SEGMENT_BYTES + length,
+                Math::max);
+          });
+    }
+    return lengths;
   }
 
   /** Whether the segment is full and all of it is dead. */

@@ -14,25 +14,33 @@ import winnow.runtime.Network;
  * One copy of one partition of the objects.
  *
  * <p>Space comes back in stages, each with a durable {@link Backlog}: {@link Purge} and {@link
- * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} returns their space.
+ * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} erases them and returns their
+ * space.
  */
 final class Store implements PartitionState<StoreKind.Writes> {
   private final Replica replica;
   private final Contents contents;
   private final Purge purge;
   private final Intake intake;
+  private final Bodies bodies;
+  private final Outlet outlet;
+  private final Compaction compaction;
+  private final FileCheck files;
 
   Store(Replica replica) {
+    StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
     this.replica = replica;
-    contents = Contents.open(replica);
+    contents = Contents.open(replica, tuning);
     purge = new Purge(replica, contents);
     intake = new Intake(replica, contents);
+    bodies = new Bodies(replica, contents);
+    outlet = new Outlet(replica, bodies, tuning.reading());
+    compaction = new Compaction(replica, contents, purge);
+    files = new FileCheck(replica, contents);
   }
 
   void start() {
-    Bodies bodies = new Bodies(replica, contents);
     Reads reads = new Reads(replica, contents, bodies);
-    Outlet outlet = new Outlet(replica, bodies);
     Network network = replica.network();
     network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
@@ -42,11 +50,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.GetItems.class, replica.partition(), outlet::items);
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
-    BooleanSupplier pinned = () -> replica.filesPinned() || outlet.isPinned();
+    files.start();
     purge.start();
     contents.oldVersions().start();
-    new Cleaner(replica, contents, pinned).start();
-    new Compaction(replica, contents, purge).start();
+    new Cleaner(replica, contents, this::isPinned).start();
+    compaction.start();
     new Scrub(replica, contents, bodies).start();
   }
 
@@ -83,16 +91,32 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public long settledMs() {
-    return contents.deaths().settledMs(replica.time().clockMs());
+    return compaction.settledMs(erasedMs());
   }
 
   @Override
   public Upkeep upkeep() {
-    return new Upkeep(settledMs(), replica.filesPinned(), false, 0, new long[0]);
+    Damage damage = contents.damage();
+    return new Upkeep(
+        contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : erasedMs(),
+        isPinned(),
+        damage.isUnchecked() || !files.hasCheckedOnce(),
+        damage.lostBodies(),
+        damage.someLostIds());
   }
 
   @Override
   public void close() {
     contents.close();
+    compaction.close();
+    files.close();
+  }
+
+  private long erasedMs() {
+    return contents.deaths().settledMs(replica.time().clockMs());
+  }
+
+  private boolean isPinned() {
+    return replica.filesPinned() || outlet.isPinned();
   }
 }

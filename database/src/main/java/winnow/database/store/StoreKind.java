@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import winnow.runtime.KeyValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,5 +51,11 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
     Store store = new Store(replica);
     store.start();
     return store;
+  }
+
+  /** The peer's files may have had damage that nobody has read yet. */
+  @Override
+  public List<KeyValues.Change> marksOfANewCopy() {
+    return List.of(Damage.newCheck());
   }
 }

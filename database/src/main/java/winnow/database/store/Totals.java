@@ -1,9 +1,6 @@
 package winnow.database.store;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -12,7 +9,11 @@ import winnow.runtime.Keys;
 
 /** The partition's running figures, saved with its rows. */
 final class Totals {
-  private static final int FORMAT = 2;
+  /** About what one header takes in the table. */
+  static final int HEADER_BYTES = 32;
+
+  private static final int FORMAT = 3;
+  private static final int FORMAT_BEFORE_ERASURE = 2;
   private static final byte[] KEY = Keys.of(Kinds.TOTALS);
 
   /** The address after the last body. */
@@ -24,11 +25,8 @@ final class Totals {
   /** The bytes of all bodies that a header or an old version points to. */
   long liveBytes;
 
-  /** The bytes of the pages that regions use. */
-  long fileBytes;
-
-  /** Headers replaced or removed since the rows were last compacted. */
-  long churn;
+  /** The bytes of the rows that were removed since the table was last compacted. */
+  long removedRowBytes;
 
   /** The id that the scrub checks next. */
   long scrubFrom;
@@ -36,50 +34,74 @@ final class Totals {
   /** The TID at which the import that is under way began, or 0. */
   long loading;
 
+  /** The regions below this number may hold dead bytes that version 0.1.0 did not erase. */
+  long unerasedRegions;
+
+  /** How many old versions are kept, and the bytes of their rows. */
+  long oldVersions;
+
+  long oldVersionRowBytes;
+
   private final Rows rows;
-  private final List<LongAdder> gauges;
-  private final long[] shown = new long[3];
+  private final Gauge objectsGauge;
+  private final Gauge liveBytesGauge;
   private byte[] written = {};
 
   Totals(Rows rows, Counters counters) {
     this.rows = rows;
-    this.gauges =
-        Stream.of("store_objects", "store_live_bytes", "store_file_bytes")
-            .map(counters::get)
-            .toList();
+    objectsGauge = new Gauge(counters, "store_objects");
+    liveBytesGauge = new Gauge(counters, "store_live_bytes");
     byte[] row = rows.get(KEY);
-    if (row != null) {
-      Decoder in = new Decoder(row).requireFormat(FORMAT, "this store");
-      end = in.number();
-      objects = in.number();
-      liveBytes = in.number();
-      fileBytes = in.number();
-      churn = in.number();
-      scrubFrom = in.number();
-      loading = in.number();
+    if (row != null && new Decoder(row).number() == FORMAT_BEFORE_ERASURE) {
+      upgrade(new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"));
+    } else if (row != null) {
+      read(new Decoder(row).requireFormat(FORMAT, "this store"));
     }
-    show(objects, liveBytes, fileBytes);
+    show(objects, liveBytes);
+  }
+
+  private void read(Decoder in) {
+    end = in.number();
+    objects = in.number();
+    liveBytes = in.number();
+    removedRowBytes = in.number();
+    scrubFrom = in.number();
+    loading = in.number();
+    unerasedRegions = in.number();
+    oldVersions = in.number();
+    oldVersionRowBytes = in.number();
+  }
+
+  /** That format knew neither what was left in the files, nor how large the removed rows were. */
+  private void upgrade(Decoder in) {
+    end = in.number();
+    objects = in.number();
+    liveBytes = in.number();
+    in.number(); // The bytes in use, which the file system is now asked for.
+    removedRowBytes = in.number() > 0 ? Long.MAX_VALUE / 2 : 0;
+    scrubFrom = in.number();
+    loading = in.number();
+    unerasedRegions = Math.ceilDiv(end, Region.BYTES);
   }
 
   void flush() {
     Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
-    byte[] row = out.number(fileBytes).number(churn).number(scrubFrom).number(loading).toArray();
+    out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
+    byte[] row = out.number(oldVersions).number(oldVersionRowBytes).toArray();
     if (!Arrays.equals(row, written)) {
       rows.put(KEY, row);
       written = row;
-      show(objects, liveBytes, fileBytes);
+      show(objects, liveBytes);
     }
   }
 
   /** Takes this copy out of the node's figures. */
   void close() {
-    show(0, 0, 0);
+    show(0, 0);
   }
 
-  private void show(long... values) {
-    for (int i = 0; i < values.length; i++) {
-      gauges.get(i).add(values[i] - shown[i]);
-      shown[i] = values[i];
-    }
+  private void show(long objectCount, long bytes) {
+    objectsGauge.show(objectCount);
+    liveBytesGauge.show(bytes);
   }
 }

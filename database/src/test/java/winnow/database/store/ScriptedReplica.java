@@ -311,6 +311,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public String rowsFolder() {
+    return TABLE;
+  }
+
+  @Override
   public boolean filesPinned() {
     return pinned;
   }

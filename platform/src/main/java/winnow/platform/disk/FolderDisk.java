@@ -1,5 +1,6 @@
 package winnow.platform.disk;
 
+import java.nio.file.NoSuchFileException;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -48,12 +49,16 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private long second;
 
   public FolderDisk(Path folder, long tablesBytes, ThreadFactory threads) {
-    root = folder.toAbsolutePath().normalize().resolve("data");
-    trash = root.resolveSibling("trash");
+    root = dataFolder(folder);
+    // It is inside the data folder, which may be a file system of its own.
+    trash = root.resolve("trash");
     try {
       Folders.create(root);
-      if (Files.exists(trash)) {
-        MoreFiles.deleteRecursively(trash);
+      // Version 0.1.0 kept its trash beside the data folder.
+      for (Path old : List.of(trash, root.resolveSibling("trash"))) {
+        if (Folders.exists(old)) {
+          MoreFiles.deleteRecursively(old);
+        }
       }
       Folders.create(trash);
       device = Files.getFileStore(root);
@@ -64,6 +69,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     rocks = Suppliers.memoize(() -> new Rocks(tablesBytes));
     flusher = Executors.newSingleThreadScheduledExecutor(threads);
     var _ = flusher.scheduleWithFixedDelay(this::flushSome, 1, 1, TimeUnit.SECONDS);
+  }
+
+  /** Where the node with this folder keeps its tables and files. */
+  public static Path dataFolder(Path folder) {
+    return folder.toAbsolutePath().normalize().resolve("data");
   }
 
   @Override
@@ -102,30 +112,38 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> list(String path) {
-    String[] names = resolve(path).toFile().list();
-    if (names == null && Files.isDirectory(resolve(path))) {
-      throw new UncheckedIOException(new IOException("cannot list " + resolve(path)));
-    }
-    return names == null ? List.of() : Stream.of(names).sorted().toList();
+    Path folder = resolve(path);
+    return Folders.list(folder).stream().filter(name -> !folder.resolve(name).equals(trash)).toList();
   }
 
   /** It is renamed away first, so no crash leaves half a table that might pass for a whole one. */
   @Override
   public void delete(String path) {
     Path doomed = resolve(path);
-    if (!Files.exists(doomed)) {
-      return;
-    }
     attempt(
         "delete",
         doomed,
         () -> {
           Path moved = trash.resolve(UUID.randomUUID().toString());
-          Files.move(doomed, moved, StandardCopyOption.ATOMIC_MOVE);
-          Folders.sync(Folders.parent(doomed));
-          MoreFiles.deleteRecursively(moved);
+          if (Folders.exists(doomed)) {
+            Files.move(doomed, moved, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(Folders.parent(doomed));
+            MoreFiles.deleteRecursively(moved);
+          }
           return moved;
         });
+  }
+
+  @Override
+  public long size(String path) {
+    Path file = resolve(path);
+    return attempt("measure", file, () -> {
+ try { return Files.size(file); } catch (NoSuchFileException _) { return 0L; } });
+  }
+
+  @Override
+  public long allocatedBytes(String path) {
+    return Folders.allocatedBytes(resolve(path));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package winnow.platform.disk;
 
+import java.util.stream.Stream;
+import java.nio.file.FileVisitOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,20 @@ public final class Holes {
           e);
     } finally {
       Files.delete(probe);
+    }
+  }
+
+  /** Refuses segments that another folder shares, since a hole in one name is a hole in all. */
+  public static void requireOwnSegments(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : files.filter(it -> it.toString().endsWith(".seg")).toList()) {
+        if ((int) Files.getAttribute(file, "unix:nlink") > 1) {
+          throw new SetupFailure(
+              file
+                  + " has other hard links, and freeing space here would destroy their bodies."
+                  + " Replace the other folder with a real copy, as 'cp -a' makes, or delete it.");
+        }
+      }
     }
   }
 }

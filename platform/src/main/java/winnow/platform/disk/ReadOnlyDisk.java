@@ -56,6 +56,20 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long size(String path) {
+    try (DataFile file = openFile(path)) {
+      return file.size();
+    } catch (Damaged missing) {
+      return 0;
+    }
+  }
+
+  @Override
+  public long allocatedBytes(String path) {
+    return Folders.allocatedBytes(root.resolve(path));
+  }
+
+  @Override
   public long freeBytes() {
     return 0;
   }

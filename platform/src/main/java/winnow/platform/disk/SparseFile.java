@@ -1,5 +1,6 @@
 package winnow.platform.disk;
 
+import java.io.RandomAccessFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,9 @@ import winnow.runtime.Unavailable;
 final class SparseFile implements DataFile {
   /** The JDK copies each transfer through a native buffer that its thread then keeps. */
   private static final int TRANSFER_BYTES = 256 << 10;
+
+  /** Without it, the slower of two threads that extend one file could shorten it. */
+  private static final Object EXTENDING = new Object();
 
   private interface Operation {
     long run() throws IOException;
@@ -43,6 +47,9 @@ final class SparseFile implements DataFile {
   @Override
   public void write(long offset, ByteBuffer bytes) {
     long origin = offset - bytes.position();
+    if (bytes.hasRemaining()) {
+      extendTo(offset + bytes.remaining());
+    }
     while (bytes.hasRemaining()) {
       int at = bytes.position();
       ByteBuffer piece = bytes.slice(at, Math.min(bytes.remaining(), TRANSFER_BYTES));
@@ -81,8 +88,29 @@ final class SparseFile implements DataFile {
   @Override
   public void truncate(long size) {
     // A channel only ever shortens its file.
-    if (attempt("truncate", () -> channel.truncate(size).size()) < size) {
-      write(size - 1, ByteBuffer.allocate(1));
+    attempt("truncate", () -> channel.truncate(size).size());
+    extendTo(size);
+  }
+
+  /**
+   * No write may itself lengthen the file. XFS answers such a write by allocating space beyond it,
+   * and a later write further on would trap that space inside the file, where nothing frees it.
+   */
+  private void extendTo(long size) {
+    if (size() >= size) {
+      return;
+    }
+    synchronized (EXTENDING) {
+      attempt(
+          "extend",
+          () -> {
+            if (channel.size() < size) {
+              try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+ file.setLength(size);
+}
+            }
+            return 0;
+          });
     }
   }
 

@@ -99,7 +99,7 @@ class FileTest extends Stored {
 
     assertThat(disk.list("p")).isEmpty();
     assertThat(disk.list("")).containsExactly("q");
-    assertThat(folder.resolve("trash")).isEmptyDirectory();
+    assertThat(folder.resolve("data/trash")).isEmptyDirectory();
   }
 
   @Test

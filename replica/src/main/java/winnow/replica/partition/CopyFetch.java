@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.replica.CopySizes;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -21,7 +22,6 @@ final class CopyFetch {
   private static final long CALL_TIMEOUT_MS = 3_000;
   private static final Retries RETRIES =
       new Retries(3, attempt -> attempt * CALL_TIMEOUT_MS, _ -> 100);
-  private static final long SYNC_BYTES = 8 << 20;
 
   private final Lane<?> lane;
   private final Loop loop;
@@ -98,7 +98,7 @@ final class CopyFetch {
         offset = part.next();
         // Small fsyncs as it goes, since one large one would stall the node's other writers.
         unsynced += bytes;
-        if (unsynced >= SYNC_BYTES || offset >= source.size()) {
+        if (unsynced >= lane.host().tuning(CopySizes.STANDARD).syncBytes() || offset >= source.size()) {
           loop.awaitOffloaded(file::sync);
           unsynced = 0;
         }

@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.replica.CopySizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,21 +20,20 @@ import winnow.runtime.Unavailable;
  *
  * <p>The rows come from a snapshot. The files are read later and may have grown, but from before
  * the snapshot until the copy ends nothing in them is freed. So the peer gets what a crash at the
- * snapshot could have left here.
+ * snapshot could have left here. That includes any damage, and a page that cannot be read is sent as
+ * a hole: the new copy checks every body against its rows before it counts.
  */
 final class CopySource {
   private static final int PAGE = DataFile.PAGE_BYTES;
   private static final byte[] ZEROS = new byte[PAGE];
-  private static final int ROW_PAGE_BYTES = 512 << 10;
-  private static final int READ_BYTES = 256 << 10;
-  private static final int PART_BYTES = 4 << 20;
-  private static final int PART_SPAN_BYTES = 32 << 20;
 
   private final Replica replica;
   private final Saver saver;
   private final Leases leases;
+  private final CopySizes sizes;
 
   CopySource(Replica replica, Saver saver) {
+    this.sizes = replica.tuning(CopySizes.STANDARD);
     this.replica = replica;
     this.saver = saver;
     this.leases = new Leases(replica.loop(), CopyCalls.LEASE_MS);
@@ -69,39 +69,38 @@ final class CopySource {
         rows -> {
           List<CopyCalls.File> files = new ArrayList<>();
           for (String name : replica.disk().list(replica.filesFolder())) {
-            try (DataFile file = open(name)) {
-              files.add(new CopyCalls.File(name, file.size()));
-            }
+            files.add(new CopyCalls.File(name, replica.disk().size(path(name))));
           }
           return new CopyCalls.Offer(Objects.requireNonNull(rows.get(Bookmark.key())), files);
         });
   }
 
   private RowPage readRows(CopyCalls.ReadRows request) {
-    return whileLeased(request.copy(), rows -> RowPage.read(rows, request.from(), ROW_PAGE_BYTES));
+    return whileLeased(request.copy(), rows -> RowPage.read(rows, request.from(), sizes.rowBytes()));
   }
 
   private CopyCalls.FilePart readFile(CopyCalls.ReadFile request) {
     return whileLeased(
         request.copy(),
         _ -> {
-          // Only a file that was already being deleted can be missing, and no row names it.
-          if (!replica.disk().list(replica.filesFolder()).contains(request.name())) {
+          // A file that was already being deleted is missing now, and no row names it.
+          if (replica.disk().size(path(request.name())) == 0) {
             return new CopyCalls.FilePart(List.of(), request.end());
           }
-          try (DataFile file = open(request.name())) {
+          try (DataFile file = replica.disk().openFile(path(request.name()))) {
             return part(file, request.offset(), request.end());
           }
         });
   }
 
   /** Reads on through holes, which are most of a file whose objects die young. */
-  private static CopyCalls.FilePart part(DataFile file, long offset, long end) {
+  private CopyCalls.FilePart part(DataFile file, long offset, long end) {
     List<Extent> extents = new ArrayList<>();
     long next = offset;
-    for (int found = 0; found < PART_BYTES && next < Math.min(end, offset + PART_SPAN_BYTES); ) {
-      int length = (int) Math.min(end - next, READ_BYTES);
-      for (Extent extent : extents(file.read(next, length), next, next + length == end)) {
+    for (int found = 0; found < sizes.partBytes() && next < Math.min(end, offset + sizes.spanBytes()); ) {
+      int length = (int) Math.min(end - next, sizes.readBytes());
+      byte[] bytes = file.readOrZeros(next, length, _ -> {});
+      for (Extent extent : extents(bytes, next, next + length == end)) {
         extents.add(extent);
         found += extent.bytes().length;
       }
@@ -140,7 +139,7 @@ final class CopySource {
     return result;
   }
 
-  private DataFile open(String name) {
-    return replica.disk().openFile(replica.filesFolder() + "/" + name);
+  private String path(String name) {
+    return replica.filesFolder() + "/" + name;
   }
 }

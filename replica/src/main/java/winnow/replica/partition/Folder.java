@@ -67,8 +67,12 @@ record Folder(Disk disk, int partition, long generation) {
     return path() + "/files";
   }
 
+  String rows() {
+    return path() + "/rows";
+  }
+
   KeyValues openTable() {
-    return disk.openKeyValues(path() + "/rows");
+    return disk.openKeyValues(rows());
   }
 
   /** Makes this generation count. Its files must be durable. */

@@ -256,6 +256,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public String rowsFolder() {
+    return folder.rows();
+  }
+
+  @Override
   public boolean filesPinned() {
     return copies.isActive();
   }

@@ -1,5 +1,8 @@
 package winnow.server.node;
 
+import winnow.platform.disk.FolderDisk;
+import winnow.platform.Folders;
+import java.nio.file.Path;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -82,7 +85,10 @@ public final class NodeProcess {
                 });
       }
       if (node.role() == Role.STORE) {
-        Holes.require(node.dir());
+        Path data = FolderDisk.dataFolder(node.dir());
+        Folders.create(data);
+        Holes.require(data);
+        Holes.requireOwnSegments(data);
       }
       NodeLog.writeTo(node.log());
       startRole();

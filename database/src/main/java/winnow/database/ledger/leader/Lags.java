@@ -13,7 +13,7 @@ import winnow.model.message.Heartbeat.Progress;
 /** How far each stage of collecting is behind. What is not known to be done counts as lagging. */
 final class Lags {
   /** Reports are this old even when all is well. */
-  private static final long REPORT_AGE_MS = 1_500;
+  static final long REPORT_AGE_MS = 1_500;
 
   private final LedgerState state;
   private final Roster roster;

@@ -36,11 +36,10 @@ final class StoreErasure {
       }
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
-        long erasedMs = progress.upkeep().erasedMs();
         heard.put(
             copy,
             new Erased(
-                erasedMs == Upkeep.UNKNOWN ? lastKnownMs(copy, clockMs) : erasedMs,
+                erasedMs(copy, progress, clockMs),
                 obstacle(progress)));
       }
       if (node.counters().stream()
@@ -63,6 +62,15 @@ final class StoreErasure {
         .map(copy -> copy.getKey().node() + " " + copy.getValue().obstacle())
         .distinct()
         .sorted();
+  }
+
+  private long erasedMs(Copy copy, Heartbeat.Progress progress, long clockMs) {
+    long erasedMs = progress.upkeep().erasedMs();
+    if (erasedMs == Upkeep.UNKNOWN) {
+      return lastKnownMs(copy, clockMs);
+    }
+    long reportAgeMs = clockMs - progress.clockMs();
+    return reportAgeMs <= Lags.REPORT_AGE_MS ? erasedMs + reportAgeMs : erasedMs;
   }
 
   private long lastKnownMs(Copy copy, long clockMs) {

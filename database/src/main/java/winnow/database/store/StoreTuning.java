@@ -1,0 +1,62 @@
+package winnow.database.store;
+
+/** The values at which a store cuts its work, pages it, or stops waiting. None is on disk. */
+public record StoreTuning(
+    Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
+  public static final StoreTuning STANDARD =
+      new StoreTuning(
+          new Purging(32_768, 1_024, 512, 256, 32),
+          new Cleaning(2_000, 15_000, 65_536, 4_096, 256, 4 << 20, 5_000, 8, 256),
+          new Reading(256 << 10, 256, 256 << 10, 4_096, 2 << 20),
+          new Checking(5_000, 512, 1 << 20, 64, 2_000));
+
+  /**
+   * Removing the headers of reclaimed objects, and expired versions.
+   *
+   * @param idsAnItem in one row of the backlog
+   * @param bulkIds larger sets queue apart, so that everyday orphans do not wait behind a burst
+   * @param pagesASlice of headers, in one turn on the loop
+   * @param versionsAnItem in one row of the backlog
+   * @param chain about one old version in this many keeps all its references
+   */
+  public record Purging(int idsAnItem, int bulkIds, int pagesASlice, int versionsAnItem, int chain) {}
+
+  /**
+   * Erasing dead bytes and returning their space.
+   *
+   * @param leastWaitMs for which a region's deaths wait for their neighbours
+   * @param maxRanges of deaths in memory. Beyond it all are due, and newer ones stay in the rows
+   * @param maxRegions the same, for the regions that those are in
+   * @param movedBytesAVisit moving takes space before it gives any, and holes wait for the last move
+   * @param longestMovingMs a starved cleaner must get to its holes before an export pins the files
+   */
+  public record Cleaning(
+      long leastWaitMs,
+      long longestWaitMs,
+      int maxRanges,
+      int maxRegions,
+      int regionsAVisit,
+      long movedBytesAVisit,
+      long longestMovingMs,
+      int punchesASlice,
+      int zeroingsASlice) {}
+
+  /**
+   * Answering gateways and exports.
+   *
+   * @param inlineBytes a read of more bytes leaves the loop
+   * @param inlineSpans so does a read from more places
+   * @param smallAnswerBytes a larger answer waits its turn for memory
+   */
+  public record Reading(
+      int inlineBytes, int inlineSpans, long smallAnswerBytes, int exportObjects, long exportBytes) {}
+
+  /**
+   * Finding and repairing damage.
+   *
+   * @param pauseMs between turns of the scrub, of the check of files' lengths, and of retries
+   * @param repairsAtOnce how many bodies the other copies are asked for together
+   */
+  public record Checking(
+      long pauseMs, int bodiesASlice, long bytesASlice, int repairsAtOnce, long fetchTimeoutMs) {}
+}
