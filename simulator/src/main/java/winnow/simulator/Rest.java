@@ -1,5 +1,8 @@
 package winnow.simulator;
 
+import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,6 +33,7 @@ public final class Rest {
   private static final long PATIENCE_MS = 600_000;
 
   private static final long POLL_MS = 200;
+  private static final long ERASURE_POLL_MS = 3_000;
   private static final String STANDSTILL = "standstill";
 
   private final Fleet fleet;
@@ -72,6 +76,36 @@ public final class Rest {
         "the space to come back",
         () ->
             fleet.nodes(Role.STORE).stream().allMatch(store -> store.isRetired() || isLean(store)));
+  }
+
+  /** No file of a store holds the last eight bytes, which are random, of a reclaimed body. */
+  public void checkErasure() {
+    LongSet ends = new LongOpenHashSet();
+    oracle.graph().all().stream()
+        .filter(Life::isReclaimed)
+        .flatMap(life -> life.versions().stream())
+        .filter(version -> version.body().length >= 2 * Long.BYTES)
+        .forEach(it -> ends.add(ByteBuffer.wrap(it.body()).getLong(it.body().length - Long.BYTES)));
+    await(
+        "the bodies of the reclaimed to be erased",
+        () -> {
+          client.loop().sleep(ERASURE_POLL_MS);
+          return fleet.nodes(Role.STORE).stream().allMatch(it -> it.isRetired() || !holds(it, ends));
+        });
+  }
+
+  private static boolean holds(Node store, LongSet words) {
+    MemoryDisk disk = store.machine().disk();
+    for (String path : disk.files("")) {
+      long word = 0;
+      for (byte next : disk.inspect(path)) {
+        word = (word << Byte.SIZE) | Byte.toUnsignedLong(next);
+        if (word != 0 && words.contains(word)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public void awaitPlacement() {

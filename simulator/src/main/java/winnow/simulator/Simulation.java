@@ -1,5 +1,6 @@
 package winnow.simulator;
 
+import winnow.simulator.fault.Fault;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,7 +87,12 @@ public final class Simulation {
       rest.checkNothingIsLate();
     }
     rest.check();
+    if (recipe.mischief().faults().contains(Fault.DAMAGE) && fleet.dice().chance(0.3)) {
+      nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
+      rest.check();
+    }
     if (recipe.thorough()) {
+      rest.checkErasure();
       rest.await(
           "a last commit",
           () -> {
@@ -95,6 +101,7 @@ public final class Simulation {
           });
       rest.check();
       rest.checkSpace();
+      rest.checkErasure();
     }
     return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
   }

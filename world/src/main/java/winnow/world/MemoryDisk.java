@@ -1,6 +1,5 @@
 package winnow.world;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -196,9 +195,9 @@ public final class MemoryDisk implements Disk {
     contents.remove(path);
   }
 
-  /** The first of the files that holds these bytes, even on a page that cannot be read. */
-  public Optional<String> find(byte[] bytes) {
-    return files("").stream().filter(name -> ((StoredFile) stored(name)).holds(bytes)).findFirst();
+  /** What a file holds, as someone who took the device would find it. */
+  public byte[] inspect(String path) {
+    return ((StoredFile) stored(path)).bytes();
   }
 
   /** Crashes the machine and empties its disk. */

@@ -105,20 +105,11 @@ final class StoredFile extends Stored {
     return OptionalLong.of(start + random.nextLong(Math.clamp(size - start, 1, PAGE)));
   }
 
-  /** Whether the file has these bytes, which are at most a page, anywhere. */
-  boolean holds(byte[] wanted) {
-    byte[] both = new byte[2 * PAGE];
-    for (long number : pages.keySet()) {
-      System.arraycopy(page(number), 0, both, 0, PAGE);
-      System.arraycopy(page(number + 1), 0, both, PAGE, PAGE);
-      for (int at = 0; at < PAGE; at++) {
-        if (both[at] == wanted[0]
-            && Arrays.equals(both, at, at + wanted.length, wanted, 0, wanted.length)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** All its bytes, even those of pages that cannot be read. */
+  byte[] bytes() {
+    byte[] bytes = new byte[Math.toIntExact(Math.ceilDiv(size, PAGE) * PAGE)];
+    pages.headMap(Math.ceilDiv(size, PAGE)).forEach((number, page) -> System.arraycopy(page, 0, bytes, (int) (number * PAGE), Math.clamp(size - number * PAGE, 0, PAGE)));
+    return bytes;
   }
 
   @Override

@@ -97,6 +97,67 @@ class RepairTest {
     assertThat(stores.counter("store_repaired_bodies")).isEqualTo(1);
   }
 
+  @Test
+  void anUnreadablePageIsRepairedWithAllTheBodiesOnIt() {
+    stores.fill(2_000, 1_000);
+    stores.disk().spoilPage("files/0.seg", 1_500_000);
+
+    stores.assertReads(stores.log.position(), 1_500);
+    stores.settle();
+
+    assertSoundAlone(2_000);
+  }
+
+  @Test
+  void anUnreadablePageStopsNeitherAnAppendNorAMove() {
+    stores.fill(101, 1_000);
+    stores.disk().spoilPage("files/0.seg", 50_000);
+    stores.disk().spoilPage("files/0.seg", 100_900);
+
+    stores.log.write(101, stores.body(1_000)).commit();
+    stores.log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    stores.settle();
+
+    assertSoundAlone(102);
+  }
+
+  @Test
+  void shortFilesAreMendedUnasked() {
+    stores.fill(5_000, 300);
+    stores.log.reclaim(LongStream.range(3_000, 4_000).filter(id -> id % 2 == 0));
+    stores.settle();
+    for (String file : new String[] {"files/0-spare.seg", "files/0.seg"}) {
+      stores.disk().shorten(file, stores.disk().size(file) - 50_000);
+      stores.world.runFor(10_000);
+    }
+
+    assertSoundAlone(5_000);
+  }
+
+  @Test
+  void aCopyDoesNotCountWhileARepairWaitsAndALostBodyDoesNotHoldItBack() {
+    stores.fill(10, 1_000);
+    Stream.of("a", "b", "c").forEach(this::damage);
+    stores.world.machine("c").crash();
+    stores.settle();
+    assertThat(stores.replica().store.upkeep().unchecked()).isTrue();
+    assertThat(stores.replica().store.upkeep().lostBodies()).isZero();
+
+    stores.start("c");
+    stores.settle();
+    assertThat(stores.replica().store.upkeep().unchecked()).isFalse();
+    assertThat(stores.replica().store.upkeep().lostIds()).containsExactly(3);
+
+    stores.log.write(3, stores.body(1_000)).commit();
+    stores.settle();
+    assertThat(stores.replica().store.upkeep().lostBodies()).isZero();
+  }
+
+  private void assertSoundAlone(int objects) {
+    Stream.of("b", "c").forEach(peer -> stores.world.machine(peer).crash());
+    stores.assertReadsAllBelow(objects);
+  }
+
   private void damage(String address) {
     stores.world.machine(address).disk().damage("files/0.seg", 3_500);
   }

@@ -257,4 +257,18 @@ class SpaceTest {
 
     assertThat(stores.disk().allocatedBytes(ScriptedReplica.TABLE)).isLessThan(before / 2);
   }
+
+  @Test
+  void theRowsOfAFewLongListsAmongManySmallObjectsComeBack() {
+    stores.fill(20_000, 0);
+    long before = stores.disk().allocatedBytes(ScriptedReplica.TABLE);
+    for (long id = 20_000; id < 20_010; id++) {
+      log.write(id, new byte[0], stores.random.longs(50_000, 0, 20_000).toArray()).commit();
+    }
+    stores.settle();
+    log.reclaim(LongStream.range(20_000, 20_010));
+    stores.settle();
+
+    assertThat(stores.disk().allocatedBytes(ScriptedReplica.TABLE)).isLessThan(2 * before);
+  }
 }

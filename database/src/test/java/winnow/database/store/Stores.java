@@ -1,5 +1,9 @@
 package winnow.database.store;
 
+import winnow.runtime.DataFile;
+import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -134,5 +138,31 @@ final class Stores {
   private void tick() {
     log.tick(world.millis());
     world.after(100, this::tick);
+  }
+
+  /** Whether any file has the start, the middle or the end of one of these bodies. */
+  boolean holdsPartOf(List<byte[]> bodies) {
+    LongSet parts = new LongOpenHashSet();
+    for (byte[] body : bodies) {
+      IntStream.of(0, body.length / 2, body.length - Long.BYTES)
+          .forEach(at -> parts.add(ByteBuffer.wrap(body).getLong(at)));
+    }
+    for (String path : disk().files(ScriptedReplica.FILES)) {
+      try (DataFile file = disk().openFile(path)) {
+        ByteBuffer all = ByteBuffer.wrap(file.read(0, (int) file.size()));
+        if (IntStream.rangeClosed(0, all.limit() - Long.BYTES).anyMatch(at -> parts.contains(all.getLong(at)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Reclaims the ids, and returns their bodies. */
+  List<byte[]> reclaim(LongStream ids) {
+    long[] all = ids.toArray();
+    List<byte[]> bodies = LongStream.of(all).mapToObj(id -> log.newest(id).body()).toList();
+    log.reclaim(LongStream.of(all));
+    return bodies;
   }
 }

@@ -1,5 +1,6 @@
 package winnow.platform.disk;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,5 +107,25 @@ class FileTest extends Stored {
   void aPathMayNotLeaveTheFolder() {
     assertThatThrownBy(() -> disk.openFile("../outside"))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void segmentsThatAnotherFolderSharesAreRefused() throws IOException {
+    disk.openFile("partitions/0/1/files/0.seg").close();
+    Holes.requireOwnSegments(folder.resolve("data"));
+
+    Files.createLink(folder.resolve("copy"), folder.resolve("data/partitions/0/1/files/0.seg"));
+
+    assertThatThrownBy(() -> Holes.requireOwnSegments(folder.resolve("data")))
+        .isInstanceOf(SetupFailure.class)
+        .hasMessageContainingAll("0.seg", "hard links");
+  }
+
+  @Test
+  void aFailedLookIsNotTakenForAMissingFile() throws IOException {
+    Files.createSymbolicLink(folder.resolve("data/loop"), Path.of("loop"));
+
+    assertThatThrownBy(() -> disk.list("loop")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> disk.delete("loop/file")).isInstanceOf(UncheckedIOException.class);
   }
 }

@@ -16,6 +16,9 @@ import winnow.world.MemoryDisk;
  * be, since the index can be rebuilt.
  */
 final class DiskLosses {
+  /** By then the status no longer shows a stopped node as it was. */
+  private static final long NOTICED_MS = 3_000;
+
   private final Fleet fleet;
   private final Dice dice;
   private final Map<Role, Node> unlucky = new EnumMap<>(Role.class);
@@ -67,10 +70,50 @@ final class DiskLosses {
           if (!paths.isEmpty()) {
             String path = dice.among(paths);
             fleet.trace().note(() -> path + " is damaged");
-            disk.damage(path);
+            if (role == Role.STORE && disk.files("").contains(path)) {
+              damageFile(node, path);
+            } else {
+              disk.damage(path);
+            }
           }
           return node::start;
         });
+  }
+
+  /**
+   * In a cluster at rest: damages every file of one store, and then empties each of the others.
+   * {@code awaitHealth} is all that the operator does in between.
+   */
+  void replaceStoresInTurn(Runnable awaitHealth) {
+    Node damaged = unlucky.get(Role.STORE);
+    if (damaged == null || damaged.isRetired()) {
+      return;
+    }
+    damaged.machine().disk().files("").forEach(path -> damageFile(damaged, path));
+    damaged.start();
+    for (Node node : fleet.nodes(Role.STORE)) {
+      if (!node.equals(damaged) && !node.isRetired()) {
+        fleet.trace().note(() -> node + " is emptied in its turn");
+        node.wipe();
+        fleet.world().runFor(NOTICED_MS);
+        node.start();
+        awaitHealth.run();
+      }
+    }
+  }
+
+  private void damageFile(Node store, String path) {
+    MemoryDisk disk = store.machine().disk();
+    switch (dice.below(5)) {
+      case 0 -> disk.spoilPage(path);
+      case 1 -> disk.failReads(1 + dice.below(4));
+      case 2 -> disk.shorten(path, dice.random().nextLong(disk.size(path) + 1));
+      case 3 -> {
+        store.machine().crash();
+        disk.lose(path);
+      }
+      default -> disk.damage(path);
+    }
   }
 
   /** The node never returns, and a new one joins, so that there is room for its copies. */

@@ -62,6 +62,11 @@ public final class Nemesis {
     supervise();
   }
 
+  /** Once all is at rest, in a run whose faults include damage. */
+  public void replaceStoresInTurn(Runnable awaitHealth) {
+    losses.replaceStoresInTurn(awaitHealth);
+  }
+
   /** Whether the operator has had an answer to all that it began. */
   public boolean isOver() {
     return stopped && operator.isIdle();
