@@ -1,8 +1,8 @@
 package winnow.runtime;
 
-import java.util.function.LongConsumer;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 
 /** A file of raw bytes. A crash may drop any write or punch since the last {@link #sync}. */
 public interface DataFile extends AutoCloseable {

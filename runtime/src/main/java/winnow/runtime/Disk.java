@@ -8,8 +8,7 @@ import winnow.model.message.Heartbeat;
  * opens.
  *
  * <p>Damage throws {@link Damaged}. Any other failure, such as a failed fsync, throws {@link
- * java.io.UncheckedIOException}, which stops the node unless it comes from reading a
- * body.
+ * java.io.UncheckedIOException}, which stops the node unless it comes from reading a body.
  */
 public interface Disk {
   /** Opens the sorted table in this folder, creating it if need be. */

@@ -33,7 +33,12 @@ record Recipe(
             dice.oneOf(100L, 100L, 300L, 1_000L, 2_000L),
             Tunings.collector(dice));
     List<Record> tunings =
-        List.of(Tunings.replica(dice), Tunings.audit(dice), Tunings.store(dice), Tunings.copies(dice), Tunings.gateway(dice));
+        List.of(
+            Tunings.replica(dice),
+            Tunings.audit(dice),
+            Tunings.store(dice),
+            Tunings.copies(dice),
+            Tunings.gateway(dice));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.

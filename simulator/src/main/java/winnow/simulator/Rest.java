@@ -1,8 +1,8 @@
 package winnow.simulator;
 
-import java.nio.ByteBuffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -90,7 +90,8 @@ public final class Rest {
         "the bodies of the reclaimed to be erased",
         () -> {
           client.loop().sleep(ERASURE_POLL_MS);
-          return fleet.nodes(Role.STORE).stream().allMatch(it -> it.isRetired() || !holds(it, ends));
+          return fleet.nodes(Role.STORE).stream()
+              .allMatch(it -> it.isRetired() || !holds(it, ends));
         });
   }
 

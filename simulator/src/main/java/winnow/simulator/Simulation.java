@@ -1,6 +1,5 @@
 package winnow.simulator;
 
-import winnow.simulator.fault.Fault;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.fault.Alarms;
+import winnow.simulator.fault.Fault;
 import winnow.simulator.fault.Nemesis;
 import winnow.simulator.oracle.Violation;
 import winnow.simulator.workload.Workload;

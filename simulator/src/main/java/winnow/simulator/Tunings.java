@@ -1,12 +1,12 @@
 package winnow.simulator;
 
-import winnow.runtime.DataFile;
-import winnow.replica.CopySizes;
-import winnow.database.store.StoreTuning;
 import winnow.audit.AuditTuning;
 import winnow.collector.index.Limits;
 import winnow.database.gateway.GatewayTuning;
+import winnow.database.store.StoreTuning;
+import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
+import winnow.runtime.DataFile;
 
 /**
  * Draws each module's tuning values, mostly so small that a graph of ten objects takes the paths
@@ -148,11 +148,19 @@ final class Tunings {
         dice.oneOf(
             standard.reading(),
             new StoreTuning.Reading(
-                dice.oneOf(0, 1_000), upTo(dice, 3), dice.oneOf(0L, 1_000L), upTo(dice, 4), dice.oneOf(1L, 1_000L))),
+                dice.oneOf(0, 1_000),
+                upTo(dice, 3),
+                dice.oneOf(0L, 1_000L),
+                upTo(dice, 4),
+                dice.oneOf(1L, 1_000L))),
         dice.oneOf(
             standard.checking(),
             new StoreTuning.Checking(
-                dice.oneOf(2_000L, 60_000L), upTo(dice, 8), dice.oneOf(1L, 10_000L), upTo(dice, 3), 2_000)));
+                dice.oneOf(2_000L, 60_000L),
+                upTo(dice, 8),
+                dice.oneOf(1L, 10_000L),
+                upTo(dice, 3),
+                2_000)));
   }
 
   static CopySizes copies(Dice dice) {

@@ -1,14 +1,14 @@
 package winnow.world;
 
-import java.util.OptionalLong;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import winnow.runtime.DataFile;
 
@@ -108,7 +108,16 @@ final class StoredFile extends Stored {
   /** All its bytes, even those of pages that cannot be read. */
   byte[] bytes() {
     byte[] bytes = new byte[Math.toIntExact(Math.ceilDiv(size, PAGE) * PAGE)];
-    pages.headMap(Math.ceilDiv(size, PAGE)).forEach((number, page) -> System.arraycopy(page, 0, bytes, (int) (number * PAGE), Math.clamp(size - number * PAGE, 0, PAGE)));
+    pages
+        .headMap(Math.ceilDiv(size, PAGE))
+        .forEach(
+            (number, page) ->
+                System.arraycopy(
+                    page,
+                    0,
+                    bytes,
+                    (int) (number * PAGE),
+                    Math.clamp(size - number * PAGE, 0, PAGE)));
     return bytes;
   }
 

@@ -16,7 +16,8 @@ public final class AuditCommand extends ClusterCommand {
         audit.getMissedOrphans() == 0
             && audit.getDanglingReferences() == 0
             && audit.getIndexMismatches() == 0
-            && audit.getReplicaMismatches() == 0;
+            && audit.getReplicaMismatches() == 0
+            && audit.getLostBodies() == 0;
     screen.result(
         audit,
         () -> {
@@ -30,7 +31,8 @@ public final class AuditCommand extends ClusterCommand {
                   row("missedOrphans", audit.getMissedOrphans()),
                   row("danglingReferences", audit.getDanglingReferences()),
                   row("indexMismatches", audit.getIndexMismatches()),
-                  row("replicaMismatches", audit.getReplicaMismatches())));
+                  row("replicaMismatches", audit.getReplicaMismatches()),
+                  row("lostBodies", audit.getLostBodies())));
         });
     return clean ? 0 : 1;
   }

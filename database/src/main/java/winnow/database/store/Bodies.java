@@ -34,7 +34,8 @@ final class Bodies {
   /** In a fiber: the bodies. Throws Unavailable if one is damaged and no copy supplies it. */
   byte[][] read(List<Header> headers) {
     byte[][] bytes = readUnchecked(headers);
-    for (List<Integer> some : Lists.partition(findDamaged(headers, bytes, true), tuning.repairsAtOnce())) {
+    for (List<Integer> some :
+        Lists.partition(findDamaged(headers, bytes, true), tuning.repairsAtOnce())) {
       List<PeerBodies.Outcome> outcomes = repair(some.stream().map(headers::get).toList());
       for (int i = 0; i < some.size(); i++) {
         if (!(outcomes.get(i) instanceof PeerBodies.Sound sound)) {
@@ -165,7 +166,10 @@ final class Bodies {
     return switch (outcome) {
       case PeerBodies.Freed freed -> problem + ", and " + freed.by() + " has freed that version";
       case PeerBodies.Missing(var silent) when !silent.isEmpty() ->
-          problem + ", and " + silent.stream().map(it -> it.member().name()).toList() + " did not answer";
+          problem
+              + ", and "
+              + silent.stream().map(it -> it.member().name()).toList()
+              + " did not answer";
       default -> problem + " and in every other; write that object again, from an export";
     };
   }

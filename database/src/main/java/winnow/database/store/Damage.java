@@ -107,7 +107,9 @@ final class Damage {
   }
 
   Optional<Entry> get(long id, long version) {
-    return isEmpty() ? Optional.empty() : Optional.ofNullable(rows.get(key(id, version))).map(ENTRY::decode);
+    return isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(rows.get(key(id, version))).map(ENTRY::decode);
   }
 
   void markLost(Entry entry) {

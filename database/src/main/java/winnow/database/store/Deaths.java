@@ -47,7 +47,8 @@ final class Deaths {
     private double ripeness(long nowMs, StoreTuning.Cleaning tuning) {
       long cost = Math.min((long) count * Repack.PUNCH_BYTES, Region.BYTES - bytes);
       return (double) (nowMs - sinceMs)
-          / Math.clamp(tuning.leastWaitMs() * cost / bytes, tuning.leastWaitMs(), tuning.longestWaitMs());
+          / Math.clamp(
+              tuning.leastWaitMs() * cost / bytes, tuning.leastWaitMs(), tuning.longestWaitMs());
     }
   }
 

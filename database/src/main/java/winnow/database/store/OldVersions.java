@@ -73,7 +73,8 @@ final class OldVersions {
 
   /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
   void keep(Header previous, long tid, Write write) {
-    boolean whole = previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
+    boolean whole =
+        previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
     Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
     Body body = previous.body();
     byte[] row = ROW.encode(new Row(previous.version(), body, refs));

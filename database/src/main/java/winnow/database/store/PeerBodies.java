@@ -25,7 +25,8 @@ final class PeerBodies {
   /** All that answered have it damaged. With none silent, it is lost. */
   record Missing(List<Topology.Node> silent) implements Outcome {}
 
-  private static final Comparator<Topology.Node> UP_FIRST = Comparator.comparing(node -> !node.up());
+  private static final Comparator<Topology.Node> UP_FIRST =
+      Comparator.comparing(node -> !node.up());
 
   private final Replica replica;
   private final Header header;

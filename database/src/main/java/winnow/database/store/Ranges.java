@@ -1,9 +1,9 @@
 package winnow.database.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A set of addresses, as ranges that neither touch nor overlap.
@@ -80,7 +80,9 @@ record Ranges(long[] bounds) {
     Builder rest = new Builder();
     for (int i = 0; i < count(); i++) {
       long from = start(i);
-      for (int j = other.firstEndingAfter(from); j < other.count() && other.start(j) < end(i); j++) {
+      for (int j = other.firstEndingAfter(from);
+          j < other.count() && other.start(j) < end(i);
+          j++) {
         rest.add(from, Math.max(from, other.start(j)));
         from = other.end(j);
       }

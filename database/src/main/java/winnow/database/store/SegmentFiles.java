@@ -1,13 +1,13 @@
 package winnow.database.store;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.function.Consumer;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 
@@ -79,7 +79,9 @@ final class SegmentFiles implements AutoCloseable {
         .allMatch(end -> end.getValue() <= end.getKey() * SEGMENT_BYTES + size(end.getKey()));
   }
 
-  /** Fills the spans, unchecked. Pages that cannot be read give zeros, and then it returns false. */
+  /**
+   * Fills the spans, unchecked. Pages that cannot be read give zeros, and then it returns false.
+   */
   boolean read(List<Span> spans) {
     LongArrayList unreadable = new LongArrayList();
     for (int first = 0, next = 1; first < spans.size(); first = next++) {
@@ -90,7 +92,8 @@ final class SegmentFiles implements AutoCloseable {
         next++;
       }
       int length = (int) (spans.get(next - 1).end() - from);
-      byte[] all = file(from / SEGMENT_BYTES).readOrZeros(from % SEGMENT_BYTES, length, unreadable::add);
+      byte[] all =
+          file(from / SEGMENT_BYTES).readOrZeros(from % SEGMENT_BYTES, length, unreadable::add);
       for (Span span : spans.subList(first, next)) {
         System.arraycopy(
             all, (int) (span.position() - from), span.bytes(), span.offset(), span.length());
@@ -100,6 +103,7 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Writes and fsyncs. */
+  @SuppressWarnings("ReferenceEquality") // Only spans of the very same array can be joined.
   void write(List<Span> spans) {
     for (int first = 0, next = 1; first < spans.size(); first = next++) {
       Span span = spans.get(first);

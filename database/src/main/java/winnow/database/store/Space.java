@@ -1,9 +1,9 @@
 package winnow.database.store;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import winnow.database.store.SegmentFiles.Span;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;

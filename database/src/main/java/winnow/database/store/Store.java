@@ -1,6 +1,5 @@
 package winnow.database.store;
 
-import java.util.function.BooleanSupplier;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -14,8 +13,8 @@ import winnow.runtime.Network;
  * One copy of one partition of the objects.
  *
  * <p>Space comes back in stages, each with a durable {@link Backlog}: {@link Purge} and {@link
- * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} erases them and returns their
- * space.
+ * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} erases them and returns
+ * their space.
  */
 final class Store implements PartitionState<StoreKind.Writes> {
   private final Replica replica;

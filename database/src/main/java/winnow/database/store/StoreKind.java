@@ -1,6 +1,5 @@
 package winnow.database.store;
 
-import winnow.runtime.KeyValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import winnow.model.view.StoreView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.runtime.KeyValues;
 
 /** The replicas that hold objects: their references, bodies and recent versions. */
 public final class StoreKind implements ReplicaKind<StoreKind.Writes> {

@@ -1,8 +1,7 @@
 package winnow.database.store;
 
 /** The values at which a store cuts its work, pages it, or stops waiting. None is on disk. */
-public record StoreTuning(
-    Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
+public record StoreTuning(Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
   public static final StoreTuning STANDARD =
       new StoreTuning(
           new Purging(32_768, 1_024, 512, 256, 32),
@@ -19,7 +18,8 @@ public record StoreTuning(
    * @param versionsAnItem in one row of the backlog
    * @param chain about one old version in this many keeps all its references
    */
-  public record Purging(int idsAnItem, int bulkIds, int pagesASlice, int versionsAnItem, int chain) {}
+  public record Purging(
+      int idsAnItem, int bulkIds, int pagesASlice, int versionsAnItem, int chain) {}
 
   /**
    * Erasing dead bytes and returning their space.
@@ -27,7 +27,8 @@ public record StoreTuning(
    * @param leastWaitMs for which a region's deaths wait for their neighbours
    * @param maxRanges of deaths in memory. Beyond it all are due, and newer ones stay in the rows
    * @param maxRegions the same, for the regions that those are in
-   * @param movedBytesAVisit moving takes space before it gives any, and holes wait for the last move
+   * @param movedBytesAVisit moving takes space before it gives any, and holes wait for the last
+   *     move
    * @param longestMovingMs a starved cleaner must get to its holes before an export pins the files
    */
   public record Cleaning(
@@ -49,7 +50,11 @@ public record StoreTuning(
    * @param smallAnswerBytes a larger answer waits its turn for memory
    */
   public record Reading(
-      int inlineBytes, int inlineSpans, long smallAnswerBytes, int exportObjects, long exportBytes) {}
+      int inlineBytes,
+      int inlineSpans,
+      long smallAnswerBytes,
+      int exportObjects,
+      long exportBytes) {}
 
   /**
    * Finding and repairing damage.

@@ -57,7 +57,9 @@ final class Wipe {
             unit,
             (file, some) ->
                 parts.merge(
-                    file, new Part(file, NONE, some), (part, _) -> new Part(file, part.holes(), some)));
+                    file,
+                    new Part(file, NONE, some),
+                    (part, _) -> new Part(file, part.holes(), some)));
     return List.copyOf(parts.values());
   }
 

@@ -1,11 +1,10 @@
 package winnow.database.store;
 
-import winnow.runtime.DataFile;
-import java.nio.ByteBuffer;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import winnow.model.Topology;
 import winnow.model.codec.Codec;
 import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
+import winnow.runtime.DataFile;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -150,7 +150,8 @@ final class Stores {
     for (String path : disk().files(ScriptedReplica.FILES)) {
       try (DataFile file = disk().openFile(path)) {
         ByteBuffer all = ByteBuffer.wrap(file.read(0, (int) file.size()));
-        if (IntStream.rangeClosed(0, all.limit() - Long.BYTES).anyMatch(at -> parts.contains(all.getLong(at)))) {
+        if (IntStream.rangeClosed(0, all.limit() - Long.BYTES)
+            .anyMatch(at -> parts.contains(all.getLong(at)))) {
           return true;
         }
       }

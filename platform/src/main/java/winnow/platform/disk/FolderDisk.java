@@ -1,12 +1,12 @@
 package winnow.platform.disk;
 
-import java.nio.file.NoSuchFileException;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 import winnow.runtime.DataFile;
@@ -113,7 +112,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public List<String> list(String path) {
     Path folder = resolve(path);
-    return Folders.list(folder).stream().filter(name -> !folder.resolve(name).equals(trash)).toList();
+    return Folders.list(folder).stream()
+        .filter(name -> !folder.resolve(name).equals(trash))
+        .toList();
   }
 
   /** It is renamed away first, so no crash leaves half a table that might pass for a whole one. */
@@ -137,8 +138,16 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long size(String path) {
     Path file = resolve(path);
-    return attempt("measure", file, () -> {
- try { return Files.size(file); } catch (NoSuchFileException _) { return 0L; } });
+    return attempt(
+        "measure",
+        file,
+        () -> {
+          try {
+            return Files.size(file);
+          } catch (NoSuchFileException _) {
+            return 0L;
+          }
+        });
   }
 
   @Override

@@ -1,10 +1,10 @@
 package winnow.platform.disk;
 
-import java.util.stream.Stream;
-import java.nio.file.FileVisitOption;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import winnow.platform.Libc;
 import winnow.platform.SetupFailure;
 import winnow.runtime.DataFile;

@@ -1,7 +1,7 @@
 package winnow.platform.disk;
 
-import java.io.RandomAccessFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -106,8 +106,8 @@ final class SparseFile implements DataFile {
           () -> {
             if (channel.size() < size) {
               try (var file = new RandomAccessFile(path.toFile(), "rw")) {
- file.setLength(size);
-}
+                file.setLength(size);
+              }
             }
             return 0;
           });

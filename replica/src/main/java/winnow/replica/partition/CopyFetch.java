@@ -1,10 +1,10 @@
 package winnow.replica.partition;
 
-import winnow.replica.CopySizes;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import winnow.model.message.Request;
+import winnow.replica.CopySizes;
 import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
@@ -98,7 +98,8 @@ final class CopyFetch {
         offset = part.next();
         // Small fsyncs as it goes, since one large one would stall the node's other writers.
         unsynced += bytes;
-        if (unsynced >= lane.host().tuning(CopySizes.STANDARD).syncBytes() || offset >= source.size()) {
+        if (unsynced >= lane.host().tuning(CopySizes.STANDARD).syncBytes()
+            || offset >= source.size()) {
           loop.awaitOffloaded(file::sync);
           unsynced = 0;
         }

@@ -1,12 +1,12 @@
 package winnow.replica.partition;
 
-import winnow.replica.CopySizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import winnow.model.message.Request;
+import winnow.replica.CopySizes;
 import winnow.replica.Replica;
 import winnow.replica.partition.CopyCalls.Extent;
 import winnow.runtime.DataFile;
@@ -20,8 +20,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>The rows come from a snapshot. The files are read later and may have grown, but from before
  * the snapshot until the copy ends nothing in them is freed. So the peer gets what a crash at the
- * snapshot could have left here. That includes any damage, and a page that cannot be read is sent as
- * a hole: the new copy checks every body against its rows before it counts.
+ * snapshot could have left here. That includes any damage, and a page that cannot be read is sent
+ * as a hole: the new copy checks every body against its rows before it counts.
  */
 final class CopySource {
   private static final int PAGE = DataFile.PAGE_BYTES;
@@ -76,7 +76,8 @@ final class CopySource {
   }
 
   private RowPage readRows(CopyCalls.ReadRows request) {
-    return whileLeased(request.copy(), rows -> RowPage.read(rows, request.from(), sizes.rowBytes()));
+    return whileLeased(
+        request.copy(), rows -> RowPage.read(rows, request.from(), sizes.rowBytes()));
   }
 
   private CopyCalls.FilePart readFile(CopyCalls.ReadFile request) {
@@ -97,7 +98,8 @@ final class CopySource {
   private CopyCalls.FilePart part(DataFile file, long offset, long end) {
     List<Extent> extents = new ArrayList<>();
     long next = offset;
-    for (int found = 0; found < sizes.partBytes() && next < Math.min(end, offset + sizes.spanBytes()); ) {
+    for (int found = 0;
+        found < sizes.partBytes() && next < Math.min(end, offset + sizes.spanBytes()); ) {
       int length = (int) Math.min(end - next, sizes.readBytes());
       byte[] bytes = file.readOrZeros(next, length, _ -> {});
       for (Extent extent : extents(bytes, next, next + length == end)) {

@@ -125,6 +125,7 @@ final class OperatorCalls {
         .setDanglingReferences(findings.danglingReferences())
         .setIndexMismatches(findings.indexMismatches())
         .setReplicaMismatches(findings.replicaMismatches())
+        .setLostBodies(database.status().lostBodies())
         .addAllExamples(findings.examples())
         .build();
   }

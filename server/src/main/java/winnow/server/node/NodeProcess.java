@@ -1,11 +1,9 @@
 package winnow.server.node;
 
-import winnow.platform.disk.FolderDisk;
-import winnow.platform.Folders;
-import java.nio.file.Path;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +17,11 @@ import winnow.database.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.node.Roles;
+import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.RealHost;
 import winnow.platform.SetupFailure;
+import winnow.platform.disk.FolderDisk;
 import winnow.platform.disk.Holes;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;

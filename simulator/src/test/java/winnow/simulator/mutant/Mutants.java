@@ -238,8 +238,14 @@ final class Mutants {
                   "database/ledger/leader/StatusReport",
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
-          new Mutant("zero_the_dead", drop("database/store/Wipe", "zeros.add(vacated.without(free));")),
-          new Mutant("zero_narrowly", swap("database/store/Wipe", "zeros.add(vacated.without(free));", "zeros.add(written.without(free));")),
+          new Mutant(
+              "zero_the_dead", drop("database/store/Wipe", "zeros.add(vacated.without(free));")),
+          new Mutant(
+              "zero_narrowly",
+              swap(
+                  "database/store/Wipe",
+                  "zeros.add(vacated.without(free));",
+                  "zeros.add(written.without(free));")),
           new Mutant("resumed_visit", never("database/store/Deaths", "sorted < inherited")),
           new Mutant(
               "move_to_free_pages",
@@ -358,12 +364,16 @@ final class Mutants {
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
               "damaged reads"),
           new Told(
-              new Mutant("check_new_copy", swap("database/store/StoreKind", "List.of(Damage.newCheck())", "List.of()")),
+              new Mutant(
+                  "check_new_copy",
+                  swap("database/store/StoreKind", "List.of(Damage.newCheck())", "List.of()")),
               "DamageStoriesTest",
               "damageInOneStoreDoesNotSpreadWhenTheOthersAreReplacedInTurn",
               "every body is read"),
           new Told(
-              new Mutant("fsync_after_punch", swap("database/store/Wipe", "files.file(file).sync()", "{}")),
+              new Mutant(
+                  "fsync_after_punch",
+                  swap("database/store/Wipe", "files.file(file).sync()", "{}")),
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.chaos.check.Checker;
+import winnow.testkit.chaos.check.ErasureCheck;
 import winnow.testkit.chaos.check.Verdict;
 import winnow.testkit.chaos.fault.Disks;
 import winnow.testkit.chaos.fault.Fault;
@@ -49,6 +50,12 @@ public record Chaos(long seed, Mix mix, Duration duration, List<Fault> faults) {
         workload.stop();
       }
       workload.lookLast();
+      if (cluster.isLocal()) {
+        long start = System.nanoTime();
+        ErasureCheck.await(cluster);
+        progress.accept(
+            "No file holds a reclaimed body, after " + Time.since(start).toSeconds() + " s.");
+      }
     } finally {
       if (cluster.isLocal()) {
         Disks.copy(cluster.local().dir().resolve("logs"), Path.of(file + ".logs"));

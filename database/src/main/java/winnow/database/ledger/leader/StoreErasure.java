@@ -36,11 +36,7 @@ final class StoreErasure {
       }
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
-        heard.put(
-            copy,
-            new Erased(
-                erasedMs(copy, progress, clockMs),
-                obstacle(progress)));
+        heard.put(copy, new Erased(erasedMs(copy, progress, clockMs), obstacle(progress)));
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {

@@ -86,7 +86,8 @@ final class StatusCheck {
         audit.getMissedOrphans()
             + audit.getDanglingReferences()
             + audit.getIndexMismatches()
-            + audit.getReplicaMismatches();
+            + audit.getReplicaMismatches()
+            + audit.getLostBodies();
     verdict.test(
         Promise.AUDITS_CLEAN,
         findings == 0,

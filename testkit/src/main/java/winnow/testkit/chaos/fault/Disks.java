@@ -57,14 +57,8 @@ public final class Disks {
 
   /** Inverts a few bytes of a few files whose names match, and says how many it found to invert. */
   static String damage(Path folder, String names, RandomGenerator random) {
-    try (Stream<Path> all = Files.walk(folder)) {
-      List<Path> files =
-          all.filter(
-                  file ->
-                      file.getFileName().toString().matches(names) && file.toFile().length() > 0)
-              .sorted()
-              .collect(Collectors.toCollection(ArrayList::new));
-      Collections.shuffle(files, random);
+    try {
+      List<Path> files = shuffledFiles(folder, names, random);
       List<String> done = new ArrayList<>();
       for (Path file : files.subList(0, Math.min(FILES_DAMAGED, files.size()))) {
         done.add(
@@ -77,6 +71,35 @@ public final class Disks {
       return done.isEmpty() ? "no such file in " + folder.getFileName() : String.join(", ", done);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot damage " + folder + ": " + e, e);
+    }
+  }
+
+  static void loseSegments(Path folder, RandomGenerator random) {
+    try {
+      List<Path> files = shuffledFiles(folder, ".*\\.seg", random);
+      if (!files.isEmpty()) {
+        try (var channel = FileChannel.open(files.getLast(), StandardOpenOption.WRITE)) {
+          channel.truncate(channel.size() / 2);
+        }
+        Files.delete(files.getFirst());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot damage " + folder + ": " + e, e);
+    }
+  }
+
+  /** The files under a folder whose names match, and which are not empty. */
+  private static List<Path> shuffledFiles(Path folder, String names, RandomGenerator random)
+      throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      List<Path> files =
+          all.filter(
+                  file ->
+                      file.getFileName().toString().matches(names) && file.toFile().length() > 0)
+              .sorted()
+              .collect(Collectors.toCollection(ArrayList::new));
+      Collections.shuffle(files, random);
+      return files;
     }
   }
 

@@ -30,6 +30,8 @@ public enum Fault {
   ROLL_BACK_ONE_OF_EACH,
   KILL_ALL_ONE_ROLLED_BACK,
   DAMAGE_SEGMENT,
+  LOSE_SEGMENTS,
+  DAMAGE_THEN_REPLACE_STORES,
   DAMAGE_TABLE,
   DAMAGE_WAL,
   DAMAGE_RAFT_LOG,
@@ -87,6 +89,8 @@ public enum Fault {
       case ROLL_BACK_ONE_OF_EACH -> harm.rollBack(stage.oneOfEach(), List.of());
       case KILL_ALL_ONE_ROLLED_BACK -> harm.rollBack(stage.oneOfEach(), stage.all());
       case DAMAGE_SEGMENT -> harm.damage(".*\\.seg", Role.STORE);
+      case LOSE_SEGMENTS -> harm.loseSegments();
+      case DAMAGE_THEN_REPLACE_STORES -> harm.damageThenReplaceStores();
       case DAMAGE_TABLE -> harm.damage(".*\\.sst", Role.STORE, Role.COLLECTOR, Role.LEDGER);
       case DAMAGE_WAL -> harm.damage("[0-9]+\\.log", Role.STORE, Role.COLLECTOR, Role.LEDGER);
       case DAMAGE_RAFT_LOG -> harm.damage("log_.*", Role.LEDGER);

@@ -92,6 +92,24 @@ record Harm(Stage stage) {
     stage.start(nodes);
   }
 
+  /** One of a store's segment files goes missing, and another loses its second half. */
+  void loseSegments() {
+    List<String> store = List.of(stage.all(Role.STORE).getFirst());
+    SplittableRandom random = stage.random.split();
+    whileDead(store, () -> Disks.loseSegments(stage.folder(store.getFirst()), random));
+  }
+
+  /** Damage that nobody has read must not spread as each other store is emptied in its turn. */
+  void damageThenReplaceStores() {
+    damage(".*\\.seg", Role.STORE);
+    for (String store : stage.all(Role.STORE).stream().skip(1).toList()) {
+      stage.awaitHealth();
+      stage.kill(List.of(store));
+      Disks.wipe(stage.folder(store));
+      stage.start(List.of(store));
+    }
+  }
+
   void restartInTurn() {
     stage.begin(stage.all());
     for (String node : stage.all()) {

@@ -15,6 +15,13 @@ import winnow.testkit.Time;
 public final class Volume implements AutoCloseable {
   private static final String SIZE = "48G";
 
+  /** The file systems that stores are tested on. */
+  public enum Format {
+    EXT4,
+    XFS
+  }
+
+  private final Format format;
   private final Path base;
   private final Path folder;
   private final Path image;
@@ -22,11 +29,20 @@ public final class Volume implements AutoCloseable {
   private final Thread disposal = new Thread(this::disposeAfterCluster);
 
   public Volume(Path parent) {
+    this(parent, Format.EXT4);
+  }
+
+  public Volume(Path parent, Format format) {
+    this.format = format;
     base = Disks.newFolder(parent, "volume-");
     folder = Disks.newFolder(base, "disk-");
     image = base.resolve("image");
     filler = folder.resolve("filler");
-    Command.run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init=1", image.toString(), SIZE);
+    Command.run("truncate", "-s", SIZE, image.toString());
+    switch (format) {
+      case EXT4 -> Command.run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init=1", image.toString());
+      case XFS -> Command.run("mkfs.xfs", "-q", image.toString());
+    }
     // Each `ip netns exec` copies the mounts. Only under a shared one does an unmount reach those.
     Command.run("mount", "--bind", "--make-shared", base.toString(), base.toString());
     mount();
@@ -95,6 +111,7 @@ public final class Volume implements AutoCloseable {
   }
 
   private void mount() {
-    Command.run("mount", "-o", "loop,discard,noinit_itable", image.toString(), folder.toString());
+    String options = format == Format.EXT4 ? "loop,discard,noinit_itable" : "loop,discard";
+    Command.run("mount", "-o", options, image.toString(), folder.toString());
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
+import winnow.testkit.chaos.check.ErasureCheck;
 import winnow.testkit.chaos.record.Entry;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
@@ -167,6 +168,7 @@ final class Client {
                 ? random.nextInt(16, 128)
                 : dice < 998 ? random.nextInt(1000, 5000) : 30_000];
     random.nextBytes(body);
+    ErasureCheck.mark(body, id);
     return Write.newBuilder()
         .setId(id)
         .setVersion(version)
