@@ -50,3 +50,23 @@ one that the root refers to, and hints say nothing about that. Reading them all 
 each component would answer at once, but one dropped edge can split a component, so every commit might pay for that search. Remembering a flood's result helps only
 the second question, and needs every member watched for uses. So the answer names the commit that cut the usual path, and when the object is due if that was the only
 one. That time is sound as the earliest: nothing goes while an object above it was used inside the window.
+
+## Naming the cut
+
+The first version took the ancestor with the newest queue entry for the top. A `Suspect` record makes such an entry too, so one leaf that was saved after the detach
+became "the top" a window later, and relinking it turned the tree upside down. The command also advised on the first of the last 1,000 steps, and nothing
+knew the former parent.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| Keep the parent in the queue entry | That entry is settled at the first window, just when the question gets hard |
+| Ask the stores for the old versions of the commit's writes | They last one window, and a pause does not extend it |
+| Keep the last dropped reference in the row | Chosen. Only rows that have lost one pay. It follows the row's other fields, so old rows need no migration |
+
+The cut is the newest drop among the ancestors whose holder is not an ancestor too. That alone can name an old, harmless move, when the true cut was overwritten by
+a later drop or went with a reclaimed referrer. So a row also keeps the TID through which it may have forgotten something, and a cut that is older than any such TID is "not
+known". Clearing the drop at each `Release` would be simpler, but a page that was deleted before the detach releases its parent pointer after it.
+
+Advice needs one more walk, to show that the root reaches the former parent. The oracle checks that each cut which is advised on really happened, and that undoing it reaches the object.
+
+A preview looked at 50,000 candidates by default, and called what it found the largest. It now looks at the most that it may, 500,000, and says when larger ones may be missing.

@@ -1,0 +1,27 @@
+# Counting one commit's orphans together
+
+**Problem.** With a limit of 5,000, one commit that dropped a folder's 19,800 children was reclaimed unasked: its candidates lie in every
+partition, in jobs of 2,048, and the limit applied to each sweep. A sweep that did wait held its slot and its condemned set, bystanders included, and its
+approval lived in the leader's memory under a name that changed at each retry.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| A running total for each commit, at the ledger | Up to the limit is lost before anyone is asked |
+| A share of the limit for each candidate | The small children of an emptied folder go, and a commit that moves many objects is stopped for nothing |
+| A dry run of the whole commit before any sweep | Exact, and searches everything twice |
+| Widen the sweep itself to all of its commits' candidates | Chosen. Exact, and what it counts is what it reclaims |
+
+Ordinary commits still share a sweep: if their total is within the limit, so is each. The job is split only when it is not.
+
+Widening by the job's own commits was not enough. Another commit's candidate that hangs below one of the children finds that child dead, and takes it. So
+the search also widens by the commits of the candidates that it finds. The mutant `count_met_commits` shows the loss.
+
+**Cost.** Widening asks every partition, for each sweep. The ledger counts objects, and says that the limit cannot bind while there are fewer, so the default
+limit costs a partition at most one question a second (or a window, if that is shorter), and one small row for each tick that moves candidates. A ledger from
+0.1.0 has no count and starts from its next id, which is only ever too high. We have not measured a cluster in which the limit binds.
+
+**What is left.**
+- A partition's cursor cannot pass a job that waits, so after a crash the work since then is done again.
+- Candidates that 0.1.0 had already made due have no record of their commit, and count one by one.
+- What a search leaves to a later `Release` counts by itself.
+- Each partition with a candidate of the commit counts it once for itself.
