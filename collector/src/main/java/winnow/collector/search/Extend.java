@@ -128,6 +128,8 @@ final class Extend {
         likelyDead.removeAll(findings.members);
       } else if (undecided.size() >= PATIENCE) {
         return false;
+      } else {
+        findings.leftOut.addAll(undecided);
       }
     }
     return true;

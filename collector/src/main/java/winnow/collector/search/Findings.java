@@ -14,6 +14,9 @@ final class Findings {
   /** The partitions where long climbs have left claims. */
   final Set<Integer> claimedIn = new TreeSet<>();
 
+  /** Shared referents that a bounded Extend could not decide, and left to their release. */
+  final IdSet leftOut = new IdSet();
+
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();
 

@@ -64,7 +64,8 @@ public final class Search {
     if (!scout.view().background()) {
       return candidates.size() <= limits.quickRows()
           && confirmInBatches(candidates).isEmpty()
-          && extend(limits.quickRows());
+          && extend(limits.quickRows())
+          && findings.leftOut.without(findings.members).isEmpty();
     }
     IdSet undecided = confirmInBatches(candidates);
     return extend(Extend.UNBOUNDED) && exhaust(undecided).isEmpty();

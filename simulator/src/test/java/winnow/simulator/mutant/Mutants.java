@@ -278,6 +278,13 @@ final class Mutants {
       List.of(
           new Told(
               new Mutant(
+                  "count_hubs",
+                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);")),
+              SWEEP_LIMIT,
+              "whatHangsFromAHubThatDiesWithTheRestIsCountedToo",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
                   "count_together",
                   swap(
                       ORPHAN_COUNT,

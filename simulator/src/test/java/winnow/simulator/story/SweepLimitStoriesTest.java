@@ -80,6 +80,24 @@ class SweepLimitStoriesTest {
   }
 
   @Test
+  void whatHangsFromAHubThatDiesWithTheRestIsCountedToo() {
+    story.order(new Order.SetSweepLimit(150));
+    long[] folder = story.folder(100, 1);
+    long[] hub = story.folder(100, 1);
+    story.commit(
+        draft -> {
+          Arrays.stream(folder).forEach(id -> draft.link(id, hub[0]));
+          draft.unlink(ROOT, hub[0]);
+        });
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(202L);
+  }
+
+  @Test
   void anApprovalOutlivesEveryRestart() {
     story.order(new Order.SetSweepLimit(5));
     long[] folder = story.folder(8, 1);
