@@ -21,11 +21,11 @@ final class Wipe {
     /** The blocking work, in slices. The last one makes all of it durable. */
     List<Consumer<SegmentFiles>> slices(StoreTuning.Cleaning tuning) {
       List<Consumer<SegmentFiles>> slices = new ArrayList<>();
-      for (Ranges some : zeros.split(tuning.zeroingsASlice())) {
-        slices.add(files -> files.zero(some));
-      }
       for (Ranges some : holes.split(tuning.punchesASlice())) {
         slices.add(files -> files.punch(some));
+      }
+      for (Ranges some : zeros.split(tuning.zeroingsASlice())) {
+        slices.add(files -> files.zero(some));
       }
       slices.add(slices.removeLast().andThen(files -> files.file(file).sync()));
       return slices;

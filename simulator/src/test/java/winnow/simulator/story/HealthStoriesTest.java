@@ -177,4 +177,22 @@ class HealthStoriesTest {
     story.world.runFor(10_000);
     assertThat(story.status().healthy()).isTrue();
   }
+
+  @Test
+  void erasureThatAnExportHoldsUpShowsWithItsReason() {
+    Story held = new Story();
+    held.unlink(Story.ROOT, held.folder(16, 300)[0]);
+    for (int second = 0; second < 90; second++) {
+      for (int partition = 0; partition < Story.PARTITIONS; partition++) {
+        held.send("store-1", new BulkCalls.Pin(partition, 0));
+      }
+      held.world.runFor(1_000);
+    }
+
+    assertThat(held.status().erasureLagMs()).isGreaterThan(80_000);
+    assertThat(held.status().blockers()).anyMatch(it -> it.matches("erasure.*store-1.*export.*"));
+
+    held.world.runFor(200_000);
+    assertThat(held.status().erasureLagMs()).isLessThan(60_000);
+  }
 }
