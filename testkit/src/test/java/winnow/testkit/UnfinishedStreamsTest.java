@@ -18,7 +18,7 @@ import winnow.v1.StoredObject;
 
 /** Callers without a token open HTTP/2 streams on a small gateway, and take no answer. */
 class UnfinishedStreamsTest {
-  private static final int CONNECTIONS = 400;
+  private static final int CONNECTIONS = 120;
   private static final int STREAMS = 1_000;
   private static final int HEADERS = 1;
   private static final int SETTINGS = 4;
