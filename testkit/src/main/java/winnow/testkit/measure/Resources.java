@@ -15,6 +15,10 @@ import winnow.testkit.Violation;
 public record Resources(long heapBytes, long threads, long descriptors) {
   private static final Pattern TOTAL = Pattern.compile("(?m)^Total +\\d+ +(\\d+)$");
 
+  /** The JVM writes these over dead space that is not worth compacting. */
+  private static final Pattern FILLER =
+      Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +\\S*jdk\\.internal\\.vm\\.Filler");
+
   /** Stops the node for as long as it takes to walk its heap. */
   public static Resources of(TestCluster.Node node) {
     Path process = Path.of("/proc", Long.toString(node.pid()));
@@ -44,6 +48,6 @@ public record Resources(long heapBytes, long threads, long descriptors) {
     if (!total.find()) {
       throw new Violation("jcmd did not measure the heap of " + node.name() + ": " + output);
     }
-    return Long.parseLong(total.group(1));
+    return Long.parseLong(total.group(1)) - FILLER.matcher(output).results().mapToLong(row -> Long.parseLong(row.group(1))).sum();
   }
 }
