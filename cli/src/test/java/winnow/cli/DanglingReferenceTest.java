@@ -36,10 +36,10 @@ class DanglingReferenceTest {
       await(
           "the first audit pauses reclaiming",
           () -> client.status().getPauseReason().contains("audit"));
-      cluster.awaitHealthy();
       assertThat(command("audit", "--dir", dir).out()).contains("do not exist: [8]");
-      assertThat(command("resume", "--dir", dir).exitCode()).isZero();
-      assertThat(summaryAfterTheBuild(client)).contains("at risk: the last audit found a fault");
+      long auditsPause = client.status().getPausesList().getLast().getId();
+      assertThat(command("resume", "--dir", dir, auditsPause).exitCode()).isNotZero();
+      assertThat(client.status().getPromiseKept()).isFalse();
 
       long referrer =
           client.referrers(ReferrersRequest.newBuilder().setId(MISSING).build()).getReferrers(0);
@@ -48,6 +48,7 @@ class DanglingReferenceTest {
       cluster.awaitHealthy();
 
       assertThat(command("audit", "--dir", dir).out()).contains("is clean");
+      client.status().getPausesList().forEach(pause -> client.operator().resume(pause.getId()));
       assertThat(summaryAfterTheBuild(client)).endsWith("is being kept.");
     }
   }

@@ -48,6 +48,7 @@ public record Resources(long heapBytes, long threads, long descriptors) {
     if (!total.find()) {
       throw new Violation("jcmd did not measure the heap of " + node.name() + ": " + output);
     }
-    return Long.parseLong(total.group(1)) - FILLER.matcher(output).results().mapToLong(row -> Long.parseLong(row.group(1))).sum();
+    return Long.parseLong(total.group(1))
+        - FILLER.matcher(output).results().mapToLong(row -> Long.parseLong(row.group(1))).sum();
   }
 }
