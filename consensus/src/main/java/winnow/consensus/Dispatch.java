@@ -54,6 +54,10 @@ final class Dispatch implements Events {
     return ended.doneWithin(millis);
   }
 
+  boolean hasEnded() {
+    return ended.isDone();
+  }
+
   void end() {
     ended.complete(true);
     reviewRole();

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import winnow.consensus.disk.DurableReplies;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -36,12 +37,17 @@ import winnow.database.ledger.Consensus.Place;
 final class Gate {
   private static final Duration COPY_POLL = Duration.ofMillis(50);
 
+  /** Long enough for several elections, after which this member may be the only one that can win. */
+  private static final Duration ABSTENTION = Duration.ofSeconds(5);
+
   private final Supplier<RaftServer.Division> division;
   private final Supplier<@Nullable Admission> admission;
   private final Delivery delivery;
   private final LogFolder folder;
   private final Events events;
+  private final DurableReplies replies = new DurableReplies();
   private volatile boolean running;
+  private volatile long abstainsUntilNanos = System.nanoTime();
 
   Gate(
       Supplier<RaftServer.Division> division,
@@ -76,7 +82,7 @@ final class Gate {
       }
       syncTerm();
     }
-    return reply;
+    return request.getEntriesCount() == 0 ? reply : replies.hold(reply, division.get().getRaftLog());
   }
 
   /** Only a forced recovery can leave a member with commits that its leader never had. */
@@ -106,9 +112,17 @@ final class Gate {
     if (!admitted().allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and has not caught up");
     }
+    if (System.nanoTime() - abstainsUntilNanos < 0) {
+      throw new IOException("this member is slow, and lets another lead");
+    }
     if (!request.getPreVote()) {
       syncTerm();
     }
+  }
+
+  /** Keeps this member from standing for election for a while. It still votes. */
+  void abstain() {
+    abstainsUntilNanos = System.nanoTime() + ABSTENTION.toNanos();
   }
 
   /** Durably raises the term, which deposes this member if it leads. */

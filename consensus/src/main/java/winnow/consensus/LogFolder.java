@@ -1,5 +1,8 @@
 package winnow.consensus;
 
+import winnow.consensus.disk.SetAside;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +35,7 @@ final class LogFolder {
   private final RatisConsensus.Settings settings;
   private final MemberFile member;
   private final Path current;
+  private final SetAside aside;
 
   // What the log's writer saw when it last synced the folder.
   private @Nullable Path syncedSegment;
@@ -42,6 +46,7 @@ final class LogFolder {
     this.member = member;
     this.current =
         settings.folder().resolve(settings.groupId().getUuid().toString()).resolve("current");
+    this.aside = new SetAside(current.resolveSibling("set-aside"));
   }
 
   /**
@@ -52,9 +57,11 @@ final class LogFolder {
    */
   boolean reconcile(Place saved) throws IOException {
     member.load();
+    requireSameNumberOfMembers();
     Files.createDirectories(current);
     List<Segment> all = Segment.readAll(current);
-    boolean termLost = !hasReadableTerm() && !all.isEmpty();
+    boolean hasTerm = hasReadableTerm();
+    boolean termLost = !hasTerm && !all.isEmpty();
     List<Segment> kept = termLost ? List.of() : runFrom(saved, all);
     boolean damaged = termLost || losesEntries(saved, all, kept);
     if (damaged) {
@@ -62,14 +69,14 @@ final class LogFolder {
     }
     for (Segment segment : all) {
       if (kept.contains(segment)) {
-        segment.seal();
+        segment.seal(aside);
       } else {
-        segment.delete();
+        segment.drop(aside);
       }
     }
     // The members come from the settings, and this file may name an entry that is gone.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
-    if (!hasReadableTerm()) {
+    if (!hasTerm) {
       MoreFiles.deleteDirectoryContents(current);
     }
     for (Path folder : List.of(current, current.resolve(".."), settings.folder())) {
@@ -77,6 +84,29 @@ final class LogFolder {
     }
     Folders.sync(settings.folder().resolve(".."));
     return damaged;
+  }
+
+  /** Call once the member is proven: the others then have all that it gave up. */
+  boolean deleteSetAside() throws IOException {
+    aside.delete();
+    return true;
+  }
+
+  /** Ratis's own record of the members is all that a folder of 0.1.0 has. */
+  private void requireSameNumberOfMembers() throws IOException {
+    Path file = current.resolve("raft-meta.conf");
+    if (member.knowsItsSeat() || !Folders.exists(file)) {
+      return;
+    }
+    try {
+      int had =
+          LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry().getPeersCount();
+      if (had > 0 && had != settings.members().size()) {
+        throw member.wrongSeat("one of " + had + " members");
+      }
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("{} is damaged, and will be written again", file);
+    }
   }
 
   private static List<Segment> runFrom(Place saved, List<Segment> all) {
@@ -129,7 +159,7 @@ final class LogFolder {
 
   private boolean hasReadableTerm() throws IOException {
     Path file = current.resolve("raft-meta");
-    if (!Files.exists(file)) {
+    if (!Folders.exists(file)) {
       return false;
     }
     List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
@@ -146,7 +176,7 @@ final class LogFolder {
   void syncNewSegment() throws IOException {
     FileTime modified = Files.getLastModifiedTime(current);
     // A folder's time is coarse, and a truncation can reuse a name: neither test is enough alone.
-    if (syncedSegment == null || !modified.equals(syncedAt) || !Files.exists(syncedSegment)) {
+    if (syncedSegment == null || !modified.equals(syncedAt) || !Folders.exists(syncedSegment)) {
       try (Stream<Path> files = Files.list(current)) {
         syncedSegment = files.filter(LogFolder::isOpenSegment).findAny().orElse(null);
       }

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import winnow.consensus.restart.Seat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,29 +13,32 @@ import winnow.platform.Folders;
 
 /** What a member records about itself beside Ratis's files. Thread-safe. */
 final class MemberFile {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private final Path file;
   private final String clusterId;
+  private final Seat seat;
+  private volatile boolean knowsItsSeat;
   private volatile Condition condition = Condition.EMPTY;
   private volatile long epochAbove;
 
-  MemberFile(Path folder, String clusterId) {
-    this.file = folder.resolve("member");
-    this.clusterId = clusterId;
+  MemberFile(RatisConsensus.Settings settings) {
+    this.file = settings.folder().resolve("member");
+    this.clusterId = settings.clusterId();
+    this.seat = Seat.of(settings.self(), settings.members());
   }
 
   synchronized void load() throws IOException {
-    if (!Files.exists(file)) {
+    if (!Folders.exists(file)) {
       return;
     }
     Matcher fields =
-        Pattern.compile("format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n)?")
+        Pattern.compile("format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(member \\d+ of \\d+\n)?)?")
             .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
     boolean readable = fields.lookingAt();
-    if (readable && Integer.parseInt(fields.group(1)) != FORMAT) {
+    if (readable && Integer.parseInt(fields.group(1)) > FORMAT) {
       throw new IllegalStateException(
-          "%s has format %s and this version reads format %d; upgrade this node"
+          "%s has format %s and this version reads up to format %d; upgrade this node"
               .formatted(file, fields.group(1), FORMAT));
     }
     if (!readable || fields.group(2) == null) {
@@ -46,8 +50,28 @@ final class MemberFile {
           "%s belongs to cluster %s, not %s; give this node its own folder or an empty one"
               .formatted(file.getParent(), fields.group(2), clusterId));
     }
+    knowsItsSeat = fields.group(5) != null;
+    if (knowsItsSeat && !fields.group(5).strip().equals(seat.toString())) {
+      throw wrongSeat(fields.group(5).strip());
+    }
     condition = Condition.valueOf(fields.group(3));
     epochAbove = Long.parseLong(fields.group(4));
+  }
+
+  /** False for a new folder, and for one that no release after 0.1.0 has written to. */
+  boolean knowsItsSeat() {
+    return knowsItsSeat;
+  }
+
+  Seat seat() {
+    return seat;
+  }
+
+  IllegalStateException wrongSeat(String was) {
+    return new IllegalStateException(
+        ("%s is the folder of %s, but --ledgers makes this node %s. Addresses may change, but not"
+                + " the number of members or their order: give the list that the other members have")
+            .formatted(file.getParent(), was, seat));
   }
 
   Condition condition() {
@@ -59,7 +83,7 @@ final class MemberFile {
   }
 
   synchronized void setCondition(Condition next) throws IOException {
-    if (next != condition) {
+    if (next != condition || !knowsItsSeat) {
       write(next, epochAbove);
     }
   }
@@ -73,10 +97,11 @@ final class MemberFile {
   private void write(Condition nextCondition, long nextEpoch) throws IOException {
     try (AtomicFileOutputStream out = new AtomicFileOutputStream(file.toFile())) {
       String text =
-          "format %d\n%s\n%s\n%d\n".formatted(FORMAT, clusterId, nextCondition, nextEpoch);
+          "format %d\n%s\n%s\n%d\n%s\n".formatted(FORMAT, clusterId, nextCondition, nextEpoch, seat);
       out.write(text.getBytes(StandardCharsets.UTF_8));
     }
     Folders.sync(Folders.parent(file));
+    knowsItsSeat = true;
     condition = nextCondition;
     epochAbove = nextEpoch;
   }

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import org.apache.ratis.server.leader.FollowerInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -78,7 +79,8 @@ final class OpenLog implements Closeable {
     VoteFile.install(division);
     gate.setRunning(true);
     // A state that was copied, or outlived its log, may be from a term that the log never saw.
-    gate.fence(saved.term());
+    // Ratis also reads a term file that it fails to look at as term 0.
+    gate.fence(Math.max(saved.term(), last().term()));
   }
 
   RaftServer.Division division() {
@@ -180,6 +182,27 @@ final class OpenLog implements Closeable {
       }
       return null;
     }
+  }
+
+  /** The newest index that a majority has fsynced without this member; none unless it leads. */
+  long heldByOthers() {
+    long[] matched =
+        retention.followers().stream().mapToLong(FollowerInfo::getMatchIndex).sorted().toArray();
+    return division.getInfo().isLeader() && matched.length >= 2
+        ? matched[matched.length / 2 - 1]
+        : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  long flushed() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  /** Blocks. Ends this member's term, and leaves the next to another. */
+  boolean handOver() {
+    gate.abstain();
+    endTerm(term());
+    gate.abstain();
+    return true;
   }
 
   void redialSilentFollowers() {

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import winnow.consensus.disk.SlowLeaderWatch;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
@@ -106,7 +107,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     this.loop = loop;
     this.network = network;
     this.settings = settings;
-    member = new MemberFile(settings.folder(), settings.clusterId());
+    member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
     Participant participant = new RatisParticipant(loop, this::log, member);
     rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
@@ -139,12 +140,25 @@ public final class RatisConsensus implements Consensus, Closeable {
         .ifPresent(
             open -> {
               run.attach(open);
+              loop.spawn(() -> handOverWhenSlow(open, run));
+              boolean tidied = false;
               while (!run.endsWithin(UPKEEP_MS) && open.isAlive()) {
                 open.redialSilentFollowers();
+                if (!tidied && proven()) {
+                  tidied = Blocking.await(loop, folder::deleteSetAside);
+                }
                 purge(open, saved, cut);
               }
             });
     run.end();
+  }
+
+  /** In a fiber, until the run ends. */
+  private void handOverWhenSlow(OpenLog open, Dispatch run) {
+    while (SlowLeaderWatch.awaitSlow(loop, open::heldByOthers, open::flushed, run::hasEnded)) {
+      LOG.warn("this member's disk is slower than the others', so it gives up the lead");
+      Blocking.await(loop, open::handOver);
+    }
   }
 
   private void purge(OpenLog open, Place durable, long upTo) {

@@ -1,5 +1,11 @@
 package winnow.consensus;
 
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import java.util.stream.IntStream;
+import java.nio.charset.StandardCharsets;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import winnow.consensus.disk.SetAside;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,10 +28,13 @@ import winnow.database.ledger.Consensus.Place;
 
 /** The part of one of Ratis's log files that passes its checksums. */
 final class Segment {
+  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+
   private final Path file;
   private long first = -1;
   private final LongArrayList terms = new LongArrayList();
-  private long bytes = SegmentedRaftLogFormat.getHeaderLength();
+  private int bytes = HEADER.length;
+  private boolean cutShort;
 
   private Segment(Path file) {
     this.file = file;
@@ -45,20 +54,45 @@ final class Segment {
     return paths.parallelStream().map(Segment::read).toList();
   }
 
+  /** The file is read whole before it is judged, so that an I/O error is never taken for damage. */
   private static Segment read(LogSegmentPath path) {
     Segment segment = new Segment(path.getPath());
+    byte[] content;
     try {
-      LogSegment.readSegmentFile(
-          path.getPath().toFile(),
-          path.getStartEnd(),
-          RatisTuning.APPEND_BYTES,
-          CorruptionPolicy.WARN_AND_RETURN,
-          null,
-          segment::add);
+      content = Files.readAllBytes(path.getPath());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("cannot read " + path.getPath() + "; check the disk", e);
     }
+    segment.parse(content);
+    segment.cutShort =
+        IntStream.range(segment.bytes, content.length).anyMatch(at -> content[at] != 0);
     return segment;
+  }
+
+  /** After the header, each entry is its length, its bytes and a checksum of both. Zeros follow. */
+  private void parse(byte[] content) {
+    if (content.length < bytes || !Arrays.equals(content, 0, bytes, HEADER, 0, bytes)) {
+      return;
+    }
+    try {
+      while (bytes < content.length && content[bytes] != 0) {
+        CodedInputStream in = CodedInputStream.newInstance(content, bytes, content.length - bytes);
+        byte[] body = in.readByteArray();
+        CRC32C checksum = new CRC32C();
+        checksum.update(content, bytes, in.getTotalBytesRead());
+        if (Integer.reverseBytes(in.readFixed32()) != (int) checksum.getValue()) {
+          return;
+        }
+        LogEntryProto entry = LogEntryProto.parseFrom(body);
+        if (!isEmpty() && entry.getIndex() != last() + 1) {
+          return;
+        }
+        add(entry);
+        bytes += in.getTotalBytesRead();
+      }
+    } catch (IOException malformed) {
+      // These bytes are in memory, so it is their form that is wrong. The sound part ends here.
+    }
   }
 
   private void add(LogEntryProto entry) {
@@ -66,8 +100,6 @@ final class Segment {
       first = entry.getIndex();
     }
     terms.add(entry.getTerm());
-    int size = entry.getSerializedSize();
-    bytes += CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
   }
 
   boolean isEmpty() {
@@ -95,15 +127,18 @@ final class Segment {
   /**
    * Cuts off what cannot be read, and fsyncs the rest: a killed process may have left it unsynced.
    */
-  void seal() throws IOException {
+  void seal(SetAside aside) throws IOException {
+    if (cutShort) {
+      aside.copy(file);
+    }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.truncate(bytes).force(true);
     }
     Files.move(file, closedName(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  void delete() throws IOException {
-    Files.delete(file);
+  void drop(SetAside aside) throws IOException {
+    aside.move(file);
   }
 
   private Path closedName() {

@@ -63,6 +63,33 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void aMemberThatReturnsFromLaterTermsDoesNotUndoTheNewEpoch() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stop(2);
+      for (int i = 0; i < 6; i++) {
+        OpenLog log = members.node(members.leader()).consensus.log();
+        log.fence(log.term() + 1);
+        members.commit("lost " + i);
+      }
+      members.stopAll();
+      members.wipe(1);
+      members.start(1);
+      members.start(2);
+      members.assertNoLeader();
+      force(members);
+      members.acknowledged.removeIf(entry -> entry.startsWith("lost"));
+      members.commit("in the new epoch");
+      members.awaitAgreement();
+
+      members.stopAll();
+      members.startAll();
+
+      members.commit("with all three");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
   void forceIsRefusedWhereItIsNotNeededOrCannotHelp() throws IOException {
     try (Members members = Members.started(root, 3)) {
       assertThatThrownBy(() -> force(members)).hasMessageContaining("needs no force");

@@ -32,7 +32,7 @@ class GateTest {
     String self = "127.0.0.1:1";
     var settings =
         new RatisConsensus.Settings(root.resolve("raft"), "c", self, List.of(self), null);
-    LogFolder folder = new LogFolder(settings, new MemberFile(settings.folder(), "c"));
+    LogFolder folder = new LogFolder(settings, new MemberFile(settings));
     folder.reconcile(Place.START);
     Events owner = Reflection.newProxy(Events.class, (_, event, _) -> events.add(event.getName()));
     Delivery delivery = new Delivery(Place.START, owner, folder, () -> true);

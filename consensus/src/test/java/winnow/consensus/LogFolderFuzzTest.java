@@ -53,7 +53,7 @@ class LogFolderFuzzTest {
       Files.write(target, garble(sound.get(target), random));
 
       boolean damaged =
-          new LogFolder(settings, new MemberFile(settings.folder(), "cluster"))
+          new LogFolder(settings, new MemberFile(settings))
               .reconcile(Place.START);
 
       List<Segment> left = Segment.readAll(current);

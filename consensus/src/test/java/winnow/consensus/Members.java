@@ -98,6 +98,10 @@ final class Members implements Closeable {
     List<String> seen = new ArrayList<>(addresses);
     seen.replaceAll(address -> fronts.getOrDefault(address, address));
     seen.set(member, addresses.get(member));
+    return start(member, seen);
+  }
+
+  Node start(int member, List<String> seen) {
     var settings =
         new RatisConsensus.Settings(
             folder(member), "cluster", addresses.get(member), seen, tls.apply(member));

@@ -22,7 +22,7 @@ class PrunerTest {
     for (int first = 0; first < 300; first += 10) {
       Files.createFile(current.resolve("log_" + first + "-" + (first + 9)));
     }
-    Pruner pruner = new Pruner(new LogFolder(settings, new MemberFile(root, "cluster")));
+    Pruner pruner = new Pruner(new LogFolder(settings, new MemberFile(settings)));
     List<Long> steps = new ArrayList<>();
 
     for (int turn = 0; turn < 5; turn++) {

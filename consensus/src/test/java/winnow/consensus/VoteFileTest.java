@@ -29,7 +29,7 @@ class VoteFileTest {
     String self = Members.freeAddress();
     List<String> members = List.of(self, Members.freeAddress(), Members.freeAddress());
     var settings = new RatisConsensus.Settings(root.resolve("raft"), "c", self, members, null);
-    LogFolder folder = new LogFolder(settings, new MemberFile(settings.folder(), "c"));
+    LogFolder folder = new LogFolder(settings, new MemberFile(settings));
     folder.reconcile(Place.START);
     Events owner = Reflection.newProxy(Events.class, (_, _, _) -> null);
     log = new OpenLog(settings, folder, Place.START, () -> null, owner);

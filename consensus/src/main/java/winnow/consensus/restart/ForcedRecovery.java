@@ -15,9 +15,11 @@ public final class ForcedRecovery {
   private static final long TIMEOUT_MS = 5000;
 
   private final Network network;
+  private final List<String> members;
   private final Survey survey;
 
-  private ForcedRecovery(Network network, Survey survey) {
+  private ForcedRecovery(Network network, List<String> members, Survey survey) {
+    this.members = members;
     this.network = network;
     this.survey = survey;
   }
@@ -38,14 +40,14 @@ public final class ForcedRecovery {
       throw new IllegalStateException(
           "only %s of %s answer, and a majority must. Start the others first, with empty folders if"
                   .formatted(survey.answers().keySet(), members)
-              + " theirs are gone. Nothing was changed.");
+              + " theirs are gone, and list the members in the order that they were given. Nothing was changed.");
     }
     if (survey.newest().equals(Place.START)) {
       throw new IllegalStateException(
           "no member that answers holds any of the log. Bring back one that does, or restore a"
               + " backup into a new cluster. Nothing was changed.");
     }
-    return new ForcedRecovery(network, survey);
+    return new ForcedRecovery(network, members, survey);
   }
 
   /** By address, for those that answered. */
@@ -65,17 +67,21 @@ public final class ForcedRecovery {
   /**
    * Every member stores the new epoch before any is admitted, so whichever is elected starts it.
    *
+   * <p>A member that does not answer may be any number of terms ahead of those that do. So terms go
+   * on from the epoch's TID, which no count of elections reaches, and Raft itself then ranks every
+   * log of the new epoch above every log of an older one.
+   *
    * @param aboveTid at least every TID that the lost log may have given
    */
   public void carryOut(long aboveTid) {
-    List<String> members = List.copyOf(survey.answers().keySet());
-    long term = survey.fenceTerm();
+    List<String> present = List.copyOf(survey.answers().keySet());
     long above = Math.max(aboveTid, survey.epochAbove() + 1);
-    Survey fenced = Survey.take(network, members, new MemberCalls.Fence(term, above));
-    if (fenced.answers().size() < members.size()) {
+    long term = Math.max(survey.fenceTerm(), above);
+    Survey fenced = Survey.take(network, members, present, new MemberCalls.Fence(term, above));
+    if (fenced.answers().size() < present.size()) {
       throw new Unavailable("a ledger member stopped answering; run the command again");
     }
     MemberCalls.Force force = new MemberCalls.Force(new Admission(term, fenced.newest()));
-    Promise.awaitAll(members.stream().map(each -> network.call(each, force, TIMEOUT_MS)).toList());
+    Promise.awaitAll(present.stream().map(each -> network.call(each, force, TIMEOUT_MS)).toList());
   }
 }

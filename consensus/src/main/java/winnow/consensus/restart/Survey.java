@@ -12,15 +12,23 @@ import winnow.runtime.Network;
 /**
  * The answers of those members that answered one round of questions.
  *
- * @param members how many were asked
+ * @param members how many the ledger has
  * @param answers by address
  */
 record Survey(int members, Map<String, Standing> answers) {
   private static final long TIMEOUT_MS = 1000;
 
-  /** In a fiber. */
+  /** In a fiber. A member that was given another list of members does not count. */
   static Survey take(Network network, List<String> members, Request<Standing> question) {
-    return new Survey(members.size(), network.canvass(members, question, TIMEOUT_MS));
+    return take(network, members, members, question);
+  }
+
+  /** In a fiber: asks only some of the members. */
+  static Survey take(
+      Network network, List<String> members, List<String> asked, Request<Standing> question) {
+    Map<String, Standing> answers = network.canvass(asked, question, TIMEOUT_MS);
+    answers.entrySet().removeIf(each -> !each.getValue().seat().equals(Seat.of(each.getKey(), members)));
+    return new Survey(members.size(), answers);
   }
 
   int majority() {

@@ -1,0 +1,164 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.apache.ratis.protocol.RaftPeerId;
+import org.junit.jupiter.api.parallel.Isolated;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.database.ledger.Consensus.Place;
+import winnow.platform.Folders;
+
+/** A member's disk fails or is slow. The faults are real ones, which strace puts into its calls. */
+@Isolated("a process can have only one tracer")
+class DiskTroubleTest {
+  @TempDir Path root;
+
+  /** Spoils the system calls on one member's log files, in this process, until it is closed. */
+  private record Strace(Process process) implements AutoCloseable {
+    static Strace inject(String calls, String fault, List<Path> files) throws IOException {
+      List<String> command = new ArrayList<>(List.of("strace", "-f", "-o", "/dev/null"));
+      command.addAll(List.of("-e", "trace=" + calls, "-e", "inject=" + calls + ":" + fault));
+      files.forEach(file -> command.addAll(List.of("-P", file.toString())));
+      command.addAll(List.of("-p", String.valueOf(ProcessHandle.current().pid())));
+      Process process = new ProcessBuilder(command).start();
+      assertThat(process.errorReader().readLine()).contains("attached");
+      Thread.startVirtualThread(() -> process.errorReader().lines().forEach(_ -> {}));
+      return new Strace(process);
+    }
+
+    @Override
+    public void close() {
+      process.toHandle().destroy();
+      process.onExit().join();
+    }
+  }
+
+  @Test
+  void anErrorInAnyCallOnAnyFileAtTheStartLosesNothing() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.stop(0);
+      var settings =
+          new RatisConsensus.Settings(
+              members.folder(0), "cluster", members.addresses.getFirst(), members.addresses, null);
+      LogFolder folder = new LogFolder(settings, new MemberFile(settings));
+      folder.reconcile(Place.START);
+      Path segment = members.segments(0).getFirst();
+      Path term = segment.resolveSibling("raft-meta");
+      Path member = members.folder(0).resolve("member");
+      for (Path file : List.of(segment, term, member, segment.getParent())) {
+        for (String calls : List.of("%%stat,access", "openat", "read,getdents64")) {
+          try (var _ = Strace.inject(calls, "error=EIO", List.of(file))) {
+            assertThatThrownBy(() -> folder.reconcile(Place.START), "%s of %s", calls, file)
+                .isInstanceOfAny(IOException.class, UncheckedIOException.class);
+          }
+          assertThat(members.segments(0)).containsExactly(segment);
+        }
+      }
+
+      members.start(0);
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aDamagedFileIsKeptUntilTheMemberHasCaughtUp() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stopAll();
+      Path segment = members.segments(0).getFirst();
+      Path aside = segment.getParent().resolveSibling("set-aside");
+      Files.writeString(segment, "not a log");
+
+      members.start(0);
+      members.await("the file to be set aside", () -> !Folders.list(aside).isEmpty());
+      assertThat(aside.resolve(Folders.list(aside).getFirst())).hasContent("not a log");
+
+      members.startAll();
+      members.awaitAgreement();
+      members.await("its deletion", () -> Folders.list(aside).isEmpty());
+    }
+  }
+
+  @Test
+  void anEntryThatIsSentAgainIsNotAcknowledgedBeforeItsFsync() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int follower = members.follower();
+      int leader = members.leader();
+      members.stop(leader);
+      members.stop(3 - leader - follower);
+      OpenLog log = members.node(follower).consensus.log();
+      Gate gate = FieldSupport.extraction().fieldValue("gate", Gate.class, log);
+      AppendEntriesRequestProto append = appendAfter(log, "member-" + (leader + 1));
+      CompletableFuture<?> again;
+      try (var _ = Strace.inject("fdatasync", "delay_enter=4s", openFile(members, follower, log))) {
+        var _ = gate.append(append);
+        again = gate.append(append);
+
+        assertThatThrownBy(() -> again.get(1, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+      }
+      again.join();
+      assertThat(log.durable().index()).isEqualTo(append.getEntries(0).getIndex());
+    }
+  }
+
+  @Test
+  void aLeaderWithASlowDiskHandsOver() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int slow = members.leader();
+      Node node = members.node(slow);
+      long term = node.leadingTerm;
+      List<Path> files = List.of(members.segments(slow).getLast());
+      try (var _ = Strace.inject("fdatasync", "delay_enter=450ms", files)) {
+        for (int i = 0; i < 40 && node.leadingTerm == term; i++) {
+          members.commit("entry " + i);
+        }
+        assertThat(members.leader()).isNotEqualTo(slow);
+      }
+      members.awaitAgreement();
+    }
+  }
+
+  /** The file that is open now, and the one that an entry of a later term would start. */
+  private static List<Path> openFile(Members members, int member, OpenLog log) {
+    Path open = members.segments(member).getLast();
+    return List.of(open, open.resolveSibling("log_inprogress_" + (log.last().index() + 1)));
+  }
+
+  private static AppendEntriesRequestProto appendAfter(OpenLog log, String leader) {
+    var self = log.division().getMemberId();
+    long term = log.term() + 10;
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                .setReplyId(self.getPeerId().toByteString())
+                .setRaftGroupId(
+                    RaftGroupIdProto.newBuilder().setId(self.getGroupId().toByteString())))
+        .setLeaderTerm(term)
+        .setPreviousLog(Terms.termIndex(log.last()).toProto())
+        .addEntries(
+            LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(log.last().index() + 1)
+                .setStateMachineLogEntry(
+                    StateMachineLogEntryProto.newBuilder().setLogData(Pieces.own())))
+        .build();
+  }
+}

@@ -1,0 +1,34 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator restarts one member with a list of members that differs from the others'. */
+class WrongListTest {
+  @TempDir Path root;
+
+  @Test
+  void aMemberRefusesAnotherNumberOfMembersOrAnotherPlace() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      List<String> all = members.addresses;
+      for (List<String> wrong : List.of(List.of(all.get(2)), all.reversed())) {
+        members.stop(2);
+        Node node = members.start(2, wrong);
+
+        Members.waitUntil("a verdict", () -> node.failure.isDone() || node.leadingTerm != 0);
+        assertThat(node.leadingTerm).isZero();
+        assertThat(node.failure.join()).hasMessageContaining("the folder of member 3 of 3");
+      }
+
+      members.stop(2);
+      members.start(2);
+      members.commit("with the right list");
+      members.awaitAgreement();
+    }
+  }
+}
