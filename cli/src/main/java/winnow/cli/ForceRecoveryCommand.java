@@ -59,13 +59,14 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     members.forEach(member -> describe(member, recovery.standings().get(member)));
     System.out.printf(
         "%nThe log of %s would be kept. It ends at TID %d.%n"
-            + "EVERY COMMIT AFTER THAT WOULD BE LOST, even if it was acknowledged.%n",
+            + "EVERY COMMIT AFTER THAT WOULD BE LOST, even if it was acknowledged.%n"
+ + "So would every hold, pause and other order that was given after it.%n",
         recovery.source(), losses.keptTid());
     describe("store", losses.stores());
     describe("index", losses.index());
     if (!losses.stores().stranded().isEmpty()) {
       throw new IllegalStateException(
-          "every store of %d partitions is past that log, and a store cannot go back. Bring back a"
+          "%d partitions have no store that answers and can go on from that log; a store cannot go back. Start every store that is stopped, or bring back a"
                   .formatted(losses.stores().stranded().size())
               + " ledger member with a newer log, or fill a new cluster from 'winnow salvage' or a backup."
               + " Nothing was changed.");
@@ -78,7 +79,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     System.out.printf(
         "%nRECOVERY WAS FORCED. The ledger starts a new epoch, with reclaiming paused. Copies that"
             + " are ahead replace their data from those that are not.%nNext: 'winnow status',"
-            + " 'winnow audit', a check of the applications' latest changes, 'winnow resume'.%n");
+            + " 'winnow audit', a check of the applications' latest changes and of the holds, 'winnow resume'.%n");
     return 0;
   }
 
@@ -101,7 +102,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
 
   private static void describe(String role, Losses.Copies copies) {
     System.out.printf(
-        "Of the %s copies, %d are past it and %d do not answer; %d partitions have no other.%n",
+        "Of the %s copies, %d are past it and %d do not answer; %d partitions have none that can go on.%n",
         role, copies.ahead(), copies.silent(), copies.stranded().size());
   }
 }

@@ -1,5 +1,7 @@
 package winnow.model;
 
+import java.util.ArrayList;
+import winnow.model.codec.Since;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.List;
  * @param stores for each partition, positions in {@code nodes}. Empty until enough stores have
  *     joined, and one longer than usual while a copy is being moved
  * @param collectors the same for the index. The first copy that is up runs the partition's sweeps
+ * @param gaps oldest first: every forced recovery, and the latest long times without a leader
  */
 public record Topology(
     long founded,
@@ -19,7 +22,26 @@ public record Topology(
     int partitions,
     List<Node> nodes,
     List<int[]> stores,
-    List<int[]> collectors) {
+    List<int[]> collectors,
+    @Since(2) List<Gap> gaps) {
+  private static final int MOST_UNFORCED_GAPS = 32;
+
+  /**
+   * Two consecutive TIDs of this log. A copy that stands between them followed another history.
+   *
+   * @param forced whether an operator gave that history up, by forcing recovery
+   */
+  public record Gap(long after, long before, boolean forced) {}
+
+  public Topology(
+      long founded,
+      long version,
+      int partitions,
+      List<Node> nodes,
+      List<int[]> stores,
+      List<int[]> collectors) {
+    this(founded, version, partitions, nodes, stores, collectors, List.of());
+  }
 
   /** A member and what the ledger last decided about it. */
   public record Node(Member member, boolean up, boolean draining) {}
@@ -48,7 +70,32 @@ public record Topology(
   }
 
   public Topology withVersion(long tid) {
-    return new Topology(founded, tid, partitions, nodes, stores, collectors);
+    return new Topology(founded, tid, partitions, nodes, stores, collectors, gaps);
+  }
+
+  public Topology withGap(Gap gap) {
+    List<Gap> all = new ArrayList<>(gaps);
+    all.add(gap);
+    List<Gap> unforced = all.stream().filter(each -> !each.forced()).toList();
+    if (unforced.size() > MOST_UNFORCED_GAPS) {
+      all.remove(unforced.getFirst());
+    }
+    return new Topology(founded, version, partitions, nodes, stores, collectors, List.copyOf(all));
+  }
+
+  /** Whether this log is known never to have held the TID. */
+  public boolean skipped(long tid) {
+    return gaps.stream().anyMatch(gap -> gap.after() < tid && tid < gap.before());
+  }
+
+  /** Whether the TID is of a history that a forced recovery gave up. */
+  public boolean gaveUp(long tid) {
+    return gaps.stream().anyMatch(gap -> gap.forced() && gap.after() < tid && tid < gap.before());
+  }
+
+  /** The first TID after the newest forced recovery, or 0 if there has been none. */
+  public long epoch() {
+    return gaps.stream().filter(Gap::forced).mapToLong(Gap::before).max().orElse(0);
   }
 
   /** Whether the node is the first of its role that is up, which gives it the role's chores. */

@@ -1,5 +1,6 @@
 package winnow.platform;
 
+import winnow.runtime.Addressing;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,6 +90,11 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Network network(Loop loop) {
     return Objects.requireNonNull(networks.get(loop), "this host did not start that loop");
+  }
+
+  @Override
+  public Addressing addressing() {
+    return transport.addressing();
   }
 
   @Override

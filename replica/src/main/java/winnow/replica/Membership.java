@@ -1,5 +1,7 @@
 package winnow.replica;
 
+import winnow.replica.routing.Race;
+import winnow.replica.routing.NameGuard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +27,7 @@ import winnow.runtime.Network;
  */
 public final class Membership {
   private static final long POLL_PAUSE_MS = 20;
+  private static final long POLL_TIMEOUT_MS = RoutingCalls.HOLD_MS * 5 / 4;
 
   /** Only so many relays pull from the ledger. The others pull from these. */
   private static final int ROOT_RELAYS = 2;
@@ -53,6 +56,10 @@ public final class Membership {
     this.host = host;
     this.peers = peers;
     this.view = new View(null, peers.ledgers(), List.of());
+    host.addressing().introduce(peers.self().name(), peers.ledgers().size());
+    if (joins) {
+      Origin.founded(host.disk()).forEach(host.addressing()::join);
+    }
     this.loop = host.newLoop("membership");
     loop.execute(() -> start(joins));
   }
@@ -98,6 +105,7 @@ public final class Membership {
       Origin.require(known.founded(), topology);
     }
     if (known == null || topology.version() > known.version()) {
+      host.addressing().learn(topology);
       view = new View(topology, ledgersIn(topology), relaysIn(topology));
       loop.execute(() -> announced.set(topology));
       watchers.forEach(Runnable::run);
@@ -126,9 +134,39 @@ public final class Membership {
     }
     if (joins) {
       new Pulse(host, loop, this).start();
+      NameGuard.start(loop, network, this);
     }
     polls = loop.random().nextInt(1 << 16);
-    loop.repeat(POLL_PAUSE_MS, () -> pollTopology(network));
+    loop.repeat(
+        POLL_PAUSE_MS,
+        () -> {
+          if (host.addressing().database() == 0) {
+            findDatabase(network);
+          } else {
+            pollTopology(network);
+          }
+        });
+  }
+
+  /** A node with no database yet joins the one that a majority of the ledger's members have. */
+  private void findDatabase(Network network) {
+    List<Topology> answers = new ArrayList<>();
+    Race<Topology> race = new Race<>();
+    for (String member : peers.ledgers()) {
+      race.add(member, network.call(member, new RoutingCalls.AwaitTopology(-1), POLL_TIMEOUT_MS));
+    }
+    while (!race.isIdle() && host.addressing().database() == 0) {
+      Race.Finished<Topology> call = race.next(POLL_TIMEOUT_MS);
+      if (call != null && call.outcome().succeeded()) {
+        Topology answer = call.outcome().await();
+        answers.add(answer);
+        List<Topology> alike =
+            answers.stream().filter(other -> other.founded() == answer.founded()).toList();
+        if (2 * alike.size() > peers.ledgers().size()) {
+          alike.forEach(this::learn);
+        }
+      }
+    }
   }
 
   /** Each poll goes to another source, so one that is out of date costs only a second. */
@@ -143,7 +181,7 @@ public final class Membership {
             .call(
                 sources.get(Math.floorMod(poll, sources.size())),
                 new RoutingCalls.AwaitTopology(version),
-                RoutingCalls.HOLD_MS * 5 / 4)
+                POLL_TIMEOUT_MS)
             .await());
   }
 

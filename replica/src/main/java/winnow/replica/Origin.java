@@ -9,7 +9,7 @@ import winnow.runtime.Disk;
  *
  * <p>A ledger whose folders are all empty cannot tell that from its first start, and founds a new
  * database. A node that obeyed it would answer from an empty partition, and delete its own as
- * outdated. So it stops instead, with its data as it was.
+ * outdated. So a node's requests name its database, and the nodes of another refuse them.
  */
 public final class Origin {
   private static final String FOLDER = "founded";
@@ -31,8 +31,7 @@ public final class Origin {
     if (founded != topology.founded()) {
       throw new IllegalStateException(
           ("this node belongs to the database founded at TID %d, and the ledger has one founded at"
-                  + " %d: its members were all started with empty folders. Stop them and put their"
-                  + " own folders back, or move the stores' data to a new cluster with 'winnow salvage'")
+                  + " %d. Give the node its own folder, or an empty one")
               .formatted(founded, topology.founded()));
     }
   }

@@ -1,5 +1,7 @@
 package winnow.replica;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.List;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
@@ -12,6 +14,8 @@ import winnow.runtime.Unavailable;
 
 /** Sends a node's heartbeats: through its relay if it has one that works, else to the leader. */
 final class Pulse {
+  private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
+  private static final int BEATS_A_COMPLAINT = 40;
   private static final long RELAY_TIMEOUT_MS = 400;
   private static final long LEDGER_TIMEOUT_MS = 1_000;
   private static final int RELAYS_TO_TRY = 2;
@@ -24,6 +28,7 @@ final class Pulse {
   private final long incarnation;
   private long sequence;
   private int relaysSkipped;
+  private long unheard;
 
   Pulse(Host host, Loop loop, Membership membership) {
     this.host = host;
@@ -61,6 +66,13 @@ final class Pulse {
         relaysSkipped = Math.max(relaysSkipped, skipped + 1);
       }
     }
-    return cluster.askLedger(beat, LEDGER_TIMEOUT_MS);
+    try {
+      return cluster.askLedger(beat, LEDGER_TIMEOUT_MS);
+    } catch (Unavailable e) {
+      if (++unheard % BEATS_A_COMPLAINT == 0) {
+        LOG.warn("The ledger does not hear this node: {}", e.getMessage());
+      }
+      throw e;
+    }
   }
 }

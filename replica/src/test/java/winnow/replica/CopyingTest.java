@@ -189,6 +189,7 @@ class CopyingTest {
     scene.forget(scene.write(50));
     world.runFor(3_000);
     scene.ledger.forgetAfter(recovered);
+    scene.announceForcedRecovery(recovered);
     scene.work(10_000);
     assertThatThrownBy(() -> scene.read("store-0", 0)).isInstanceOf(Unavailable.class);
     assertThat(progress("store-0").serving()).isFalse();

@@ -2,6 +2,7 @@ package winnow.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import winnow.model.log.Notice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,13 @@ final class Scene {
     long tid = topology.version() + 1;
     ledger.foundAgain(
         new Topology(tid, tid, partitions, topology.nodes(), topology.stores(), List.of()));
+  }
+
+  /** Tells the nodes that an operator gave up the log after this TID. */
+  void announceForcedRecovery(long keptTid) {
+    long first = ledger.append(new Notice.NewLeader());
+    topology = topology.withGap(new Topology.Gap(keptTid, first, true)).withVersion(first);
+    ledger.setTopology(topology);
   }
 
   Topology topology() {

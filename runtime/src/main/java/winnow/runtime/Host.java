@@ -13,6 +13,9 @@ public interface Host {
   /** The network as seen from a loop, whose tasks deliver the replies and run the handlers. */
   Network network(Loop loop);
 
+  /** Whom this node's requests are for, and which it accepts. */
+  Addressing addressing();
+
   Disk disk();
 
   Counters counters();

@@ -1,5 +1,6 @@
 package winnow.world;
 
+import winnow.runtime.Addressing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class Program implements Host {
   private final SplittableRandom random;
   private final Disk disk;
   private final long clockOrigin;
+  private final Addressing addressing = new Addressing();
   private final Counters counters = new Counters();
   private final List<SeededLoop> loops = new ArrayList<>();
   private final Map<Route, Handler> handlers = new HashMap<>();
@@ -71,7 +73,7 @@ final class Program implements Host {
     return new Network() {
       @Override
       public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
-        return wires.call(machine.address(), loop, address, request, timeoutMillis);
+        return wires.call(machine.address(), loop, address, addressing.envelopeFor(address, request), request, timeoutMillis);
       }
 
       @Override
@@ -85,6 +87,11 @@ final class Program implements Host {
         return () -> handlers.remove(route, handler);
       }
     };
+  }
+
+  @Override
+  public Addressing addressing() {
+    return addressing;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.world;
 
+import winnow.runtime.Addressing.Envelope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -95,8 +96,8 @@ public final class Wires {
     return fingerprint;
   }
 
-  <R> Promise<R> call(String from, Loop loop, String to, Request<R> request, long timeoutMillis) {
-    Call<R> call = new Call<>(from, loop, to, request, timeoutMillis);
+  <R> Promise<R> call(String from, Loop loop, String to, Envelope envelope, Request<R> request, long timeoutMillis) {
+    Call<R> call = new Call<>(from, loop, to, envelope, request, timeoutMillis);
     call.send();
     return call.result;
   }
@@ -144,14 +145,16 @@ public final class Wires {
     private final String from;
     private final Loop loop;
     private final String to;
+    private final Envelope envelope;
     private final Request<R> request;
     private final RequestCodecs codecs;
     private final Loop.Timer timeout;
 
-    Call(String from, Loop loop, String to, Request<R> request, long timeoutMillis) {
+    Call(String from, Loop loop, String to, Envelope envelope, Request<R> request, long timeoutMillis) {
       this.from = from;
       this.loop = loop;
       this.to = to;
+      this.envelope = envelope;
       this.request = request;
       codecs = RequestCodecs.of(request.getClass());
       timeout = loop.after(timeoutMillis, () -> result.fail(unavailable("timed out")));
@@ -173,15 +176,16 @@ public final class Wires {
       }
       Program.Handler handler = program.handlerOf(copy);
       if (handler != null) {
-        handler.loop().spawn(() -> answer(handler, copy));
+        handler.loop().spawn(() -> answer(program, handler, copy));
       } else if (!program.isPaused()) {
         refuse(unavailable("found no handler"));
       }
     }
 
     @SuppressWarnings("unchecked") // A handler of this request returns an R.
-    private void answer(Program.Handler handler, Request<?> copy) {
+    private void answer(Program program, Program.Handler handler, Request<?> copy) {
       try {
+        program.addressing().check(envelope, copy);
         Object reply = handler.answer().apply(copy);
         byte[] bytes = encode(codecs.reply(), reply);
         reply(reply, bytes.length, () -> result.complete((R) codecs.reply().decode(bytes)));

@@ -24,7 +24,7 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
    * The copies of one role's partitions.
    *
    * @param ahead how many have applied records that the kept log lacks
-   * @param stranded the partitions whose every copy has, so that none can be copied from
+   * @param stranded the partitions with no copy that answers and can go on from the kept log
    */
   public record Copies(int ahead, int silent, List<Integer> stranded, long newestTid) {}
 
@@ -36,15 +36,15 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
             ? Batch.decode(entry).last()
             : network.call(source, new StreamCalls.GetHead(), TIMEOUT_MS).await().position();
     Topology topology = network.call(source, new RoutingCalls.AwaitTopology(0), TIMEOUT_MS).await();
-    Copies stores = probe(network, topology, Role.STORE, kept);
-    Copies index = probe(network, topology, Role.COLLECTOR, kept);
+    Copies stores = probe(network, source, topology, Role.STORE, kept);
+    Copies index = probe(network, source, topology, Role.COLLECTOR, kept);
     return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
   }
 
-  private static Copies probe(Network network, Topology topology, Role role, long kept) {
-    List<List<Promise<RoutingCalls.Standing>>> probes = new ArrayList<>();
+  private static Copies probe(Network network, String source, Topology topology, Role role, long kept) {
+    List<List<Promise<RoutingCalls.Location>>> probes = new ArrayList<>();
     for (int partition = 0; partition < topology.placement(role).size(); partition++) {
-      RoutingCalls.Probe probe = new RoutingCalls.Probe(partition);
+      RoutingCalls.Locate probe = new RoutingCalls.Locate(partition);
       probes.add(
           topology.copies(role, partition).stream()
               .map(node -> network.call(node.member().address(), probe, TIMEOUT_MS))
@@ -55,21 +55,31 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     long newest = kept;
     List<Integer> stranded = new ArrayList<>();
     for (int partition = 0; partition < probes.size(); partition++) {
-      int aheadHere = 0;
-      for (Promise<RoutingCalls.Standing> probe : probes.get(partition)) {
+      long best = -1;
+      for (Promise<RoutingCalls.Location> probe : probes.get(partition)) {
         try {
           long position = probe.await().position();
           newest = Math.max(newest, position);
-          aheadHere += position > kept ? 1 : 0;
+          if (position > kept) {
+ ahead++;
+ } else {
+ best = Math.max(best, position);
+ }
         } catch (Unavailable e) {
           silent++;
         }
       }
-      ahead += aheadHere;
-      if (aheadHere > 0 && aheadHere == probes.get(partition).size()) {
+      // A copy that does not answer may be ahead as well, so it is no reason to go on.
+      if (!probes.get(partition).isEmpty() && (best < 0 || !canFeed(network, source, role, best, kept))) {
         stranded.add(partition);
       }
     }
     return new Copies(ahead, silent, stranded, newest);
+  }
+
+  /** In a fiber: whether the kept log still reaches back to the position. */
+  private static boolean canFeed(Network network, String source, Role role, long position, long kept) {
+    StreamCalls.Pull pull = new StreamCalls.Pull(role, 0, true, new int[0], new long[] {position});
+    return position == kept || network.call(source, pull, TIMEOUT_MS).await() instanceof StreamCalls.Records;
   }
 }

@@ -119,7 +119,8 @@ public final class Planner {
             last.partitions(),
             kept,
             positions(stores, positions),
-            positions(collectors, positions));
+            positions(collectors, positions),
+            last.gaps());
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
       return next;

@@ -1,5 +1,7 @@
 package winnow.database.placement;
 
+import winnow.model.Member;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,19 @@ public final class Roster {
     Map<Integer, Progress> replicas = new HashMap<>();
     heartbeat.replicas().forEach(progress -> replicas.put(progress.partition(), progress));
     nodes.put(name, new Heard(heartbeat, loop.millis(), replicas, replaced));
+  }
+
+  /** Whether a node at another address has this name, and has not yet been silent for long. */
+  public boolean isNameTaken(Member claimant, Topology topology) {
+    Heard heard = nodes.get(claimant.name());
+    Stream<Member> holder =
+        heard != null
+            ? Stream.of(heard.heartbeat().member())
+            : topology.nodes().stream().filter(Topology.Node::up).map(Topology.Node::member);
+    return silentMs(claimant.name()) < DOWN_MS
+        && holder.anyMatch(
+            other ->
+                other.name().equals(claimant.name()) && !other.address().equals(claimant.address()));
   }
 
   public long silentMs(String name) {

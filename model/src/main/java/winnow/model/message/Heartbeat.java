@@ -23,6 +23,17 @@ public record Heartbeat(
 
   public static final long INTERVAL_MS = 250;
 
+  /** The counter of how long the node's disk lately takes to make a small write durable. */
+  public static final String DISK_SYNC_MS = "disk_sync_ms";
+
+  /** The counter of the node's copies that hold commits which the ledger does not have. */
+  public static final String COPIES_AHEAD = "replicas_ahead";
+
+  /** The counter with this name, or 0. */
+  public long counter(String name) {
+    return counters.stream().filter(each -> each.name().equals(name)).mapToLong(Counter::value).sum();
+  }
+
   /** How much of a disk is left. */
   public enum Space {
     AMPLE,

@@ -1,5 +1,7 @@
 package winnow.platform.net;
 
+import winnow.runtime.Addressing;
+import winnow.platform.net.RequestType.Addressed;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ final class LoopNetwork implements Network {
 
   private final Loop loop;
   private final Handlers handlers;
+  private final Addressing addressing;
   private final Function<String, Link> links;
   private final LongSupplier callNumbers;
   private final LongAdder calls;
@@ -33,11 +36,13 @@ final class LoopNetwork implements Network {
   LoopNetwork(
       Loop loop,
       Handlers handlers,
+      Addressing addressing,
       Function<String, Link> links,
       LongSupplier callNumbers,
       Counters counters) {
     this.loop = loop;
     this.handlers = handlers;
+    this.addressing = addressing;
     this.links = links;
     this.callNumbers = callNumbers;
     calls = counters.get("network_calls");
@@ -66,7 +71,7 @@ final class LoopNetwork implements Network {
             call,
             type.id(),
             request.partition(),
-            encode(type.request(), request)),
+            encode(type.request(), new Addressed(addressing.envelopeFor(address, request), request))),
         answer ->
             loop.execute(
                 () -> {
@@ -116,7 +121,7 @@ final class LoopNetwork implements Network {
     byte[] bytes = codec.encode(value);
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
-          "a " + value.getClass() + " of " + bytes.length + " bytes is too large to send");
+          "a " + (value instanceof Addressed sent ? sent.request() : value).getClass() + " of " + bytes.length + " bytes is too large to send");
     }
     bytesSent.add(bytes.length);
     return bytes;
@@ -164,10 +169,11 @@ final class LoopNetwork implements Network {
 
     private Message answer(Message request) {
       try {
-        Object decoded = decode(type.request(), request);
+        Addressed decoded = (Addressed) decode(type.request(), request);
+        addressing.check(decoded.envelope(), decoded.request());
         return closed
             ? Message.refusal(request.call(), "the node no longer serves " + type.name())
-            : request.reply(encode(type.reply(), handler.apply(decoded)));
+            : request.reply(encode(type.reply(), handler.apply(decoded.request())));
       } catch (Unavailable e) {
         return Message.refusal(request.call(), e.getMessage());
       }

@@ -1,5 +1,9 @@
 package winnow.platform.net;
 
+import winnow.runtime.Addressing;
+import winnow.model.codec.Encoder;
+import winnow.model.codec.Decoder;
+import winnow.model.message.Request;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import winnow.model.codec.Codec;
@@ -9,8 +13,13 @@ import winnow.model.message.RequestCodecs;
  * How one class of request, and its reply, travel.
  *
  * @param id a hash of the class's name, so renaming a request changes the protocol
+ * @param request the codec of an {@link Addressed} request
  */
 record RequestType(long id, String name, Codec<Object> request, Codec<Object> reply) {
+  /** A request as it travels. */
+  record Addressed(Addressing.Envelope envelope, Request<?> request) {}
+
+  private static final Codec<Addressing.Envelope> ENVELOPE = Codec.of(Addressing.Envelope.class);
   private static final ClassValue<RequestType> KNOWN =
       new ClassValue<>() {
         @Override
@@ -19,10 +28,26 @@ record RequestType(long id, String name, Codec<Object> request, Codec<Object> re
           return new RequestType(
               Hashing.sha256().hashString(type.getName(), StandardCharsets.UTF_8).asLong(),
               type.getSimpleName(),
-              codecs.request(),
+              addressed(codecs.request()),
               codecs.reply());
         }
       };
+
+  private static Codec<Object> addressed(Codec<Object> bare) {
+    return new Codec<>() {
+      @Override
+      public void write(Encoder out, Object value) {
+        Addressed addressed = (Addressed) value;
+        ENVELOPE.write(out, addressed.envelope());
+        bare.write(out, addressed.request());
+      }
+
+      @Override
+      public Object read(Decoder in) {
+        return new Addressed(ENVELOPE.read(in), (Request<?>) bare.read(in));
+      }
+    };
+  }
 
   static RequestType of(Class<?> type) {
     return KNOWN.get(type);

@@ -1,5 +1,6 @@
 package winnow.platform.net;
 
+import winnow.runtime.Addressing;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -67,6 +68,7 @@ public final class Transport implements AutoCloseable {
   private final SocketThreads threads;
   private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
+  private final Addressing addressing = new Addressing();
   private final AtomicLong callNumbers = new AtomicLong();
 
   /** Starts to listen, or throws {@link SetupFailure}. */
@@ -93,7 +95,11 @@ public final class Transport implements AutoCloseable {
 
   /** The network as that loop sees it. */
   public Network network(Loop loop) {
-    return new LoopNetwork(loop, handlers, this::link, callNumbers::incrementAndGet, counters);
+    return new LoopNetwork(loop, handlers, addressing, this::link, callNumbers::incrementAndGet, counters);
+  }
+
+  public Addressing addressing() {
+    return addressing;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import winnow.model.Role;
+import winnow.replica.routing.RoutingCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -58,7 +60,10 @@ final class Keeper<S> {
         () -> {
           Network.Binding refills =
               lane.network().serve(RefillCalls.Begin.class, partition, keeper::beginRefill);
+          Network.Binding locations =
+              lane.network().serve(RoutingCalls.Locate.class, partition, _ -> keeper.locate());
           keeper.run();
+          locations.close();
           keeper.abandonRefill();
           refills.close();
           onDeleted.run();
@@ -70,7 +75,16 @@ final class Keeper<S> {
   void review() {
     if (!belongsHere() && replica != null) {
       replica.stop(Stop.TAKEN_AWAY);
+    } else if (replica != null && lane.topology().skipped(replica.position())) {
+      replica.stop(Stop.DIVERGED);
     }
+  }
+
+  private RoutingCalls.Location locate() {
+    if (replica == null && position == 0) {
+      throw new Unavailable("this copy of partition " + partition + " is not open");
+    }
+    return new RoutingCalls.Location(replica == null ? position : replica.position());
   }
 
   Siblings siblings() {
@@ -105,8 +119,37 @@ final class Keeper<S> {
     while (opened != null) {
       Stop reason = follow(opened);
       reportNotServing(0);
+      if (reason == Stop.DIVERGED) {
+        keepUntilGivenUp();
+      }
       opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
     }
+    if (lane.topology().skipped(position)) {
+      keepUntilGivenUp();
+    }
+  }
+
+  /**
+   * In a fiber. A store that followed another history may hold the last copy of its commits, so it
+   * does nothing more unless a forced recovery has given them up. An index can be built again.
+   */
+  private void keepUntilGivenUp() {
+    if (lane.role() != Role.STORE || lane.topology().gaveUp(position)) {
+      return;
+    }
+    LOG.error(
+        "Partition {} is at TID {}, which the ledger's log never held, and no forced recovery is"
+            + " known to explain that. It stops, and keeps its data. If the ledger was restored from"
+            + " an older copy, put its newest folders back, or salvage the stores. To give up this"
+            + " store's newer commits, empty its folder",
+        partition,
+        position);
+    LongAdder ahead = lane.host().counters().get(Heartbeat.COPIES_AHEAD);
+    ahead.increment();
+    while (!lane.topology().gaveUp(position)) {
+      loop.sleep(RETRY_MS);
+    }
+    ahead.decrement();
   }
 
   /** A node that has just started may first hear of a topology from before it got the partition. */

@@ -43,12 +43,16 @@ public final class Routes implements Cluster {
 
   @Override
   public Topology topology() {
-    long deadline = loop.millis() + DEFAULT_TIMEOUT_MS;
+    return topologyWithin(DEFAULT_TIMEOUT_MS);
+  }
+
+  private Topology topologyWithin(long millis) {
+    long deadline = loop.millis() + millis;
     Topology known;
     while ((known = membership.topology()) == null) {
       if (loop.millis() > deadline) {
         throw new Unavailable(
-            "no ledger member has answered yet; check that they run at " + membership.ledgers());
+            "no ledger member has answered yet, or too few; check that they run at " + membership.ledgers() + ", that this is their whole list, and that they have this node's database");
       }
       loop.sleep(TOPOLOGY_POLL_MS);
     }
@@ -57,7 +61,10 @@ public final class Routes implements Cluster {
 
   @Override
   public <R> R askLedger(Request<R> request, long timeoutMillis) {
-    return ledger.ask(request, timeoutMillis);
+    long start = loop.millis();
+    // Until this node knows its database, the leader of any other would take its request.
+    topologyWithin(timeoutMillis);
+    return ledger.ask(request, Math.max(1, timeoutMillis - (loop.millis() - start)));
   }
 
   @Override

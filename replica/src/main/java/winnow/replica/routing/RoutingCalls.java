@@ -1,5 +1,6 @@
 package winnow.replica.routing;
 
+import winnow.model.Member;
 import winnow.model.Topology;
 import winnow.model.message.Request;
 
@@ -15,6 +16,14 @@ public final class RoutingCalls {
 
   /** Ledger members and relays answer as soon as they know a topology newer than this one. */
   public record AwaitTopology(long version) implements Request<Topology> {}
+
+  /** Asks a node who it is. */
+  public record Identify() implements Request<Member> {}
+
+  /** Asks a node how far its copy got, whether or not it serves. */
+  public record Locate(int partition) implements Request<Location> {}
+
+  public record Location(long position) {}
 
   /** Asks a copy how it is doing. Only one that is serving answers. */
   public record Probe(int partition) implements Request<Standing> {}

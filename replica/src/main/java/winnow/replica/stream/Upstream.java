@@ -1,5 +1,6 @@
 package winnow.replica.stream;
 
+import winnow.model.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -112,7 +113,7 @@ public final class Upstream {
         if (source != null) {
           avoid(source, AVOID_SILENT_MS);
         }
-      } else if (!finished.outcome().succeeded()) {
+      } else if (!finished.outcome().succeeded() || isOfAnotherHistory(finished.outcome().await())) {
         avoid(finished.address(), AVOID_SILENT_MS);
       } else {
         Answer answer = finished.outcome().await();
@@ -125,6 +126,12 @@ public final class Upstream {
         }
       }
     }
+  }
+
+  /** A member that returns after a forced recovery still has the commits that were given up. */
+  private boolean isOfAnotherHistory(Answer answer) {
+    Topology topology = membership.topology();
+    return topology != null && answer instanceof Records records && topology.skipped(records.head());
   }
 
   private boolean isFinal(String source, Answer answer, long[] positions, boolean onlyHope) {

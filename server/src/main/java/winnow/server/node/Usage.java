@@ -1,5 +1,6 @@
 package winnow.server.node;
 
+import winnow.model.message.Heartbeat;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,8 @@ final class Usage {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Runtime heap = Runtime.getRuntime();
     set(host.counters().get(CommitMemory.HEAP_COUNTER), host.heap().bytes());
+    SyncProbe.start(
+        loop, folder.resolve("probe"), ms -> set(host.counters().get(Heartbeat.DISK_SYNC_MS), ms));
     loop.repeat(
         500,
         () -> {

@@ -35,6 +35,9 @@ import winnow.runtime.Unavailable;
 public final class Leader {
   private static final long CUT_EVERY_MS = 1_000;
 
+  /** An election takes less. A ledger that is restored from a copy leaves a longer gap in TIDs. */
+  private static final long NOTEWORTHY_GAP_MICROS = 5_000_000;
+
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -107,11 +110,14 @@ public final class Leader {
     }
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
+    if (!forced && state.position() > 0 && firstRecord.tid() - state.position() > NOTEWORTHY_GAP_MICROS) {
+      recordGap(sequencer, state, firstRecord.tid(), false);
+    }
 
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent, new SealWaits(host.counters()));
     if (forced) {
-      sweeps.pause(new Notice.Pause("a forced recovery may have lost commits; check, then resume"));
+      sweeps.pause(new Notice.Pause("a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
     wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
@@ -167,7 +173,14 @@ public final class Leader {
     long above = sequencer.epochAbove();
     // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
     long nextId = Math.max(state.nextId() + Ids.LOST, above);
-    sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId));
+    long first = sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
+    recordGap(sequencer, state, first, true);
+  }
+
+  /** The new topology also replaces any that nodes took from a part of the log that is lost. */
+  private static void recordGap(Sequencer sequencer, LedgerState state, long first, boolean forced) {
+    Topology next = state.topology().withGap(new Topology.Gap(state.position(), first, forced));
+    sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
   }
 
   private void every(long pauseMs, Runnable duty) {
@@ -217,7 +230,9 @@ public final class Leader {
   }
 
   private Request.Done hear(LedgerCalls.Heartbeats request) {
-    request.heartbeats().forEach(roster::hear);
+    request.heartbeats().stream()
+.filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
+.forEach(roster::hear);
     return new Request.Done();
   }
 

@@ -28,6 +28,7 @@ import winnow.replica.Peers;
 final class StatusReport {
   private static final long NOTEWORTHY_LAG_MS = 10_000;
   private static final long LATE_ERASURE_MS = 60_000;
+  private static final long SLOW_SYNC_MS = 100;
   private static final int MAX_NAMED = 8;
 
   private final LedgerState state;
@@ -172,6 +173,10 @@ final class StatusReport {
       blockers.add("the index was built anew, which started every orphan's window again");
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
+    note("nodes whose disk is slow", nodesWith(Heartbeat.DISK_SYNC_MS, SLOW_SYNC_MS));
+    note(
+        "stores that hold commits which the ledger lacks, and have stopped to keep them",
+        nodesWith(Heartbeat.COPIES_AHEAD, 1));
     note(
         "nodes whose disk is full",
         roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
@@ -228,6 +233,12 @@ final class StatusReport {
               + delayMs / 1_000
               + " s late, because their clock stood still or ran slow");
     }
+  }
+
+  private Stream<String> nodesWith(String counter, long atLeast) {
+    return roster.up().stream()
+        .filter(node -> node.counter(counter) >= atLeast)
+        .map(node -> node.member().name());
   }
 
   private Stream<String> partitions(IntPredicate test) {
