@@ -2,6 +2,8 @@ package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringWriter;
+import java.io.PrintWriter;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -42,9 +44,13 @@ class ForceRecoveryTest {
         cluster.kill(ledger);
         MoreFiles.deleteDirectoryContents(cluster.folder(ledger));
       }
-      List.of("ledger-1", "ledger-2", "ledger-3", "store-1", "collector-1").forEach(cluster::start);
-
+      List.of("ledger-1", "ledger-2", "ledger-3", "collector-1").forEach(cluster::start);
       long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (!refusal().contains("no store that answers and can go on")) {
+        assertThat(System.nanoTime()).as("refused without store-1").isLessThan(deadline);
+      }
+
+      cluster.start("store-1");
       while (forceRecovery("--lose-commits") != 0) {
         assertThat(System.nanoTime()).as("the members have started").isLessThan(deadline);
       }
@@ -59,6 +65,16 @@ class ForceRecoveryTest {
     } finally {
       cluster.down();
     }
+  }
+
+  private String refusal() {
+    StringWriter errors = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setErr(new PrintWriter(errors, true))
+            .execute("force-recovery", "--dir", dir.toString(), "--lose-commits");
+    assertThat(exit).as("the only store that is not ahead is stopped").isOne();
+    return errors.toString();
   }
 
   private int forceRecovery(String option) {

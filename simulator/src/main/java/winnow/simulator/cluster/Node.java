@@ -1,5 +1,6 @@
 package winnow.simulator.cluster;
 
+import winnow.simulator.quorum.Quorum;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,19 +54,27 @@ public final class Node {
     machine.disk().relent();
     Host host = world.host(machine.address());
     switch (role()) {
-      case LEDGER -> {
-        Seat own = Objects.requireNonNull(seat);
-        own.vacate();
-        Founding founding =
-            new Founding(
-                layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors());
-        Roles.startLedger(host, peers, founding, (loop, _) -> own.join(loop));
-      }
+      case LEDGER -> startLedger(host, peers, Objects.requireNonNull(seat));
       case RELAY -> Roles.startRelay(host, peers);
       case STORE -> Roles.startStore(host, peers);
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> lanes = Roles.startGateway(host, peers);
     }
+  }
+
+  /** Starts a ledger member as the only one of that quorum, as a wrong list of members would. */
+  public void startAlone(Quorum quorum) {
+    machine.disk().relent();
+    Objects.requireNonNull(seat).vacate();
+    Peers alone = new Peers(peers.self(), List.of(machine.address()));
+    startLedger(world.host(machine.address()), alone, quorum.addSeat(machine));
+  }
+
+  private void startLedger(Host host, Peers given, Seat own) {
+    own.vacate();
+    Founding founding =
+        new Founding(layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors());
+    Roles.startLedger(host, given, founding, (loop, _) -> own.join(loop));
   }
 
   /** Switches the machine off for good. */

@@ -38,7 +38,8 @@ public final class Alarms {
         .watch(
             entry -> {
               if (entry.record() instanceof Notice.Pause pause
-                  && !pause.reason().contains(OPERATOR)) {
+                  && !pause.reason().contains(OPERATOR)
+ && !(mischief.faults().contains(Fault.FORCED_RECOVERY) && pause.reason().contains("forced recovery"))) {
                 throw new Violation(
                     Violation.Kind.ALARM, "reclaiming paused itself: " + pause.reason());
               }

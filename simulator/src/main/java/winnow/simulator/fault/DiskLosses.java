@@ -1,5 +1,6 @@
 package winnow.simulator.fault;
 
+import winnow.simulator.quorum.Quorum;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,20 @@ final class DiskLosses {
         node -> {
           node.wipe();
           return node::start;
+        });
+  }
+
+  /** A member starts with an empty folder and a list that names only itself, and so founds anew. */
+  Runnable foundAlone() {
+    return strike(
+        Role.LEDGER,
+        node -> {
+          node.wipe();
+          node.startAlone(new Quorum(fleet.world(), dice, fleet.trace(), _ -> {}));
+          return () -> {
+            node.wipe();
+            node.start();
+          };
         });
   }
 

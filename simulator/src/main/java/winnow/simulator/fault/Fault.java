@@ -32,5 +32,7 @@ public enum Fault {
   AUDIT,
   NEW_NODE,
   DRAIN,
-  DEAD_NODE
+  DEAD_NODE,
+  FORCED_RECOVERY,
+  LONE_LEDGER
 }

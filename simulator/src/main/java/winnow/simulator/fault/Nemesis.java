@@ -166,6 +166,8 @@ public final class Nemesis {
       case SWEEP_LIMIT -> operator.limitSweeps();
       case AUDIT -> once(operator::audit);
       case NEW_NODE -> once(operator::addNode);
+      case FORCED_RECOVERY -> once(() -> fleet.quorum().force(0));
+      case LONE_LEDGER -> losses.foundAlone();
       case DRAIN -> once(operator::drain);
     };
   }

@@ -33,6 +33,7 @@ public final class Quorum {
   private final ArrayDeque<Slot> tail = new ArrayDeque<>();
   private @Nullable Session leader;
   private long term;
+  private long epochAbove;
   private long timeoutAt;
   private long slowestCommitMs = 2;
   private long slowestFollowerMs = 2;
@@ -75,6 +76,24 @@ public final class Quorum {
       endTerm(leader, unawareMs);
       elect();
     }
+  }
+
+  /** Has the next leader start a new epoch, as a forced recovery does. */
+  public void force(long aboveTid) {
+    epochAbove = Math.max(epochAbove + 1, aboveTid);
+    depose(0);
+  }
+
+  /** Forgets the entries that no member's disk holds any more. The oracle does not forget them. */
+  public void loseWhatNoMemberHolds() {
+    long last = seats.stream().mapToLong(seat -> seat.last).max().orElseThrow();
+    log.subList((int) last + 1, log.size()).clear();
+    tail.clear();
+    leader = null;
+  }
+
+  long epochAbove() {
+    return epochAbove;
   }
 
   /** The leader applies nothing for so long. It still leads, and its followers go on applying. */

@@ -66,6 +66,11 @@ final class Session implements Consensus {
     return seat.votedIn;
   }
 
+  @Override
+  public long epochAbove() {
+    return quorum.epochAbove();
+  }
+
   Seat seat() {
     return seat;
   }
