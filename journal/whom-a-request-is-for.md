@@ -21,7 +21,9 @@ Nodes used to stop when the ledger had another database. They now refuse it and 
 member to take a cluster down. The names of ledger members are not checked: a renamed member would be refused until a new topology
 said so, and that topology may need its vote.
 
-Not covered: Raft's own port. Two databases that share a secret have the same group id there.
+Raft's own port has no envelope, and two databases that share a secret have the same group id there. The id names a folder and is
+needed before the database exists, so appends and votes carry the database in a header field that Ratis uses only for clients.
+Not covered: a member with an empty folder can be admitted by another database's leader, if that one stands at an address in its list.
 
 ## Epochs
 

@@ -60,7 +60,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     System.out.printf(
         "%nThe log of %s would be kept. It ends at TID %d.%n"
             + "EVERY COMMIT AFTER THAT WOULD BE LOST, even if it was acknowledged.%n"
- + "So would every hold, pause and other order that was given after it.%n",
+            + "So would every hold, pause and other order that was given after it.%n",
         recovery.source(), losses.keptTid());
     describe("store", losses.stores());
     describe("index", losses.index());

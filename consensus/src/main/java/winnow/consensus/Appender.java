@@ -38,10 +38,17 @@ final class Appender extends GrpcLogAppender {
   }
 
   private final KeptSignal signal = new KeptSignal();
+  private final Gate gate;
   private final Events events;
 
-  Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Events events) {
+  Appender(
+      RaftServer.Division server,
+      LeaderState leader,
+      FollowerInfo follower,
+      Gate gate,
+      Events events) {
     super(server, leader, follower);
+    this.gate = gate;
     this.events = events;
     // Otherwise an appender that Ratis has restarted orders a copy that nobody needs.
     follower.setAttemptedToInstallSnapshot();
@@ -89,11 +96,14 @@ final class Appender extends GrpcLogAppender {
       }
       throw e;
     }
-    if (request == null || request.hasPreviousLog()) {
-      return request;
+    if (request == null) {
+      return null;
     }
-    // Without a previous entry, Ratis lets the follower commit one more than it was sent.
-    long sent = request.getEntriesCount() - 1L;
-    return request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), sent)).build();
+    var stamped = request.toBuilder().setServerRequest(gate.stamp(request.getServerRequest()));
+    if (!request.hasPreviousLog()) {
+      // Without a previous entry, Ratis lets the follower commit one more than it was sent.
+      stamped.setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L));
+    }
+    return stamped.build();
   }
 }

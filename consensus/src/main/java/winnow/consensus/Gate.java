@@ -1,11 +1,11 @@
 package winnow.consensus;
 
-import winnow.consensus.disk.DurableReplies;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -25,8 +25,10 @@ import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import winnow.consensus.disk.DurableReplies;
 import winnow.consensus.restart.Admission;
 import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Addressing;
 
 /**
  * Stands between Ratis and its peers, and holds it to the restart rule's admission.
@@ -37,11 +39,14 @@ import winnow.database.ledger.Consensus.Place;
 final class Gate {
   private static final Duration COPY_POLL = Duration.ofMillis(50);
 
-  /** Long enough for several elections, after which this member may be the only one that can win. */
+  /**
+   * Long enough for several elections, after which this member may be the only one that can win.
+   */
   private static final Duration ABSTENTION = Duration.ofSeconds(5);
 
   private final Supplier<RaftServer.Division> division;
   private final Supplier<@Nullable Admission> admission;
+  private final LongSupplier database;
   private final Delivery delivery;
   private final LogFolder folder;
   private final Events events;
@@ -52,11 +57,13 @@ final class Gate {
   Gate(
       Supplier<RaftServer.Division> division,
       Supplier<@Nullable Admission> admission,
+      LongSupplier database,
       Delivery delivery,
       LogFolder folder,
       Events events) {
     this.division = division;
     this.admission = admission;
+    this.database = database;
     this.delivery = delivery;
     this.folder = folder;
     this.events = events;
@@ -82,7 +89,9 @@ final class Gate {
       }
       syncTerm();
     }
-    return request.getEntriesCount() == 0 ? reply : replies.hold(reply, division.get().getRaftLog());
+    return request.getEntriesCount() == 0
+        ? reply
+        : replies.hold(reply, division.get().getRaftLog());
   }
 
   /** Only a forced recovery can leave a member with commits that its leader never had. */
@@ -209,11 +218,23 @@ final class Gate {
         .build();
   }
 
+  /** Names this member's database on a request, in a field that Ratis uses only for clients. */
+  RaftRpcRequestProto stamp(RaftRpcRequestProto header) {
+    return header.toBuilder()
+        .setSlidingWindowEntry(
+            RaftProtos.SlidingWindowEntry.newBuilder().setSeqNum(database.getAsLong()))
+        .build();
+  }
+
   private Admission admit(RaftRpcRequestProto header) throws IOException {
     Admission terms = admitted();
     RaftGroupMemberId self = division.get().getMemberId();
     if (!header.getRaftGroupId().getId().equals(self.getGroupId().toByteString())) {
       throw new IOException("this member belongs to another cluster");
+    }
+    long theirs = header.getSlidingWindowEntry().getSeqNum();
+    if (Addressing.differ(theirs, database.getAsLong())) {
+      throw new IOException("this member belongs to another database with the same secret");
     }
     if (!header.getReplyId().equals(self.getPeerId().toByteString())) {
       throw new IOException(

@@ -93,7 +93,7 @@ final class GatedTransport implements RaftServerRpc {
     public LogAppender newLogAppender(
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       retention.follow(follower);
-      return new Appender(server, leader, follower, events);
+      return new Appender(server, leader, follower, gate, events);
     }
   }
 
@@ -121,7 +121,10 @@ final class GatedTransport implements RaftServerRpc {
     gate.stand(request);
     RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
     redial.asking(voter);
-    RequestVoteReplyProto reply = askVoter(voter, request);
+    RequestVoteReplyProto reply =
+        askVoter(
+            voter,
+            request.toBuilder().setServerRequest(gate.stamp(request.getServerRequest())).build());
     redial.answered(voter);
     return reply;
   }

@@ -1,6 +1,5 @@
 package winnow.consensus;
 
-import winnow.consensus.restart.Seat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import winnow.consensus.restart.Condition;
+import winnow.consensus.restart.Seat;
 import winnow.platform.Folders;
 
 /** What a member records about itself beside Ratis's files. Thread-safe. */
@@ -33,7 +33,8 @@ final class MemberFile {
       return;
     }
     Matcher fields =
-        Pattern.compile("format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(member \\d+ of \\d+\n)?)?")
+        Pattern.compile(
+                "format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(member \\d+ of \\d+\n)?)?")
             .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
     boolean readable = fields.lookingAt();
     if (readable && Integer.parseInt(fields.group(1)) > FORMAT) {
@@ -97,7 +98,8 @@ final class MemberFile {
   private void write(Condition nextCondition, long nextEpoch) throws IOException {
     try (AtomicFileOutputStream out = new AtomicFileOutputStream(file.toFile())) {
       String text =
-          "format %d\n%s\n%s\n%d\n%s\n".formatted(FORMAT, clusterId, nextCondition, nextEpoch, seat);
+          "format %d\n%s\n%s\n%d\n%s\n"
+              .formatted(FORMAT, clusterId, nextCondition, nextEpoch, seat);
       out.write(text.getBytes(StandardCharsets.UTF_8));
     }
     Folders.sync(Folders.parent(file));

@@ -1,6 +1,5 @@
 package winnow.consensus;
 
-import org.apache.ratis.server.leader.FollowerInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -8,11 +7,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
@@ -45,6 +46,7 @@ final class OpenLog implements Closeable {
       LogFolder folder,
       Place saved,
       Supplier<@Nullable Admission> admission,
+      LongSupplier database,
       Events events)
       throws IOException {
     // By default Ratis ends the process itself, as on a taken port, with no word of the cause.
@@ -53,7 +55,7 @@ final class OpenLog implements Closeable {
     pruner = new Pruner(folder);
     appends = new Appends(this::division, this::endTerm);
     delivery = new Delivery(saved, events, folder, appends::accept);
-    gate = new Gate(this::division, admission, delivery, folder, events);
+    gate = new Gate(this::division, admission, database, delivery, folder, events);
     server =
         RaftServer.newBuilder()
             .setServerId(settings.peerId(settings.self()))

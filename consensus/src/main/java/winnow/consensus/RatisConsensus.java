@@ -1,6 +1,5 @@
 package winnow.consensus;
 
-import winnow.consensus.disk.SlowLeaderWatch;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,11 +17,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.consensus.disk.SlowLeaderWatch;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Addressing;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
@@ -92,6 +93,7 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   private final Loop loop;
   private final Network network;
+  private final Addressing addressing;
   private final Settings settings;
   private final MemberFile member;
   private final LogFolder folder;
@@ -103,7 +105,8 @@ public final class RatisConsensus implements Consensus, Closeable {
   private Place saved = Place.START;
   private long cut = Place.START.index();
 
-  public RatisConsensus(Loop loop, Network network, Settings settings) {
+  public RatisConsensus(Loop loop, Network network, Addressing addressing, Settings settings) {
+    this.addressing = addressing;
     this.loop = loop;
     this.network = network;
     this.settings = settings;
@@ -197,7 +200,7 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   private synchronized Optional<OpenLog> openLog(Place from, Events events) throws IOException {
     if (!closed) {
-      log = new OpenLog(settings, folder, from, rule::admission, events);
+      log = new OpenLog(settings, folder, from, rule::admission, addressing::database, events);
       notifyAll();
     }
     return Optional.ofNullable(log);

@@ -23,7 +23,13 @@ record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member)
         () -> {
           long term = open.term();
           return new Standing(
-              member.seat(), term, open.last(), member.condition(), proven, open.leads(term), member.epochAbove());
+              member.seat(),
+              term,
+              open.last(),
+              member.condition(),
+              proven,
+              open.leads(term),
+              member.epochAbove());
         });
   }
 

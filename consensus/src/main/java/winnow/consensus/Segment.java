@@ -1,29 +1,25 @@
 package winnow.consensus;
 
-import java.util.Arrays;
-import java.util.zip.CRC32C;
-import java.util.stream.IntStream;
-import java.nio.charset.StandardCharsets;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import winnow.consensus.disk.SetAside;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import winnow.consensus.disk.SetAside;
 import winnow.database.ledger.Consensus.Place;
 
 /** The part of one of Ratis's log files that passes its checksums. */

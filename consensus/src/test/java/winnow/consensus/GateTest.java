@@ -36,7 +36,8 @@ class GateTest {
     folder.reconcile(Place.START);
     Events owner = Reflection.newProxy(Events.class, (_, event, _) -> events.add(event.getName()));
     Delivery delivery = new Delivery(Place.START, owner, folder, () -> true);
-    gate = new Gate(() -> null, () -> new Admission(0, Place.START), delivery, folder, owner);
+    gate =
+        new Gate(() -> null, () -> new Admission(0, Place.START), () -> 0, delivery, folder, owner);
     gate.setRunning(true);
   }
 

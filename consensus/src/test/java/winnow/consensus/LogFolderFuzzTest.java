@@ -52,9 +52,7 @@ class LogFolderFuzzTest {
       Path target = targets.get(random.nextInt(targets.size()));
       Files.write(target, garble(sound.get(target), random));
 
-      boolean damaged =
-          new LogFolder(settings, new MemberFile(settings))
-              .reconcile(Place.START);
+      boolean damaged = new LogFolder(settings, new MemberFile(settings)).reconcile(Place.START);
 
       List<Segment> left = Segment.readAll(current);
       long last = left.isEmpty() ? -1 : left.getLast().last();

@@ -57,7 +57,7 @@ final class Node implements Consensus.Listener, Closeable {
         new RealHost(
             new RealHost.Settings(unused, network, 1, 1 << 20, (_, e) -> failure.complete(e)));
     loop = host.newLoop("ledger");
-    consensus = new RatisConsensus(loop, host.network(loop), settings);
+    consensus = new RatisConsensus(loop, host.network(loop), host.addressing(), settings);
     loop.execute(() -> consensus.start(saved.place(), this));
   }
 
@@ -65,6 +65,10 @@ final class Node implements Consensus.Listener, Closeable {
     return entry.length <= 40
         ? new String(entry, StandardCharsets.UTF_8)
         : entry.length + " bytes, " + Hashing.crc32c().hashBytes(entry);
+  }
+
+  void join(long database) {
+    host.addressing().join(database);
   }
 
   synchronized State state() {

@@ -32,7 +32,7 @@ class VoteFileTest {
     LogFolder folder = new LogFolder(settings, new MemberFile(settings));
     folder.reconcile(Place.START);
     Events owner = Reflection.newProxy(Events.class, (_, _, _) -> null);
-    log = new OpenLog(settings, folder, Place.START, () -> null, owner);
+    log = new OpenLog(settings, folder, Place.START, () -> null, () -> 0, owner);
   }
 
   @AfterEach

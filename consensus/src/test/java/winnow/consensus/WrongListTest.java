@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An operator restarts one member with a list of members that differs from the others'. */
+/** An operator gives members lists that differ, or that name a member of another database. */
 class WrongListTest {
   @TempDir Path root;
 
@@ -20,8 +20,8 @@ class WrongListTest {
         members.stop(2);
         Node node = members.start(2, wrong);
 
-        Members.waitUntil("a verdict", () -> node.failure.isDone() || node.leadingTerm != 0);
-        assertThat(node.leadingTerm).isZero();
+        Members.waitUntil("a verdict", () -> node.failure.isDone() || node.proven());
+        assertThat(node.failure).isDone();
         assertThat(node.failure.join()).hasMessageContaining("the folder of member 3 of 3");
       }
 
@@ -29,6 +29,20 @@ class WrongListTest {
       members.start(2);
       members.commit("with the right list");
       members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aMemberOfAnotherDatabaseTakesNoEntriesAndGivesNoVotes() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int stranger = members.follower();
+      List.of(0, 1, 2).forEach(member -> members.node(member).join(member == stranger ? 2 : 1));
+
+      members.commit("for the two");
+      members.stop(members.leader());
+
+      members.assertNoLeader();
+      assertThat(members.node(stranger).entries()).containsExactly("first");
     }
   }
 }

@@ -1,10 +1,10 @@
 package winnow.model;
 
 import java.util.ArrayList;
-import winnow.model.codec.Since;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import winnow.model.codec.Since;
 
 /**
  * The cluster's nodes and which of them hold each partition.

@@ -1,6 +1,5 @@
 package winnow.platform;
 
-import winnow.runtime.Addressing;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +16,7 @@ import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
+import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Heap;

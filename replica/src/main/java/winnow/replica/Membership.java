@@ -1,7 +1,5 @@
 package winnow.replica;
 
-import winnow.replica.routing.Race;
-import winnow.replica.routing.NameGuard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +13,8 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
 import winnow.replica.routing.Announcement;
+import winnow.replica.routing.NameGuard;
+import winnow.replica.routing.Race;
 import winnow.replica.routing.Routes;
 import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Host;

@@ -123,8 +123,7 @@ class OriginTest {
     host.addressing().introduce(name, ScriptedLedger.MEMBERS.size());
     host.addressing().learn(topology);
     Loop loop = host.newLoop("impostor");
-    host.network(loop)
-        .serve(RoutingCalls.Locate.class, 0, _ -> new RoutingCalls.Location(1));
+    host.network(loop).serve(RoutingCalls.Locate.class, 0, _ -> new RoutingCalls.Location(1));
     var network = scene.world.host("client").network(scene.client);
     scene.world.call(
         scene.client, () -> network.call("store-0", new RoutingCalls.Locate(0), 1_000).await());

@@ -2,7 +2,6 @@ package winnow.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import winnow.model.log.Notice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Commit;
+import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;

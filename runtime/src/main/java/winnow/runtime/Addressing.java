@@ -58,7 +58,8 @@ public final class Addressing {
   }
 
   public Envelope envelopeFor(String address, Request<?> request) {
-    String node = request.partition() == Request.NODE ? "" : namesByAddress.getOrDefault(address, "");
+    String node =
+        request.partition() == Request.NODE ? "" : namesByAddress.getOrDefault(address, "");
     return new Envelope(database, epoch, ledgerMembers, node);
   }
 
@@ -84,7 +85,8 @@ public final class Addressing {
     }
   }
 
-  private static boolean differ(long theirs, long own) {
+  /** Whether both values are known, and are not the same. */
+  public static boolean differ(long theirs, long own) {
     return theirs != 0 && own != 0 && theirs != own;
   }
 }

@@ -1,6 +1,5 @@
 package winnow.world;
 
-import winnow.runtime.Addressing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.model.message.Request;
+import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Heap;
@@ -73,7 +73,13 @@ final class Program implements Host {
     return new Network() {
       @Override
       public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
-        return wires.call(machine.address(), loop, address, addressing.envelopeFor(address, request), request, timeoutMillis);
+        return wires.call(
+            machine.address(),
+            loop,
+            address,
+            addressing.envelopeFor(address, request),
+            request,
+            timeoutMillis);
       }
 
       @Override

@@ -1,6 +1,5 @@
 package winnow.world;
 
-import winnow.runtime.Addressing.Envelope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
 import winnow.model.message.Request;
 import winnow.model.message.RequestCodecs;
+import winnow.runtime.Addressing.Envelope;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -96,7 +96,13 @@ public final class Wires {
     return fingerprint;
   }
 
-  <R> Promise<R> call(String from, Loop loop, String to, Envelope envelope, Request<R> request, long timeoutMillis) {
+  <R> Promise<R> call(
+      String from,
+      Loop loop,
+      String to,
+      Envelope envelope,
+      Request<R> request,
+      long timeoutMillis) {
     Call<R> call = new Call<>(from, loop, to, envelope, request, timeoutMillis);
     call.send();
     return call.result;
@@ -150,7 +156,13 @@ public final class Wires {
     private final RequestCodecs codecs;
     private final Loop.Timer timeout;
 
-    Call(String from, Loop loop, String to, Envelope envelope, Request<R> request, long timeoutMillis) {
+    Call(
+        String from,
+        Loop loop,
+        String to,
+        Envelope envelope,
+        Request<R> request,
+        long timeoutMillis) {
       this.from = from;
       this.loop = loop;
       this.to = to;

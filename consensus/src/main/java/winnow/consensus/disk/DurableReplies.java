@@ -17,7 +17,7 @@ public final class DurableReplies {
       CompletableFuture<AppendEntriesReplyProto> reply, RaftLog log) {
     // An earlier append may be truncating the log, and until it has, the flush index is too high.
     CompletableFuture<AppendEntriesReplyProto> inTurn =
-        earlier.handle((_, _) -> reply).thenCompose(same -> same);
+        earlier.handle((_, _) -> true).thenCompose(_ -> reply);
     earlier = inTurn;
     return inTurn.thenCompose(answer -> onceFlushed(answer, log));
   }

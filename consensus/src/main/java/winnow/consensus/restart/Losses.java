@@ -41,7 +41,8 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
   }
 
-  private static Copies probe(Network network, String source, Topology topology, Role role, long kept) {
+  private static Copies probe(
+      Network network, String source, Topology topology, Role role, long kept) {
     List<List<Promise<RoutingCalls.Location>>> probes = new ArrayList<>();
     for (int partition = 0; partition < topology.placement(role).size(); partition++) {
       RoutingCalls.Locate probe = new RoutingCalls.Locate(partition);
@@ -61,16 +62,17 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
           long position = probe.await().position();
           newest = Math.max(newest, position);
           if (position > kept) {
- ahead++;
- } else {
- best = Math.max(best, position);
- }
+            ahead++;
+          } else {
+            best = Math.max(best, position);
+          }
         } catch (Unavailable e) {
           silent++;
         }
       }
       // A copy that does not answer may be ahead as well, so it is no reason to go on.
-      if (!probes.get(partition).isEmpty() && (best < 0 || !canFeed(network, source, role, best, kept))) {
+      if (!probes.get(partition).isEmpty()
+          && (best < 0 || !canFeed(network, source, role, best, kept))) {
         stranded.add(partition);
       }
     }
@@ -78,8 +80,10 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
   }
 
   /** In a fiber: whether the kept log still reaches back to the position. */
-  private static boolean canFeed(Network network, String source, Role role, long position, long kept) {
+  private static boolean canFeed(
+      Network network, String source, Role role, long position, long kept) {
     StreamCalls.Pull pull = new StreamCalls.Pull(role, 0, true, new int[0], new long[] {position});
-    return position == kept || network.call(source, pull, TIMEOUT_MS).await() instanceof StreamCalls.Records;
+    return position == kept
+        || network.call(source, pull, TIMEOUT_MS).await() instanceof StreamCalls.Records;
   }
 }

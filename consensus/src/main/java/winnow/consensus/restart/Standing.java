@@ -9,4 +9,10 @@ import winnow.database.ledger.Consensus.Place;
  * @param epochAbove the TID named by the newest forced recovery that it knows of, or 0
  */
 public record Standing(
-    Seat seat, long term, Place last, Condition condition, boolean proven, boolean leading, long epochAbove) {}
+    Seat seat,
+    long term,
+    Place last,
+    Condition condition,
+    boolean proven,
+    boolean leading,
+    long epochAbove) {}

@@ -27,7 +27,9 @@ record Survey(int members, Map<String, Standing> answers) {
   static Survey take(
       Network network, List<String> members, List<String> asked, Request<Standing> question) {
     Map<String, Standing> answers = network.canvass(asked, question, TIMEOUT_MS);
-    answers.entrySet().removeIf(each -> !each.getValue().seat().equals(Seat.of(each.getKey(), members)));
+    answers
+        .entrySet()
+        .removeIf(each -> !each.getValue().seat().equals(Seat.of(each.getKey(), members)));
     return new Survey(members.size(), answers);
   }
 

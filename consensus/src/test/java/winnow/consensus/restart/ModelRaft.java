@@ -212,7 +212,14 @@ final class ModelRaft implements Participant {
 
   @Override
   public Standing standing(boolean isProven) {
-    return new Standing(Seat.of(self, history.members), disk.term(), durable(), disk.condition(), isProven, leading, 0);
+    return new Standing(
+        Seat.of(self, history.members),
+        disk.term(),
+        durable(),
+        disk.condition(),
+        isProven,
+        leading,
+        0);
   }
 
   @Override

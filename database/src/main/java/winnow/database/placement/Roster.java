@@ -1,7 +1,5 @@
 package winnow.database.placement;
 
-import winnow.model.Member;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
@@ -71,7 +71,8 @@ public final class Roster {
     return silentMs(claimant.name()) < DOWN_MS
         && holder.anyMatch(
             other ->
-                other.name().equals(claimant.name()) && !other.address().equals(claimant.address()));
+                other.name().equals(claimant.name())
+                    && !other.address().equals(claimant.address()));
   }
 
   public long silentMs(String name) {

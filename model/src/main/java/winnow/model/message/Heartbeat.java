@@ -31,7 +31,10 @@ public record Heartbeat(
 
   /** The counter with this name, or 0. */
   public long counter(String name) {
-    return counters.stream().filter(each -> each.name().equals(name)).mapToLong(Counter::value).sum();
+    return counters.stream()
+        .filter(each -> each.name().equals(name))
+        .mapToLong(Counter::value)
+        .sum();
   }
 
   /** How much of a disk is left. */

@@ -1,7 +1,5 @@
 package winnow.platform.net;
 
-import winnow.runtime.Addressing;
-import winnow.platform.net.RequestType.Addressed;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -10,6 +8,8 @@ import java.util.function.LongSupplier;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Malformed;
 import winnow.model.message.Request;
+import winnow.platform.net.RequestType.Addressed;
+import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -71,7 +71,8 @@ final class LoopNetwork implements Network {
             call,
             type.id(),
             request.partition(),
-            encode(type.request(), new Addressed(addressing.envelopeFor(address, request), request))),
+            encode(
+                type.request(), new Addressed(addressing.envelopeFor(address, request), request))),
         answer ->
             loop.execute(
                 () -> {
@@ -121,7 +122,11 @@ final class LoopNetwork implements Network {
     byte[] bytes = codec.encode(value);
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
-          "a " + (value instanceof Addressed sent ? sent.request() : value).getClass() + " of " + bytes.length + " bytes is too large to send");
+          "a "
+              + (value instanceof Addressed sent ? sent.request() : value).getClass()
+              + " of "
+              + bytes.length
+              + " bytes is too large to send");
     }
     bytesSent.add(bytes.length);
     return bytes;

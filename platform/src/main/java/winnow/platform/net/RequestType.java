@@ -1,13 +1,13 @@
 package winnow.platform.net;
 
-import winnow.runtime.Addressing;
-import winnow.model.codec.Encoder;
-import winnow.model.codec.Decoder;
-import winnow.model.message.Request;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.model.message.Request;
 import winnow.model.message.RequestCodecs;
+import winnow.runtime.Addressing;
 
 /**
  * How one class of request, and its reply, travel.

@@ -1,6 +1,5 @@
 package winnow.platform.net;
 
-import winnow.runtime.Addressing;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
+import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Heap;
 import winnow.runtime.Loop;
@@ -95,7 +95,8 @@ public final class Transport implements AutoCloseable {
 
   /** The network as that loop sees it. */
   public Network network(Loop loop) {
-    return new LoopNetwork(loop, handlers, addressing, this::link, callNumbers::incrementAndGet, counters);
+    return new LoopNetwork(
+        loop, handlers, addressing, this::link, callNumbers::incrementAndGet, counters);
   }
 
   public Addressing addressing() {

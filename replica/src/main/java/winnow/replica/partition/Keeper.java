@@ -1,7 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.model.Role;
-import winnow.replica.routing.RoutingCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,11 +9,13 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
 import winnow.replica.RefillCalls;
 import winnow.replica.partition.LocalReplica.Stop;
 import winnow.replica.partition.Siblings.Sibling;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;

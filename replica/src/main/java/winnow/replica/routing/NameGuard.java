@@ -30,7 +30,8 @@ public final class NameGuard {
 
   private static void check(Network network, Member self, Member listed) {
     if (isNamesake(self, listed)
-        && isNamesake(self, network.call(listed.address(), new RoutingCalls.Identify(), CHECK_MS).await())) {
+        && isNamesake(
+            self, network.call(listed.address(), new RoutingCalls.Identify(), CHECK_MS).await())) {
       throw new IllegalStateException(
           ("a node named %s is already running at %s. To add a node, give it an empty folder and"
                   + " a name of its own; to move one, stop it first")

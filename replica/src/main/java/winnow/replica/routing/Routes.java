@@ -52,7 +52,9 @@ public final class Routes implements Cluster {
     while ((known = membership.topology()) == null) {
       if (loop.millis() > deadline) {
         throw new Unavailable(
-            "no ledger member has answered yet, or too few; check that they run at " + membership.ledgers() + ", that this is their whole list, and that they have this node's database");
+            "no ledger member has answered yet, or too few; check that they run at "
+                + membership.ledgers()
+                + ", that this is their whole list, and that they have this node's database");
       }
       loop.sleep(TOPOLOGY_POLL_MS);
     }

@@ -1,6 +1,5 @@
 package winnow.replica.stream;
 
-import winnow.model.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.replica.Membership;
 import winnow.replica.routing.LedgerRoute;
@@ -113,7 +113,8 @@ public final class Upstream {
         if (source != null) {
           avoid(source, AVOID_SILENT_MS);
         }
-      } else if (!finished.outcome().succeeded() || isOfAnotherHistory(finished.outcome().await())) {
+      } else if (!finished.outcome().succeeded()
+          || isOfAnotherHistory(finished.outcome().await())) {
         avoid(finished.address(), AVOID_SILENT_MS);
       } else {
         Answer answer = finished.outcome().await();
@@ -131,7 +132,9 @@ public final class Upstream {
   /** A member that returns after a forced recovery still has the commits that were given up. */
   private boolean isOfAnotherHistory(Answer answer) {
     Topology topology = membership.topology();
-    return topology != null && answer instanceof Records records && topology.skipped(records.head());
+    return topology != null
+        && answer instanceof Records records
+        && topology.skipped(records.head());
   }
 
   private boolean isFinal(String source, Answer answer, long[] positions, boolean onlyHope) {

@@ -142,7 +142,7 @@ public final class NodeProcess {
         host,
         peers,
         new Founding(node.partitions(), node.grace().toMillis(), node.stores(), node.collectors()),
-        (loop, network) -> new RatisConsensus(loop, network, raft));
+        (loop, network) -> new RatisConsensus(loop, network, host.addressing(), raft));
   }
 
   private void startGateway(Host host, Peers peers) {

@@ -37,7 +37,11 @@ final class SyncProbe {
   private static void write(Path file) {
     try {
       Files.write(
-          file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+          file,
+          new byte[1],
+          StandardOpenOption.CREATE,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.SYNC);
     } catch (IOException e) {
       // Only the time matters here. The node's own writes deal with a disk that is full or fails.
     }

@@ -1,6 +1,5 @@
 package winnow.server.node;
 
-import winnow.model.message.Heartbeat;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import winnow.database.ledger.CommitMemory;
+import winnow.model.message.Heartbeat;
 import winnow.platform.Folders;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;

@@ -1,6 +1,5 @@
 package winnow.simulator.cluster;
 
-import winnow.simulator.quorum.Quorum;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.replica.Peers;
 import winnow.runtime.Host;
+import winnow.simulator.quorum.Quorum;
 import winnow.simulator.quorum.Seat;
 import winnow.world.Machine;
 import winnow.world.MemoryDisk;
@@ -25,6 +25,7 @@ public final class Node {
   private final @Nullable Seat seat;
   private List<Database> lanes = List.of();
   private boolean retired;
+  private boolean foundedAlone;
 
   Node(World world, Peers peers, Layout layout, @Nullable Seat seat) {
     this.world = world;
@@ -51,6 +52,11 @@ public final class Node {
     if (machine.isUp() || retired) {
       return;
     }
+    if (foundedAlone) {
+      // A real member refuses a folder that was made under another list, and its operator empties
+      // it.
+      wipe();
+    }
     machine.disk().relent();
     Host host = world.host(machine.address());
     switch (role()) {
@@ -66,6 +72,7 @@ public final class Node {
   public void startAlone(Quorum quorum) {
     machine.disk().relent();
     Objects.requireNonNull(seat).vacate();
+    foundedAlone = true;
     Peers alone = new Peers(peers.self(), List.of(machine.address()));
     startLedger(world.host(machine.address()), alone, quorum.addSeat(machine));
   }
@@ -91,7 +98,9 @@ public final class Node {
   public Runnable backUp() {
     MemoryDisk.Backup backup = machine.disk().backUp();
     Runnable restoreLog = seat == null ? () -> {} : seat.backUp();
+    boolean wasFoundedAlone = foundedAlone;
     return () -> {
+      foundedAlone = wasFoundedAlone;
       machine.disk().rollBack(backup);
       restoreLog.run();
     };
@@ -100,6 +109,7 @@ public final class Node {
   /** Crashes the machine and empties its disk. */
   public void wipe() {
     machine.disk().wipe();
+    foundedAlone = false;
     if (seat != null) {
       seat.wipe();
     }

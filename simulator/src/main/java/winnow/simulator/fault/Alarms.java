@@ -39,7 +39,8 @@ public final class Alarms {
             entry -> {
               if (entry.record() instanceof Notice.Pause pause
                   && !pause.reason().contains(OPERATOR)
- && !(mischief.faults().contains(Fault.FORCED_RECOVERY) && pause.reason().contains("forced recovery"))) {
+                  && !(mischief.faults().contains(Fault.FORCED_RECOVERY)
+                      && pause.reason().contains("forced recovery"))) {
                 throw new Violation(
                     Violation.Kind.ALARM, "reclaiming paused itself: " + pause.reason());
               }

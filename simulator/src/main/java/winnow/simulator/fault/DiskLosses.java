@@ -1,6 +1,5 @@
 package winnow.simulator.fault;
 
-import winnow.simulator.quorum.Quorum;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import winnow.model.Role;
 import winnow.simulator.Dice;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.quorum.Quorum;
 import winnow.world.MemoryDisk;
 
 /**

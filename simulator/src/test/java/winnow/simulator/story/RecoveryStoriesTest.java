@@ -13,7 +13,9 @@ import winnow.model.message.Status;
 import winnow.replica.routing.RoutingCalls;
 import winnow.simulator.cluster.Node;
 
-/** The ledger goes back to an older log, by force or by mistake, and nodes turn up in odd places. */
+/**
+ * The ledger goes back to an older log, by force or by mistake, and nodes turn up in odd places.
+ */
 class RecoveryStoriesTest {
   private final Story story = new Story();
   private final List<Node> ledgers = story.fleet.nodes(Role.LEDGER);

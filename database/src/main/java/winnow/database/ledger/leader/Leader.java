@@ -110,14 +110,18 @@ public final class Leader {
     }
     RecentChanges recent = new RecentChanges(sequencer.newest());
     firstRecord = sequencer.append(new Notice.NewLeader());
-    if (!forced && state.position() > 0 && firstRecord.tid() - state.position() > NOTEWORTHY_GAP_MICROS) {
+    if (!forced
+        && state.position() > 0
+        && firstRecord.tid() - state.position() > NOTEWORTHY_GAP_MICROS) {
       recordGap(sequencer, state, firstRecord.tid(), false);
     }
 
     roster = new Roster(loop);
     sweeps = new OpenSweeps(loop, sequencer, state, recent, new SealWaits(host.counters()));
     if (forced) {
-      sweeps.pause(new Notice.Pause("a forced recovery may have lost commits, holds and other orders; check, then resume"));
+      sweeps.pause(
+          new Notice.Pause(
+              "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
     wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
@@ -178,7 +182,8 @@ public final class Leader {
   }
 
   /** The new topology also replaces any that nodes took from a part of the log that is lost. */
-  private static void recordGap(Sequencer sequencer, LedgerState state, long first, boolean forced) {
+  private static void recordGap(
+      Sequencer sequencer, LedgerState state, long first, boolean forced) {
     Topology next = state.topology().withGap(new Topology.Gap(state.position(), first, forced));
     sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
   }
@@ -231,8 +236,8 @@ public final class Leader {
 
   private Request.Done hear(LedgerCalls.Heartbeats request) {
     request.heartbeats().stream()
-.filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
-.forEach(roster::hear);
+        .filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
+        .forEach(roster::hear);
     return new Request.Done();
   }
 
