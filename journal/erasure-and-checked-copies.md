@@ -21,6 +21,9 @@ folders of 0.1.0, "the old map" is the whole region.
 
 The extra cost under load, a dirty page for each ragged edge that stays, has not been measured, and `Repack` does not price it.
 
+With drawn tuning values, 2 of 4,000 seeds left bodies for over ten minutes. It looked like a gap in the zeroing, but the status showed the same
+lag: the cleaner slept for a second after each visit, even when deaths were waiting in the rows for room in memory. It now goes straight on.
+
 ## Checking
 
 Copying objects instead of files would check each body on the way, but replaces the whole transfer. For now the copy gets one extra row,

@@ -79,12 +79,13 @@ final class Cleaner {
 
   private void turn() {
     List<Deaths.Dead> due = deaths.due();
+    boolean more = deaths.hasUnsorted();
     // Deaths from before a pin are of no use to whoever holds it, so these may still be applied.
     int visited = due.isEmpty() || pinned.getAsBoolean() ? 0 : visit(due);
     if (visited == 0 && deaths.hasUnsaved()) {
       deaths.awaitSaved();
     }
-    if (visited == 0 || visited == due.size()) {
+    if (visited == 0 || (visited == due.size() && !more)) {
       replica.loop().sleep(POLL_MS);
     }
   }

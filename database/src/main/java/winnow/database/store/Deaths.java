@@ -114,6 +114,11 @@ final class Deaths {
     backlog.workOff(replica.loop(), turn);
   }
 
+  /** Whether saved deaths wait in the rows, because there was no room for them in memory. */
+  boolean hasUnsorted() {
+    return sorted < saved;
+  }
+
   boolean hasUnsaved() {
     return saved < removed + backlog.size();
   }
