@@ -47,15 +47,7 @@ class ForcedRecoveryTest {
         members.commit("lost " + i);
       }
       members.cutEverywhere();
-      members.stopAll();
-      members.wipe(1);
-      members.start(1);
-      members.start(2);
-      members.assertNoLeader();
-
-      force(members);
-      members.acknowledged.removeIf(entry -> entry.startsWith("lost"));
-      members.commit("in the new epoch");
+      recoverFromTheThirdMember(members);
       members.start(0);
 
       members.awaitAgreement();
@@ -71,14 +63,7 @@ class ForcedRecoveryTest {
         log.fence(log.term() + 1);
         members.commit("lost " + i);
       }
-      members.stopAll();
-      members.wipe(1);
-      members.start(1);
-      members.start(2);
-      members.assertNoLeader();
-      force(members);
-      members.acknowledged.removeIf(entry -> entry.startsWith("lost"));
-      members.commit("in the new epoch");
+      recoverFromTheThirdMember(members);
       members.awaitAgreement();
 
       members.stopAll();
@@ -98,6 +83,18 @@ class ForcedRecoveryTest {
       members.start(0);
       assertThatThrownBy(() -> force(members)).hasMessageContaining("a majority must");
     }
+  }
+
+  /** The first member is switched off, and the second has lost its disk. */
+  private static void recoverFromTheThirdMember(Members members) throws IOException {
+    members.stopAll();
+    members.wipe(1);
+    members.start(1);
+    members.start(2);
+    members.assertNoLeader();
+    force(members);
+    members.acknowledged.removeIf(entry -> entry.startsWith("lost"));
+    members.commit("in the new epoch");
   }
 
   private static void force(Members members) {
