@@ -28,4 +28,5 @@ not fsynced.
 | Ratis's transfer of leadership | Skips the pre-vote, which the restart rule relies on |
 | **Compare the leader with its followers; then end the term and abstain** | Chosen. It costs one ordinary election |
 
-The test delays the leader's fsyncs by 450 ms. We have not repeated the run on separate machines.
+With the leader's fsyncs delayed by 450 ms on an idle local cluster, it gave up the lead after about 3 s, and another led 1.4 s later
+(one run). We have not repeated the run on separate machines.

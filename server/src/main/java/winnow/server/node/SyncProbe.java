@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import winnow.platform.Folders;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -36,12 +37,8 @@ final class SyncProbe {
 
   private static void write(Path file) {
     try {
-      Files.write(
-          file,
-          new byte[1],
-          StandardOpenOption.CREATE,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.SYNC);
+      Folders.sync(
+          Files.write(file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     } catch (IOException e) {
       // Only the time matters here. The node's own writes deal with a disk that is full or fails.
     }
