@@ -11,6 +11,7 @@
     <module>model</module>
     <module>runtime</module>
     <module>world</module>
+    <module>gate</module>
     <module>replica</module>
     <module>database</module>
     <module>collector</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.winnow</groupId>
-      <artifactId>winnow-runtime</artifactId>
+      <artifactId>winnow-gate</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -14,6 +14,7 @@ import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
 import winnow.collector.search.Stamps;
 import winnow.collector.sweep.Sweeper;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.message.IndexCalls;
@@ -33,7 +34,7 @@ final class IndexPartition implements PartitionState<Share> {
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
     index = new Index(replica, limits, witness::beforeUse, history);
-    witness.serve(index);
+
     ReclaimedLookup.serve(replica);
     Causes.serve(replica, index);
     Stamps stamps = new Stamps(limits.searching());
@@ -41,6 +42,7 @@ final class IndexPartition implements PartitionState<Share> {
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     Copies copies = new Copies(replica, limits);
+    witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, stamps, limits);
     purger = new Purger(replica, index, copies, limits);
   }
@@ -54,13 +56,18 @@ final class IndexPartition implements PartitionState<Share> {
   public void notice(long tid, Notice notice) {
     if (notice instanceof Notice.Tick tick) {
       index.tick(tid, tick);
-      witness.dropClosed();
     }
   }
 
   @Override
-  public void reclaim(long tid, long sweep, IdSet ids) {
-    index.reclaim(tid, ids);
+  public void ended(OpenSet set) {
+    witness.ended(set);
+  }
+
+  @Override
+  public void reclaim(long tid, long clockMs, IdSet ids) {
+    witness.beforePurge(ids);
+    index.reclaim(tid, clockMs, ids);
   }
 
   @Override

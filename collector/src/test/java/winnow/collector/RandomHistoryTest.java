@@ -43,6 +43,7 @@ class RandomHistoryTest {
     Story(long seed) {
       random = new SplittableRandom(seed);
       scene = new Scene(seed, seed % 5 == 0 ? Limits.STANDARD : tinyLimits());
+      scene.ledger.early = random.nextInt(4) > 0;
     }
 
     void run() {
@@ -70,7 +71,19 @@ class RandomHistoryTest {
 
     private Limits tinyLimits() {
       return new Limits(
-          upTo(4), upTo(4), upTo(8), upTo(8), upTo(16), upTo(4), upTo(8), upTo(4), 1_000);
+          upTo(4),
+          upTo(4),
+          upTo(8),
+          upTo(8),
+          upTo(16),
+          upTo(4),
+          upTo(8),
+          upTo(4),
+          1_000,
+          Limits.STANDARD.paging(),
+          Limits.STANDARD.searching(),
+          Limits.STANDARD.sweeping(),
+          new Limits.Early(upTo(4), upTo(4), 120_000));
     }
 
     /** A tree with some parent pointers, cross links and missing edges. */

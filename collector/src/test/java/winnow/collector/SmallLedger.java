@@ -1,12 +1,16 @@
 package winnow.collector;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import winnow.gate.GateLog;
+import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
+import winnow.gate.SweepGate;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -35,19 +39,10 @@ import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.world.World;
 
-/** A ledger of one member that never fails, with the real feed and the rules for sweeps. */
-final class SmallLedger {
+/** A ledger of one member that never fails, with the real feed and the real gate. */
+final class SmallLedger implements GateLog {
   static final String ADDRESS = "ledger";
   static final long GRACE_MS = 3_000;
-
-  private static final class Open {
-    final IdSet ids = new IdSet();
-    final Set<Integer> partitions = new TreeSet<>();
-    long startedAt;
-    long last;
-    long heardMs;
-    long sealedUntilMs;
-  }
 
   final Graph graph = new Graph();
   final List<Entry> log = new ArrayList<>();
@@ -55,10 +50,14 @@ final class SmallLedger {
   /** Runs just before the ledger considers a sweep's step, so that a story can race with it. */
   Consumer<SweepStep.Step> beforeStep = _ -> {};
 
+  /** Whether ticks let sweeps begin inside the window. */
+  boolean early;
+
   private final World world;
   private final Loop loop;
   private final StreamSink sink;
-  private final Map<Long, Open> open = new TreeMap<>();
+  private final OpenSets sets = new OpenSets();
+  private SweepGate gate;
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
   private Topology topology;
   private long floor;
@@ -70,6 +69,7 @@ final class SmallLedger {
     Member self = new Member(ADDRESS, Role.LEDGER, ADDRESS, "");
     Membership membership = new Membership(host, new Peers(self, List.of(ADDRESS)));
     loop = host.newLoop("ledger");
+    gate = new SweepGate(loop, this, List.of());
     sink = Feed.serve(host, membership, List.of(new IndexKind()), (tid, _, _) -> history(tid));
     loop.execute(
         () -> {
@@ -84,7 +84,15 @@ final class SmallLedger {
           network.serve(
               LimitCalls.GetTerms.class,
               _ -> new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0]));
-          network.serve(SweepStep.class, this::step);
+          network.serve(
+              LedgerCalls.GetWindows.class,
+              call -> new LedgerCalls.Windows(new long[] {dueMs(call.tids()[0]) - world.millis()}));
+          network.serve(
+              SweepStep.class,
+              request -> {
+                beforeStep.accept(request.step());
+                return gate.step(request);
+              });
         });
     topology = first;
     setTopology(first);
@@ -105,8 +113,7 @@ final class SmallLedger {
       touched.add(write.id());
       touched.addAll(IdSet.of(write.diff().added()));
     }
-    if (open.values().stream()
-        .anyMatch(sweep -> isSealed(sweep) && sweep.ids.intersects(touched))) {
+    if (Arrays.stream(touched.toArray()).anyMatch(gate::isSealed)) {
       return false;
     }
     graph.commit(append(new Commit(new RequestKey(0, 0, 0), writes)), writes);
@@ -115,9 +122,10 @@ final class SmallLedger {
 
   long append(LogRecord record) {
     switch (record) {
-      case Notice.NewLeader _ -> open.clear();
+      case Notice.NewLeader _ -> lapseSeals();
       case Notice.Pause _ -> {
-        open.clear();
+        gate.forgetAll();
+        sets.apply((Notice) record);
         paused = true;
       }
       case Notice.Resume _ -> paused = false;
@@ -126,6 +134,13 @@ final class SmallLedger {
     long previous = position();
     Entry entry = new Entry(Math.max(previous + 1, world.millis() * 1_000), record);
     log.add(entry);
+    if (record instanceof SweepRecord step) {
+      Optional<OpenSet> set = sets.apply(entry.tid(), step);
+      if (step instanceof SweepRecord.Execute execute) {
+        graph.reclaim(set.orElseThrow().condemned(), floor, execute.bytes());
+        sets.forget(set.orElseThrow());
+      }
+    }
     loop.execute(() -> sink.append(new Batch(previous, List.of(entry))));
     return entry.tid();
   }
@@ -136,12 +151,13 @@ final class SmallLedger {
 
   IdSet condemned() {
     IdSet ids = new IdSet();
-    open.values().forEach(sweep -> ids.addAll(sweep.ids));
+    sets.all().forEach(set -> ids.addAll(set.membersAmong(set.condemned())));
     return ids;
   }
 
+  /** As a new leader does. */
   void lapseSeals() {
-    open.values().forEach(sweep -> sweep.sealedUntilMs = 0);
+    gate = new SweepGate(loop, this, sets.all());
   }
 
   /** How long the oldest due work has waited, by the worst of the copies' last reports. */
@@ -154,97 +170,63 @@ final class SmallLedger {
   }
 
   private void tick() {
-    for (long sweep : List.copyOf(open.keySet())) {
-      if (world.millis() - open.get(sweep).heardMs > SweepStep.LEASE_MS) {
-        end(sweep);
-      }
-    }
-    floor = Math.max(0, (world.millis() - GRACE_MS) * 1_000);
-    append(new Notice.Tick(world.millis(), floor, 0, 1_000));
+    gate.expire();
+    long now = world.millis();
+    floor = Math.max(0, (now - GRACE_MS) * 1_000);
+    long earlyFloor = early ? Math.max(0, (now - GRACE_MS / 10) * 1_000) : floor;
+    append(new Notice.Tick(now, floor, 0, 1_000, 0, 0, false, earlyFloor));
     world.after(100, this::tick);
   }
 
-  private Outcome step(SweepStep request) {
-    beforeStep.accept(request.step());
-    long name = request.sweep();
-    Open sweep = open.get(name);
-    boolean opens = sweep == null && request.previous() == 0;
-    if (request.step() instanceof SweepStep.Condemn condemn && opens) {
-      return condemn(name, new Open(), condemn);
-    }
-    boolean anyTurn =
-        request.step() instanceof SweepStep.End || request.step() instanceof SweepStep.Renew;
-    if (sweep == null || (!anyTurn && sweep.last != request.previous())) {
-      return new Outcome.Refused(Outcome.Reason.OUT_OF_TURN);
-    }
-    sweep.heardMs = world.millis();
-    return switch (request.step()) {
-      case SweepStep.Condemn condemn -> condemn(name, sweep, condemn);
-      case SweepStep.Seal _ -> {
-        sweep.sealedUntilMs = world.millis() + SweepStep.SEAL_MS;
-        yield accept(sweep, new SweepRecord.Seal(name));
-      }
-      case SweepStep.Unseal _ -> {
-        sweep.sealedUntilMs = 0;
-        yield accept(sweep, new SweepRecord.Unseal(name));
-      }
-      case SweepStep.Spare spare -> {
-        sweep.ids.removeAll(spare.ids());
-        yield accept(sweep, new SweepRecord.Spare(name, spare.ids()));
-      }
-      case SweepStep.Execute execute -> execute(name, sweep, execute);
-      case SweepStep.End _ -> new Outcome.Accepted(end(name));
-      case SweepStep.Renew _ -> new Outcome.Accepted(sweep.last);
-    };
+  @Override
+  public long append(SweepRecord record) {
+    return append((LogRecord) record);
   }
 
-  private Outcome condemn(long name, Open sweep, SweepStep.Condemn condemn) {
-    if (paused) {
-      return new Outcome.Refused(Outcome.Reason.PAUSED);
-    }
-    sweep.startedAt = condemn.startedAt();
-    for (Map.Entry<Long, Open> other : open.entrySet()) {
-      if (other.getKey() != name && other.getValue().ids.intersects(condemn.ids())) {
-        long theirs = other.getValue().startedAt;
-        boolean older =
-            theirs != sweep.startedAt ? theirs < sweep.startedAt : other.getKey() < name;
-        return new Outcome.Refused(
-            older ? Outcome.Reason.OLDER_HOLDS : Outcome.Reason.YOUNGER_HOLDS);
-      }
-    }
-    open.put(name, sweep);
-    sweep.heardMs = world.millis();
-    sweep.ids.addAll(condemn.ids());
-    sweep.partitions.addAll(condemn.ids().byPartition(topology.partitions()).keySet());
-    return accept(sweep, new SweepRecord.Condemn(name, condemn.ids()));
+  @Override
+  public void awaitCommitted() {}
+
+  @Override
+  public long newest() {
+    return position();
   }
 
-  private Outcome execute(long name, Open sweep, SweepStep.Execute execute) {
-    if (!isSealed(sweep)) {
-      return new Outcome.Refused(Outcome.Reason.NOT_SEALED);
-    }
-    graph.reclaim(sweep.ids, floor, execute.bytes());
-    open.remove(name);
-    long objects = sweep.ids.size();
-    return accept(
-        sweep, new SweepRecord.Execute(name, objects, execute.bytes(), partitions(sweep)));
+  @Override
+  public long floor() {
+    return floor;
   }
 
-  private long end(long name) {
-    return append(new SweepRecord.End(name, partitions(open.remove(name))));
+  @Override
+  public long dueMs(long horizon) {
+    return Math.max(world.millis(), horizon / 1_000 + GRACE_MS);
   }
 
-  private Outcome accept(Open sweep, SweepRecord record) {
-    sweep.last = append(record);
-    return new Outcome.Accepted(sweep.last);
+  @Override
+  public int partitions() {
+    return topology.partitions();
   }
 
-  private boolean isSealed(Open sweep) {
-    return world.millis() < sweep.sealedUntilMs;
+  @Override
+  public boolean mayReclaim() {
+    return !paused;
   }
 
-  private static int[] partitions(Open sweep) {
-    return sweep.partitions.stream().mapToInt(partition -> partition).toArray();
+  @Override
+  public boolean allows(long approval, long objects) {
+    return true;
+  }
+
+  @Override
+  public long earlyBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void reclaimed(IdSet ids) {}
+
+  @Override
+  public void raiseAlarm(String reason) {
+    throw new AssertionError(reason);
   }
 
   private Request.Done hear(LedgerCalls.Heartbeats beats) {

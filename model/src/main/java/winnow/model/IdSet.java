@@ -157,6 +157,31 @@ public final class IdSet {
     return cursor.isValid() ? cursor.word() << 6 | Long.numberOfTrailingZeros(cursor.mask()) : -1;
   }
 
+  /**
+   * A new set of the ids from {@code from} on, in whole blocks, until it has enough ids or enough
+   * blocks.
+   */
+  public IdSet slice(long from, int enoughIds, int enoughBlocks) {
+    IdSet slice = new IdSet();
+    Words.Cursor end = slice.cursor();
+    Words.Cursor own = cursor();
+    own.seek(from >>> 6);
+    for (int blocks = 0; own.isValid() && blocks < enoughBlocks && slice.size() < enoughIds; ) {
+      long block = Ids.block(own.word() << 6);
+      long before = slice.size();
+      for (; own.isValid() && Ids.block(own.word() << 6) == block; own.advance()) {
+        end.add(own.word(), own.word() == from >>> 6 ? own.mask() & -1L << from : own.mask());
+      }
+      blocks += slice.size() > before ? 1 : 0;
+    }
+    return slice;
+  }
+
+  /** The highest id, or -1. */
+  public long last() {
+    return words.lastId();
+  }
+
   public boolean isEmpty() {
     return size() == 0;
   }

@@ -28,6 +28,16 @@ final class Words {
     return count;
   }
 
+  long lastId() {
+    if (count == 0) {
+      return -1;
+    }
+    WordLeaf last = leaves[count - 1];
+    return last.word(last.size() - 1) * 64
+        + 63
+        - Long.numberOfLeadingZeros(last.mask(last.size() - 1));
+  }
+
   long bytes() {
     long bytes = 0;
     for (int i = 0; i < count; i++) {

@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.message.Upkeep;
@@ -24,9 +25,25 @@ public interface PartitionState<S> {
   }
 
   /**
-   * An Execute reclaimed these ids of the partition. {@link Replica#reclaimed} already shows it.
+   * The partition's share of a set is whole. It may be minutes before it is due, and it may never
+   * go.
    */
-  void reclaim(long tid, long sweep, IdSet ids);
+  default void closed(OpenSet set) {}
+
+  /** These ids have left the set, which may not be closed yet. */
+  default void spared(OpenSet set, IdSet ids) {}
+
+  /**
+   * The set is over. If it has {@link OpenSet#executedAt executed}, {@link Replica#reclaimed} shows
+   * all its members from now on.
+   */
+  default void ended(OpenSet set) {}
+
+  /**
+   * Hands over ids that the Execute at {@code tid} reclaimed, when the log's clock read {@code
+   * clockMs}. A large set comes in many steps, one at each tick, and every id comes once.
+   */
+  void reclaim(long tid, long clockMs, IdSet ids);
 
   /**
    * Puts all that is cached into {@link Replica#rows}, because a save or checkpoint begins.

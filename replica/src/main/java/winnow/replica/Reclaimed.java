@@ -1,5 +1,8 @@
 package winnow.replica;
 
+import java.util.Collection;
+import java.util.Optional;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 
 /** Which of a partition's ids are reclaimed, for ever, and which are in an open sweep. */
@@ -12,6 +15,11 @@ public interface Reclaimed {
   /** The reclaimed ids from {@code id} on, in the next {@code maxBlocks} blocks that have any. */
   IdSet from(long id, int maxBlocks);
 
-  /** The partition's share of an open sweep, which the caller must not change; empty if none. */
-  IdSet condemned(long sweep);
+  /** The partition's share of an open sweep. */
+  Optional<OpenSet> openSet(long sweep);
+
+  /**
+   * Its share of each, oldest first. A record may change the collection, so do not wait inside it.
+   */
+  Collection<OpenSet> openSets();
 }

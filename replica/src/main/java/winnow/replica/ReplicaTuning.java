@@ -4,12 +4,13 @@ package winnow.replica;
  * The values at which replicas cut, page, hedge and time out. No result may depend on them, so the
  * simulator draws them small enough to bind on small graphs.
  */
-public record ReplicaTuning(Scans scans, Hedging hedging, Following following) {
+public record ReplicaTuning(Scans scans, Hedging hedging, Following following, Folding folding) {
   public static final ReplicaTuning STANDARD =
       new ReplicaTuning(
           new Scans(8_192, 8, 4_000, 1_024, 32 << 10),
           new Hedging(10, 20, 3, 0.1),
-          new Following(1 << 20, 5_000, 2_000));
+          new Following(1 << 20, 5_000, 2_000),
+          new Folding(16_384, 256));
 
   /**
    * How checkpoints are read, and copies are built from them.
@@ -42,4 +43,12 @@ public record ReplicaTuning(Scans scans, Hedging hedging, Following following) {
    * @param positionWaitMs how long a request waits for its copy to reach a position
    */
   public record Following(int answerBytes, int answerBatches, long positionWaitMs) {}
+
+  /**
+   * How much of an executed set a copy takes at each tick. Every copy must use the same values.
+   *
+   * @param ids ends a step
+   * @param blocks ends it too, since each block costs a row
+   */
+  public record Folding(int ids, int blocks) {}
 }

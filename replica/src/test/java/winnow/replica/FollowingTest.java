@@ -60,10 +60,10 @@ class FollowingTest {
   }
 
   @Test
-  void aNewLeaderEndsOpenSweeps() {
+  void aNewLeaderEndsTheSetsOfTheFirstRelease() {
     long sweep = scene.condemn(scene.write(40));
     world.runFor(2_000);
-    assertThat(scene.replica("store-0", 0).reclaimed().condemned(sweep).isEmpty()).isFalse();
+    assertThat(scene.replica("store-0", 0).reclaimed().openSet(sweep)).isPresent();
 
     scene.ledger.append(new Notice.NewLeader());
     scene.execute(sweep, new IdSet());

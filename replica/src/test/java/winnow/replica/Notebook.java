@@ -123,7 +123,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
   public void notice(long tid, Notice notice) {}
 
   @Override
-  public void reclaim(long tid, long sweep, IdSet ids) {
+  public void reclaim(long tid, long clockMs, IdSet ids) {
     ids.forEach(
         id -> {
           freed.add(Keys.number(rows.get(Keys.of('o', id)), 0));

@@ -61,10 +61,13 @@ final class Tunings {
             new Limits.Sweeping(
                 upTo(dice, 4),
                 dice.oneOf(2, 16),
-                upTo(dice, 2),
                 dice.oneOf(1L, 5L),
                 dice.oneOf(100L, 2_000L),
-                upTo(dice, 3))));
+                upTo(dice, 3))),
+        either(
+            dice,
+            standard.early(),
+            new Limits.Early(upTo(dice, 3), upTo(dice, 4), dice.oneOf(50L, 120_000L))));
   }
 
   static ReplicaTuning replica(Dice dice) {
@@ -88,7 +91,8 @@ final class Tunings {
             dice,
             standard.following(),
             new ReplicaTuning.Following(
-                dice.oneOf(256, 4_096), dice.oneOf(8, 64), dice.oneOf(100L, 2_000L))));
+                dice.oneOf(256, 4_096), dice.oneOf(8, 64), dice.oneOf(100L, 2_000L))),
+        either(dice, standard.folding(), new ReplicaTuning.Folding(upTo(dice, 4), upTo(dice, 3))));
   }
 
   static AuditTuning audit(Dice dice) {

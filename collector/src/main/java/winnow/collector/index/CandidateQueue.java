@@ -3,6 +3,7 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,8 +22,9 @@ import winnow.runtime.Keys;
  * The possible orphans of one partition, durably.
  *
  * <p>An entry waits under its due TID. The tick whose floor reaches that TID moves it to the due
- * list, which is in log order; so the cursor is one log position, and nobody looks at an entry
- * early. Every copy makes the same moves, because they follow from the log alone.
+ * list, which is in log order; so the cursor is one log position, and only early sweeps, which
+ * settle nothing, look at an entry before then. Every copy makes the same moves, because they
+ * follow from the log alone.
  */
 public final class CandidateQueue {
   /**
@@ -70,6 +72,11 @@ public final class CandidateQueue {
 
   private long peekedAfter;
 
+  /** Entries through this due TID have been offered to early sweeps. It is not saved. */
+  private long offeredThrough;
+
+  private final NavigableMap<Long, IdSet> queuedBehindOffer = new TreeMap<>();
+
   CandidateQueue(Replica replica, Limits limits) {
     tickEntries = limits.paging().tickEntries();
     this.replica = replica;
@@ -116,6 +123,46 @@ public final class CandidateQueue {
     return ids;
   }
 
+  /**
+   * Candidates by due TID that this method has not returned before, that are not yet due, and whose
+   * due TID is at most {@code through}. It stops after the TID at which there are {@code enough}.
+   */
+  public NavigableMap<Long, IdSet> offerEarly(long through, int enough) {
+    NavigableMap<Long, IdSet> found = new TreeMap<>(queuedBehindOffer);
+    queuedBehindOffer.clear();
+    long after = Math.max(offeredThrough, replica.time().floor());
+    if (through > after) {
+      offeredThrough = collectWaiting(after, through, enough, found);
+    }
+    return found.tailMap(replica.time().floor(), false);
+  }
+
+  /** Has {@link #offerEarly} start again, because what was begun on its word has been dropped. */
+  public void withdrawOffers() {
+    offeredThrough = 0;
+    queuedBehindOffer.clear();
+  }
+
+  /** Returns the due TID through which it has collected all. */
+  private long collectWaiting(long after, long through, int enough, Map<Long, IdSet> byDue) {
+    long ids = 0;
+    long last = after;
+    try (KeyValueReader.Scan scan =
+        stored.scan(Keys.of(WAITING, after + 1), Keys.of(WAITING, through + 1))) {
+      while (scan.next()) {
+        long due = Keys.number(scan.key(), 0);
+        if (ids >= enough && due != last) {
+          return last;
+        }
+        IdSet entry = IDS.decode(scan.value());
+        byDue.computeIfAbsent(due, _ -> new IdSet()).addAll(entry);
+        ids += entry.size();
+        last = due;
+      }
+    }
+    return through;
+  }
+
   /** When the oldest candidate after a position fell due; the present if there is none. */
   public long oldestDueMs(long position) {
     Due first = firstAfter(Math.max(position, cursor));
@@ -138,6 +185,12 @@ public final class CandidateQueue {
         }
       }
     }
+    commits.forEach(
+        commit -> {
+          if (commit > replica.time().floor()) {
+            collectWaiting(commit - 1, commit, Integer.MAX_VALUE, found);
+          }
+        });
     return found;
   }
 
@@ -166,6 +219,9 @@ public final class CandidateQueue {
     if (due > replica.time().floor()) {
       stored.put(Keys.of(WAITING, due, tid), IDS.encode(ids));
       nextDue = Math.min(nextDue, due);
+      if (due <= offeredThrough) {
+        queuedBehindOffer.computeIfAbsent(due, _ -> new IdSet()).addAll(ids);
+      }
     } else {
       fallDue(new Due(tid, replica.time().clockMs(), tid, ids));
     }

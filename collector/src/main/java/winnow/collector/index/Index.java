@@ -113,8 +113,8 @@ public final class Index {
     queue.tick(tid, tick);
   }
 
-  public void reclaim(long tid, IdSet ids) {
-    dead.add(tid, replica.time().clockMs(), ids);
+  public void reclaim(long tid, long clockMs, IdSet ids) {
+    dead.add(tid, clockMs, ids);
     departures.reclaimed(tid, ids);
   }
 

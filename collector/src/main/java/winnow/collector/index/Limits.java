@@ -27,11 +27,12 @@ public record Limits(
     int cacheBytes,
     Paging paging,
     Searching searching,
-    Sweeping sweeping) {
+    Sweeping sweeping,
+    Early early) {
   public static final Limits STANDARD =
       new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20);
 
-  /** With the standard paging, searching and sweeping. */
+  /** With the standard values of the other groups. */
   public Limits(
       int inlineLinks,
       int chunkLinks,
@@ -54,7 +55,8 @@ public record Limits(
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
         new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
-        new Sweeping(4, 2_048, 4, 40, 2_000, 64));
+        new Sweeping(4, 2_048, 40, 2_000, 64),
+        new Early(4_096, 4, 120_000));
   }
 
   /**
@@ -105,16 +107,20 @@ public record Limits(
    *
    * @param laneSweeps quick sweeps, and thorough ones, that a partition runs at once
    * @param mostJobs with this many jobs unsettled, further candidates stay on disk
-   * @param examinedChunks condemned chunks whose evidence is being read at once
    * @param sealedRepairMs how long commits may at first be kept waiting while a set is repaired
    * @param quickTimeoutMs for a quick sweep's calls to the partitions
    * @param buildCalls calls to index copies that each node makes at once during a build
    */
   public record Sweeping(
-      int laneSweeps,
-      int mostJobs,
-      int examinedChunks,
-      long sealedRepairMs,
-      long quickTimeoutMs,
-      int buildCalls) {}
+      int laneSweeps, int mostJobs, long sealedRepairMs, long quickTimeoutMs, int buildCalls) {}
+
+  /**
+   * What is swept inside its window.
+   *
+   * @param objects a smaller set is swept in a moment, and so waits until it is due
+   * @param sets early sets that a partition keeps open at once
+   * @param wasteMs the time that a partition may have spent on early sweeps that came to nothing,
+   *     before it starts no more. That debt falls by a tenth of the time that passes
+   */
+  public record Early(int objects, int sets, long wasteMs) {}
 }

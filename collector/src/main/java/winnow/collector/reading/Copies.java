@@ -3,17 +3,19 @@ package winnow.collector.reading;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.replica.routing.RoutingCalls;
@@ -38,7 +40,7 @@ public final class Copies {
   private final Map<String, Long> shunnedUntil;
 
   /** For each partition, the copies that have been chosen for this coordinator's requests. */
-  private final Map<Integer, Set<String>> chosen = new HashMap<>();
+  private final Map<Integer, Set<String>> chosen = new TreeMap<>();
 
   public Copies(Replica replica, Limits limits) {
     this(replica, limits.sweeping().quickTimeoutMs(), new HashMap<>());
@@ -55,31 +57,43 @@ public final class Copies {
     return new Copies(replica, quickTimeoutMs, shunnedUntil);
   }
 
+  /** The copies that have been asked so far. */
+  public List<SweepRecord.Searched> asked() {
+    List<SweepRecord.Searched> asked = new ArrayList<>();
+    chosen.forEach(
+        (partition, copies) ->
+            copies.forEach(copy -> asked.add(new SweepRecord.Searched(partition, copy))));
+    return asked;
+  }
+
   /**
-   * In a fiber: a copy that has had no part in this sweep's search, so that no one copy can both
-   * find a set dead and vouch for it. The search's own is returned only if no other serves.
+   * In a fiber: witnesses such that no one copy can both find a set dead and vouch for it. That is
+   * one copy that had no part in the search, or else two that had. One of those must do if no other
+   * serves.
    */
-  public String chooseWitness(int partition) {
-    Set<String> searched = chosen.getOrDefault(partition, Set.of());
+  public List<String> chooseWitnesses(int partition, Set<String> searched) {
     List<String> others = up(partition).filter(copy -> !searched.contains(copy)).toList();
-    return others.stream()
-        .filter(copy -> shunnedForMs(copy) == 0)
-        .findFirst()
-        .or(() -> firstServing(partition, others))
-        .orElseGet(
-            () -> {
-              if (searched.size() != 1) {
-                throw new Unavailable(
-                    "no copy of index partition " + partition + " is left as a witness");
-              }
-              replica.counters().get("evidence_from_searched_copy").increment();
-              return searched.iterator().next();
-            });
+    Optional<String> fresh =
+        others.stream()
+            .filter(copy -> shunnedForMs(copy) == 0)
+            .findFirst()
+            .or(() -> serving(partition, others).findFirst());
+    if (fresh.isPresent()) {
+      return List.of(fresh.get());
+    }
+    List<String> pair = serving(partition, up(partition).toList()).limit(2).toList();
+    if (pair.isEmpty()) {
+      throw new Unavailable("no copy of index partition " + partition + " is left as a witness");
+    }
+    if (pair.size() == 1) {
+      replica.counters().get("evidence_from_searched_copy").increment();
+    }
+    return pair;
   }
 
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
     String address = choose(request.partition());
-    chosen.computeIfAbsent(request.partition(), _ -> new HashSet<>()).add(address);
+    chosen.computeIfAbsent(request.partition(), _ -> new TreeSet<>()).add(address);
     return ask(address, request, view);
   }
 
@@ -121,7 +135,7 @@ public final class Copies {
   /**
    * In a fiber. One failed call does not show that a copy has stopped serving, so each is asked.
    */
-  private Optional<String> firstServing(int partition, List<String> copies) {
+  private Stream<String> serving(int partition, List<String> copies) {
     long recentMs = replica.time().clockMs() - WITNESS_MAY_LAG_MS;
     return replica
         .network()
@@ -129,8 +143,7 @@ public final class Copies {
         .entrySet()
         .stream()
         .filter(answer -> answer.getValue().clockMs() >= recentMs)
-        .map(Map.Entry::getKey)
-        .findFirst();
+        .map(Map.Entry::getKey);
   }
 
   private Stream<String> up(int partition) {

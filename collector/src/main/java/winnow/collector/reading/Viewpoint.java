@@ -4,9 +4,10 @@ package winnow.collector.reading;
  * How a sweep reads the index.
  *
  * @param position only a replica that has applied the log this far may answer
- * @param horizon the floor at the sweep's start. What was used after it is kept
+ * @param horizon what was used after it is kept: the floor at the sweep's start, or for an early
+ *     sweep the TID at which its candidates fall due
  * @param background whether the reading is long, and so must share the background budget
- * @param dueMs the log's clock when the work fell due
+ * @param dueMs the log's clock when the work fell due, or will
  */
 public record Viewpoint(long position, long horizon, boolean background, long dueMs) {
   public Viewpoint at(long laterPosition) {

@@ -3,33 +3,54 @@ package winnow.collector.safety;
 import winnow.model.IdSet;
 
 /**
- * What the partitions say about a condemned set, from rows that they read afresh.
+ * What witnesses say about a closed set, from rows that they read afresh. Every set in it is empty
+ * unless something is amiss.
  *
- * @param referrers every referrer of every condemned object that was unused when it was read
- * @param used the condemned objects that were used after the horizon, up to the seal
- * @param reclaimed the condemned objects that another sweep had reclaimed already
- * @param goneReferrers referrers outside the set that were reclaimed by the time of the seal
- * @param miscounted the partitions whose share of the set in the log is not the one that was
- *     examined
- * @param spared the objects that were taken out of the set again
- * @param referentsOfSpared all that those of them that are not reclaimed refer to
+ * @param members how many the log has condemned and not spared
+ * @param bytes the size of the bodies of those that are neither used nor reclaimed
+ * @param outsiders referrers of condemned objects that were never condemned, and are not reclaimed
+ * @param used the members that were used after the horizon
+ * @param reclaimed the members that another sweep had reclaimed already
+ * @param reached the members that a spared object refers to, unless that has been reclaimed
  */
 public record Evidence(
-    IdSet referrers,
+    long members,
+    long bytes,
+    boolean holdsRoot,
+    IdSet outsiders,
     IdSet used,
     IdSet reclaimed,
-    IdSet goneReferrers,
-    IdSet miscounted,
-    IdSet spared,
-    IdSet referentsOfSpared) {
+    IdSet reached) {
 
   static Evidence none() {
-    return new Evidence(
-        new IdSet(), new IdSet(), new IdSet(), new IdSet(), new IdSet(), new IdSet(), new IdSet());
+    return new Evidence(0, 0, false, new IdSet(), new IdSet(), new IdSet(), new IdSet());
   }
 
-  /** The referrers that are not members, never were, and are not known to be reclaimed. */
-  IdSet outsiders(IdSet members) {
-    return referrers.without(members).without(spared).without(goneReferrers);
+  /** The members that must be spared, with all that they reach. */
+  public IdSet unfit() {
+    IdSet unfit = used.copy();
+    unfit.addAll(reclaimed);
+    unfit.addAll(reached);
+    return unfit;
+  }
+
+  /**
+   * Takes in another witness's evidence, and uses up this object.
+   *
+   * @param counted whether the other speaks of members that this one has not counted
+   */
+  Evidence with(Evidence other, boolean counted) {
+    outsiders.addAll(other.outsiders);
+    used.addAll(other.used);
+    reclaimed.addAll(other.reclaimed);
+    reached.addAll(other.reached);
+    return new Evidence(
+        members + (counted ? other.members : 0),
+        bytes + (counted ? other.bytes : 0),
+        holdsRoot || other.holdsRoot,
+        outsiders,
+        used,
+        reclaimed,
+        reached);
   }
 }

@@ -2,34 +2,36 @@ package winnow.collector.safety;
 
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.codec.Tag;
 import winnow.model.message.Request;
 
-/** What a sweep asks the partitions about the set that it has condemned. */
+/** What a sweep asks its witnesses, and what they ask the partitions that own other ids. */
 final class EvidenceCalls {
   private EvidenceCalls() {}
 
-  /** Reads the members' rows, and watches them for uses from then on. */
-  record Examine(int partition, Viewpoint view, long sweep, IdSet ids)
-      implements Request<Examined> {}
-
-  /** Referrers among the partition's own examined ids are left out. */
-  record Examined(IdSet referrers) {}
-
-  /** Refused unless this copy has examined all the partition's {@code examined} members. */
-  record Report(int partition, long position, long sweep, long examined)
-      implements Request<Reported> {}
-
   /**
-   * A partition's share of the set, as it is now.
-   *
-   * @param members how many the log has condemned and not spared
-   * @param bytes counts the bodies of the members that are unused and not withdrawn
+   * Asks for the evidence on a partition's share of a closed set, at or past the viewpoint's
+   * position. The first such request makes the copy a witness.
    */
-  record Reported(long members, IdSet used, IdSet reclaimed, long bytes) {}
+  record Report(int partition, Viewpoint view, long sweep) implements Request<Testimony> {}
 
-  /** Reads the rows of members that are about to be spared. Refused as a {@link Report} is. */
-  record Withdraw(int partition, Viewpoint view, long sweep, long examined, IdSet ids)
-      implements Request<Withdrawn> {}
+  /** The answer to a {@link Report}. */
+  sealed interface Testimony {}
 
-  record Withdrawn(IdSet referents, long bytes) {}
+  /** The witness is still reading. Ask again. */
+  @Tag(0)
+  record Pending() implements Testimony {}
+
+  @Tag(1)
+  record Reported(Evidence evidence) implements Testimony {}
+
+  /** Asks which of these ids the sweep never condemned, and no other has reclaimed. */
+  record FindOutsiders(int partition, long position, long sweep, IdSet ids)
+      implements Request<Found> {}
+
+  /** Asks which of these ids are members of the sweep's set. */
+  record FindMembers(int partition, long position, long sweep, IdSet ids)
+      implements Request<Found> {}
+
+  record Found(IdSet ids) {}
 }

@@ -1,140 +1,73 @@
 package winnow.collector.safety;
 
-import java.util.ArrayDeque;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import winnow.collector.reading.Copies;
-import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Viewpoint;
-import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+import winnow.replica.Replica;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
- * Gathers one sweep's {@link Evidence} from one {@link Witness} of each partition, which is not the
- * copy that was searched.
+ * Gathers the {@link Evidence} on a closed set from a {@link Witness} of each partition.
+ * Coordinators choose witnesses alike, so one that takes over finds those that have done the
+ * reading.
  */
 public final class Inquiry {
-
-  private static final class Source {
-    final String address;
-    long examined;
-    long members;
-    long bytes;
-
-    Source(String address) {
-      this.address = address;
-    }
-  }
-
+  private final Replica replica;
   private final Copies copies;
-  private final int partitions;
-  private final int chunksInFlight;
-  private final long sweep;
-  private final Evidence evidence = Evidence.none();
-  private final Map<Integer, Source> sources = new TreeMap<>();
-  private final ArrayDeque<List<Promise<EvidenceCalls.Examined>>> examining = new ArrayDeque<>();
+  private final SweepRecord.Close close;
+  private final SetMultimap<Integer, String> searched = LinkedHashMultimap.create();
+  private final Map<Integer, List<String>> witnesses = new HashMap<>();
 
-  public Inquiry(Copies copies, int partitions, long sweep, int chunksInFlight) {
-    this.chunksInFlight = chunksInFlight;
+  public Inquiry(Replica replica, Copies copies, SweepRecord.Close close) {
+    this.replica = replica;
     this.copies = copies;
-    this.partitions = partitions;
-    this.sweep = sweep;
-  }
-
-  public Evidence evidence() {
-    return evidence;
-  }
-
-  /** The size of the members' bodies, once all that are used or reclaimed have been withdrawn. */
-  public long bytes() {
-    return sources.values().stream().mapToLong(source -> source.bytes).sum();
-  }
-
-  /** Starts the examination of newly condemned ids. It waits only if much is in flight. */
-  public void examine(IdSet ids, Viewpoint view) {
-    awaitExamined(chunksInFlight - 1);
-    List<Promise<EvidenceCalls.Examined>> replies = new ArrayList<>();
-    ids.byPartition(partitions)
-        .forEach(
-            (partition, share) -> {
-              Source source =
-                  sources.computeIfAbsent(partition, to -> new Source(copies.chooseWitness(to)));
-              source.examined += share.size();
-              source.members += share.size();
-              var request = new EvidenceCalls.Examine(partition, view, sweep, share);
-              replies.add(copies.ask(source.address, request, view));
-            });
-    examining.add(replies);
-  }
-
-  public void awaitExamined() {
-    awaitExamined(0);
-  }
-
-  /** Brings the evidence up to the viewpoint's position. */
-  public void report(Viewpoint view) {
-    List<Runnable> arrivals = new ArrayList<>();
-    sources.forEach(
-        (partition, source) -> {
-          if (source.members > 0) {
-            var request =
-                new EvidenceCalls.Report(partition, view.position(), sweep, source.examined);
-            Promise<EvidenceCalls.Reported> reply = copies.ask(source.address, request, view);
-            arrivals.add(() -> absorb(partition, source, reply.await()));
-          }
-        });
-    arrivals.forEach(Runnable::run);
+    this.close = close;
+    close.handover().searched().forEach(copy -> searched.put(copy.partition(), copy.address()));
   }
 
   /**
-   * In a fiber: looks up the referrers outside the set, at or past the viewpoint's position.
-   * Another sweep may have reclaimed one, and a witness lists it until it is released.
+   * In a fiber: the evidence at or past the viewpoint's position. If a witness fails, this throws
+   * {@link Unavailable}, and the next call replaces that witness alone.
    */
-  public void lookUpOutsiders(IdSet members, Viewpoint view) {
-    evidence
-        .goneReferrers()
-        .addAll(ReclaimedLookup.among(evidence.outsiders(members), copies, view));
+  public Evidence gather(Viewpoint view) {
+    List<Promise<Evidence>> shares = new ArrayList<>();
+    for (int partition : close.partitions()) {
+      shares.add(replica.loop().fork(() -> gather(partition, view)));
+    }
+    Evidence all = Evidence.none();
+    for (Evidence share : Promise.awaitAll(shares)) {
+      all = all.with(share, true);
+    }
+    return all;
   }
 
-  /** Notes that members are about to be spared, while the sweep still holds them. */
-  public void withdraw(IdSet ids, Viewpoint view) {
-    List<Runnable> arrivals = new ArrayList<>();
-    ids.byPartition(partitions)
-        .forEach(
-            (partition, share) -> {
-              Source source = Objects.requireNonNull(sources.get(partition));
-              source.members -= share.size();
-              var request =
-                  new EvidenceCalls.Withdraw(partition, view, sweep, source.examined, share);
-              Promise<EvidenceCalls.Withdrawn> reply = copies.ask(source.address, request, view);
-              arrivals.add(() -> absorb(source, reply.await()));
-            });
-    arrivals.forEach(Runnable::run);
-    evidence.spared().addAll(ids);
+  private Evidence gather(int partition, Viewpoint view) {
+    List<String> chosen = witnesses.remove(partition);
+    if (chosen == null) {
+      chosen = copies.chooseWitnesses(partition, searched.get(partition));
+    }
+    Evidence share = Evidence.none();
+    for (String witness : chosen) {
+      share = share.with(hear(witness, partition, view), witness.equals(chosen.getFirst()));
+    }
+    witnesses.put(partition, chosen);
+    return share;
   }
 
-  private void awaitExamined(int chunksLeft) {
-    while (examining.size() > chunksLeft) {
-      for (EvidenceCalls.Examined reply : Promise.awaitAll(examining.remove())) {
-        evidence.referrers().addAll(reply.referrers());
+  private Evidence hear(String witness, int partition, Viewpoint view) {
+    var request = new EvidenceCalls.Report(partition, view, close.sweep());
+    while (true) {
+      if (copies.ask(witness, request, view.inBackground(false)).await()
+          instanceof EvidenceCalls.Reported(Evidence evidence)) {
+        return evidence;
       }
     }
-  }
-
-  private void absorb(int partition, Source source, EvidenceCalls.Reported reply) {
-    if (reply.members() != source.members) {
-      evidence.miscounted().add(partition);
-    }
-    evidence.used().addAll(reply.used());
-    evidence.reclaimed().addAll(reply.reclaimed());
-    source.bytes = reply.bytes();
-  }
-
-  private void absorb(Source source, EvidenceCalls.Withdrawn reply) {
-    evidence.referentsOfSpared().addAll(reply.referents());
-    source.bytes = reply.bytes();
   }
 }

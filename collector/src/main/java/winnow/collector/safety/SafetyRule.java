@@ -2,7 +2,6 @@ package winnow.collector.safety;
 
 import java.util.Optional;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 
 /**
  * A set may be reclaimed only if the root is not in it, every referrer of a member is a member or
@@ -15,16 +14,12 @@ public final class SafetyRule {
   private SafetyRule() {}
 
   /** Why the members may not be reclaimed, or nothing if they may. */
-  public static Optional<String> breach(IdSet members, Evidence evidence) {
-
-    return named("the root is a member", members.and(IdSet.of(Ids.ROOT)))
-        .or(() -> named("outsiders refer to members", evidence.outsiders(members)))
-        .or(() -> named("the log holds other members in partitions", evidence.miscounted()))
-        .or(
-            () ->
-                named("spared objects refer to members", members.and(evidence.referentsOfSpared())))
-        .or(() -> named("members were used after the horizon", members.and(evidence.used())))
-        .or(() -> named("members are reclaimed already", members.and(evidence.reclaimed())));
+  public static Optional<String> breach(Evidence evidence) {
+    return (evidence.holdsRoot() ? Optional.of("the root is a member") : Optional.<String>empty())
+        .or(() -> named("outsiders refer to members", evidence.outsiders()))
+        .or(() -> named("spared objects refer to members", evidence.reached()))
+        .or(() -> named("members were used after the horizon", evidence.used()))
+        .or(() -> named("members are reclaimed already", evidence.reclaimed()));
   }
 
   private static Optional<String> named(String breach, IdSet culprits) {

@@ -5,145 +5,125 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
-import winnow.collector.reading.Reading;
-import winnow.model.IdBits;
+import winnow.collector.reading.Copies;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.safety.EvidenceCalls.FindMembers;
+import winnow.collector.safety.EvidenceCalls.FindOutsiders;
+import winnow.collector.safety.EvidenceCalls.Found;
+import winnow.collector.safety.EvidenceCalls.Pending;
+import winnow.collector.safety.EvidenceCalls.Report;
+import winnow.collector.safety.EvidenceCalls.Reported;
+import winnow.collector.safety.EvidenceCalls.Testimony;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
+import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * One partition's evidence about open sweeps. It reads each condemned row once and notes later uses
- * as they are analysed, so the report under a seal reads nothing, however large the set.
- *
- * <p>This is soft state. A copy that lacks any of it refuses to report, and the sweep starts over.
+ * One copy's evidence about open sets. A {@link Watch} outlives the coordinator that asked for it,
+ * so that another can finish the sweep and read nothing again.
  */
 public final class Witness {
-  /** Each examined id is in at most one of the other three sets. */
-  private static final class Watch {
-    final IdBits examined = new IdBits();
-    final IdBits unused = new IdBits();
-    final IdSet used = new IdSet();
-    final IdSet reclaimed = new IdSet();
-    long unusedBytes;
+  /** A watch, with the reading that it does for a report at {@code position}. */
+  private static final class Case {
+    final Watch watch;
+    @Nullable Promise<Boolean> catchingUp;
+    long position;
 
-    boolean discount(Row row) {
-      boolean counted = unused.remove(row.id());
-      unusedBytes -= counted ? row.size() : 0;
-      return counted;
+    Case(Watch watch) {
+      this.watch = watch;
     }
   }
 
   private final Replica replica;
-  private final Map<Long, Watch> watches = new LinkedHashMap<>();
+  private final Map<OpenSet, Case> cases = new LinkedHashMap<>();
 
   public Witness(Replica replica) {
     this.replica = replica;
   }
 
-  public void serve(Index index) {
+  public void serve(Index index, Copies copies) {
     Network network = replica.network();
     int partition = replica.partition();
-    network.serve(EvidenceCalls.Examine.class, partition, request -> examine(request, index));
-    network.serve(EvidenceCalls.Withdraw.class, partition, request -> withdraw(request, index));
-    network.serve(EvidenceCalls.Report.class, partition, request -> report(request, index));
+    network.serve(Report.class, partition, request -> report(request, index, copies));
+    network.serve(FindOutsiders.class, partition, this::findOutsiders);
+    network.serve(FindMembers.class, partition, this::findMembers);
   }
 
   /** Called with an object's old row, whenever a commit uses it. */
   public void beforeUse(Row row) {
-    for (Watch watch : watches.values()) {
-      if (watch.discount(row)) {
-        watch.used.add(row.id());
-      }
+    for (Case open : cases.values()) {
+      open.watch.beforeUse(row);
     }
   }
 
-  /** Stops watching sweeps that hold nothing here any more. */
-  public void dropClosed() {
-    watches.keySet().removeIf(sweep -> replica.reclaimed().condemned(sweep).isEmpty());
+  /** Called with newly reclaimed objects, before their rows can be purged. */
+  public void beforePurge(IdSet ids) {
+    cases.values().forEach(open -> open.watch.beforePurge(ids));
   }
 
-  private EvidenceCalls.Examined examine(EvidenceCalls.Examine request, Index index) {
-    Reading reading = new Reading(replica, index, request.view());
-    Watch watch = watches.computeIfAbsent(request.sweep(), _ -> new Watch());
-    IdBits referrers = new IdBits();
-    request
-        .ids()
-        .forEach(
-            id -> {
-              Row row = reading.living(id);
-              if (watch.examined.add(id)) {
-                classify(watch, id, row, request.view().horizon());
-              }
-              if (row != null && row.used() <= request.view().horizon()) {
-                addReferrers(reading, row, referrers);
-              }
-            });
-    return new EvidenceCalls.Examined(referrers.without(watch.examined));
+  public void ended(OpenSet set) {
+    cases.remove(set);
   }
 
-  private static void classify(Watch watch, long id, @Nullable Row row, long horizon) {
-    if (row == null) {
-      watch.reclaimed.add(id);
-    } else if (row.used() > horizon) {
-      watch.used.add(id);
-    } else {
-      watch.unused.add(id);
-      watch.unusedBytes += row.size();
+  private Testimony report(Report request, Index index, Copies copies) {
+    Viewpoint view = request.view();
+    replica.awaitPosition(view.position());
+    OpenSet set =
+        replica
+            .reclaimed()
+            .openSet(request.sweep())
+            .filter(open -> open.close().isPresent() && open.closedAt() <= view.position())
+            .orElseThrow(() -> new Unavailable("sweep " + request.sweep() + " has ended"));
+    Case open = cases.computeIfAbsent(set, _ -> new Case(new Watch(replica, index, copies, set)));
+    if (open.catchingUp == null) {
+      open.position = view.position();
+      open.catchingUp = replica.loop().fork(() -> catchUp(set, open, view));
     }
-  }
-
-  /** A hub may be used while its chunks are read. It will be spared, so its referrers are moot. */
-  private static void addReferrers(Reading reading, Row row, IdBits referrers) {
-    if (row.referrers().isWhole()) {
-      reading.referrers(row, referrers::add);
-      return;
+    Promise<Boolean> reading = open.catchingUp;
+    if (!reading.doneWithin(index.limits().sweeping().quickTimeoutMs() / 4)
+        || !reading.equals(open.catchingUp)) {
+      return new Pending();
     }
-    IdSet found = new IdSet();
-    reading.referrers(row, found::add);
-    Row after = reading.living(row.id());
-    if (after != null && after.used() == row.used()) {
-      found.forEach(referrers::add);
-    }
-  }
-
-  private EvidenceCalls.Reported report(EvidenceCalls.Report request, Index index) {
-    replica.awaitPosition(request.position());
+    open.catchingUp = null;
+    reading.await();
     index.alarm().requireSilent();
-    Watch watch = wholeWatch(request.sweep(), request.examined());
-    IdSet condemned = replica.reclaimed().condemned(request.sweep());
-    if (condemned.isEmpty()) {
-      throw new Unavailable("sweep " + request.sweep() + " has ended");
-    }
-    return new EvidenceCalls.Reported(
-        condemned.size(),
-        watch.used.and(condemned),
-        watch.reclaimed.and(condemned),
-        watch.unusedBytes);
+    open.watch.requireOpen();
+    return open.position < view.position() ? new Pending() : new Reported(open.watch.evidence());
   }
 
-  private EvidenceCalls.Withdrawn withdraw(EvidenceCalls.Withdraw request, Index index) {
-    Reading reading = new Reading(replica, index, request.view());
-    Watch watch = wholeWatch(request.sweep(), request.examined());
-    IdSet referents = new IdSet();
-    request
-        .ids()
-        .forEach(
-            id -> {
-              Row row = reading.living(id);
-              if (row != null) {
-                watch.discount(row);
-                reading.referents(row, referents::add);
-              }
-            });
-    return new EvidenceCalls.Withdrawn(referents, watch.unusedBytes);
+  /** A watch that failed halfway through a row may lack its referrers, so it is dropped. */
+  private boolean catchUp(OpenSet set, Case open, Viewpoint view) {
+    try {
+      open.watch.catchUp(view);
+      return true;
+    } catch (Unavailable e) {
+      cases.remove(set, open);
+      throw e;
+    }
   }
 
-  private Watch wholeWatch(long sweep, long examined) {
-    Watch watch = watches.get(sweep);
-    if (watch == null || watch.examined.size() != examined) {
-      throw new Unavailable("this copy has not watched all that sweep " + sweep + " condemned");
-    }
-    return watch;
+  private Found findOutsiders(FindOutsiders request) {
+    replica.awaitPosition(request.position());
+    Reclaimed reclaimed = replica.reclaimed();
+    IdSet others =
+        reclaimed
+            .openSet(request.sweep())
+            .map(set -> request.ids().without(set.condemned()))
+            .orElse(request.ids());
+    return new Found(others.without(reclaimed.among(others)));
+  }
+
+  private Found findMembers(FindMembers request) {
+    replica.awaitPosition(request.position());
+    return new Found(
+        replica
+            .reclaimed()
+            .openSet(request.sweep())
+            .map(set -> set.membersAmong(request.ids()))
+            .orElseGet(IdSet::new));
   }
 }

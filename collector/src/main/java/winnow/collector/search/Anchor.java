@@ -33,13 +33,13 @@ enum Anchor {
   }
 
   /** What holds for all that an object with this anchor reaches. */
-  Stamp stamp(@Nullable Row row, Viewpoint view) {
+  Stamp stamp(@Nullable Row row, Viewpoint view, long floor) {
     if (this == ROOT) {
       return Stamp.ofTheRoot(view);
     }
     if (row == null) {
-      // The release may come at any moment.
-      return new Stamp(view.position(), view.horizon() + 1);
+      // The release may come at any moment, and so before the floor reaches an early horizon.
+      return new Stamp(view.position(), Math.min(view.horizon(), floor) + 1);
     }
     return new Stamp(view.position(), this == QUEUED ? row.lost() : row.used());
   }

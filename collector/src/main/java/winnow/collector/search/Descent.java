@@ -6,7 +6,7 @@ import winnow.model.IdSet;
 public final class Descent {
   private final Flood flood;
 
-  public Descent(Scout scout) {
+  Descent(Scout scout) {
     flood = new Flood(scout, SearchCalls.Along.REFERENTS);
   }
 
@@ -22,18 +22,21 @@ public final class Descent {
     return referents;
   }
 
-  /** Those of the sweep's {@code condemned} that {@code from} reaches, itself included. */
-  public IdSet throughCondemned(IdSet from, IdSet condemned) {
-    return reach(from, condemned, Long.MAX_VALUE);
+  /**
+   * The members of the sweep's open set that {@code from} reaches, itself included. It stops once
+   * it has found more than {@code most}.
+   */
+  public static IdSet throughMembers(Scout scout, IdSet from, long most) {
+    Flood flood = new Flood(scout, SearchCalls.Along.MEMBERS);
+    flood.run(from, reply -> flood.rowsVisited() > most ? null : reply.next());
+    return flood.visited();
   }
 
-  /** The same for a set that the partitions do not know, as far as so many round trips go. */
+  /**
+   * Those of a set that {@code from} reaches, itself included, as far as so many round trips go.
+   */
   IdSet through(IdSet from, IdSet set, long mostDepth) {
     flood.fence(set);
-    return reach(from, set, mostDepth);
-  }
-
-  private IdSet reach(IdSet from, IdSet set, long mostDepth) {
     flood.run(from, reply -> flood.depth() > mostDepth ? null : reply.next().and(set));
     return flood.visited();
   }

@@ -2,6 +2,7 @@ package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -94,7 +95,8 @@ final class LocalWalk {
     switch (request.along()) {
       case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
-      case REFERENTS -> descendWithinSet(id);
+      case REFERENTS -> descendWithinFence(id);
+      case MEMBERS -> descendIfMember(id);
     }
     return true;
   }
@@ -114,7 +116,7 @@ final class LocalWalk {
     Anchor anchor = Anchor.of(row, request.view().horizon());
     if (row == null || anchor != Anchor.NONE) {
       halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
-      stamp = anchor.stamp(row, request.view());
+      stamp = anchor.stamp(row, request.view(), replica.time().floor());
       if (anchor == Anchor.USED) {
         suspects.add(id);
       } else if (anchor == Anchor.ROOT) {
@@ -179,20 +181,33 @@ final class LocalWalk {
     reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
   }
 
-  private void descendWithinSet(long id) {
+  private void descendWithinFence(long id) {
+    descend(
+        id,
+        referent -> {
+          if (trail.fence().contains(referent)) {
+            stack.add(referent);
+          } else {
+            next.add(referent);
+          }
+        });
+  }
+
+  private void descendIfMember(long id) {
+    if (replica
+        .reclaimed()
+        .openSet(request.walker().sweep())
+        .filter(set -> set.hasMember(id))
+        .isPresent()) {
+      descend(id, this::stepDown);
+    }
+  }
+
+  private void descend(long id, LongConsumer toReferent) {
     Row row = reading.living(id);
     mark(id);
     if (row != null) {
-      IdSet condemned = replica.reclaimed().condemned(request.walker().sweep());
-      reading.referents(
-          row,
-          referent -> {
-            if (condemned.contains(referent) || trail.fence().contains(referent)) {
-              stack.add(referent);
-            } else {
-              next.add(referent);
-            }
-          });
+      reading.referents(row, toReferent);
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import java.util.function.BooleanSupplier;
 import winnow.collector.index.Alarm;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
@@ -15,6 +16,7 @@ import winnow.runtime.Unavailable;
  *
  * @param startedAt its age at the ledger, which it keeps from one attempt to the next
  * @param queuedAt the newest record that queued one of the sweep's candidates
+ * @param wanted turns false once the sweep can find nothing. It may not wait
  */
 public record Scout(
     Replica replica,
@@ -25,21 +27,32 @@ public record Scout(
     Viewpoint view,
     long sweep,
     long startedAt,
-    long queuedAt) {
+    long queuedAt,
+    BooleanSupplier wanted) {
 
   public Scout with(Viewpoint other) {
-    return new Scout(replica, alarm, copies, stamps, limits, other, sweep, startedAt, queuedAt);
+    return new Scout(
+        replica, alarm, copies, stamps, limits, other, sweep, startedAt, queuedAt, wanted);
   }
 
-  /** A claim goes to the sweep that began first, so one that is tried again displaces nobody. */
+  /** Whether the sweep's horizon is still inside the grace window. */
+  public boolean isEarly() {
+    return view.horizon() > replica.time().floor();
+  }
+
+  /**
+   * A claim goes to the sweep that began first, so one that is tried again displaces nobody. Early
+   * sweeps come after all that are due, in the order in which they will be.
+   */
   SearchCalls.Walker walker(boolean claims) {
-    return new SearchCalls.Walker(sweep, view.position(), queuedAt, claims);
+    long age = isEarly() ? Long.MAX_VALUE / 2 + view.horizon() : view.position();
+    return new SearchCalls.Walker(sweep, age, view.horizon(), queuedAt, claims);
   }
 
-  /** Ends a long search whose result could not be used. */
-  void checkStillWanted() {
-    if (!replica.leads() || replica.paused() || replica.time().held()) {
-      throw new Unavailable("this copy no longer sweeps, or reclaiming is paused");
+  /** Ends long work whose result could not be used. */
+  public void checkStillWanted() {
+    if (!replica.leads() || replica.paused() || replica.time().held() || !wanted.getAsBoolean()) {
+      throw new Unavailable("this copy no longer sweeps, or the sweep has lost its purpose");
     }
   }
 

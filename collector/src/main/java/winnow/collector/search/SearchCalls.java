@@ -43,12 +43,14 @@ final class SearchCalls {
     REFERRERS,
     /** Referents that only the dead refer to. */
     ORPHANS,
-    /** Referents that the sweep has condemned, or that are inside the flood's fence. */
-    REFERENTS;
+    /** All referents. A partition follows those inside the flood's fence by itself. */
+    REFERENTS,
+    /** Referents that are members of the sweep's open set. */
+    MEMBERS;
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this != REFERENTS;
+      return this != REFERENTS && this != MEMBERS;
     }
   }
 
@@ -58,7 +60,7 @@ final class SearchCalls {
    * @param queuedAt the oldest stamp that it can rely on
    * @param claims whether it has come so far that younger walks should leave its trail to it
    */
-  record Walker(long sweep, long startedAt, long queuedAt, boolean claims) {
+  record Walker(long sweep, long startedAt, long horizon, long queuedAt, boolean claims) {
     boolean olderThan(Walker other) {
       return startedAt != other.startedAt ? startedAt < other.startedAt : sweep < other.sweep;
     }

@@ -33,7 +33,7 @@ public final class SearchService {
     this.stamps = stamps;
     this.replica = replica;
     this.index = index;
-    trails = new Trails(replica.loop(), replica.reclaimed(), index.limits().searching().trailMs());
+    trails = new Trails(replica.loop(), replica.reclaimed(), index.limits());
   }
 
   public static void serve(Replica replica, Index index, Stamps stamps) {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import winnow.collector.index.Limits;
+import winnow.gate.OpenSet;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.replica.Reclaimed;
@@ -22,7 +24,7 @@ import winnow.runtime.Loop;
 final class Trails {
 
   private static final class Trail {
-    final SearchCalls.Walker walker;
+    SearchCalls.Walker walker;
     final IdSet fence;
     final IdBits visited = new IdBits();
     long lastUsedMs;
@@ -38,6 +40,7 @@ final class Trails {
 
   private final Loop loop;
   private final long keepMs;
+  private final int largeSet;
   private final Reclaimed reclaimed;
   private final Long2ObjectLinkedOpenHashMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -50,8 +53,9 @@ final class Trails {
    */
   private final Map<Long, Long> forgottenAtMs = new HashMap<>();
 
-  Trails(Loop loop, Reclaimed reclaimed, long keepMs) {
-    this.keepMs = keepMs;
+  Trails(Loop loop, Reclaimed reclaimed, Limits limits) {
+    keepMs = limits.searching().trailMs();
+    largeSet = limits.early().objects();
     this.reclaimed = reclaimed;
     this.loop = loop;
   }
@@ -59,6 +63,7 @@ final class Trails {
   Open open(SearchCalls.Follow request) {
     Trail trail =
         Objects.requireNonNullElseGet(trails.remove(request.trail()), () -> new Trail(request));
+    trail.walker = request.walker();
     trail.lastUsedMs = loop.millis();
     if (request.walker().claims() && !forgottenAtMs.containsKey(request.walker().sweep())) {
       claims.add(trail);
@@ -76,6 +81,14 @@ final class Trails {
         claimed.addAll(ids.and(trail.visited));
       }
     }
+    // A large set that is condemned already would otherwise be walked again by each who meets it.
+    for (OpenSet set : reclaimed.openSets()) {
+      if (set.sweep() != walker.sweep()
+          && set.horizon() <= walker.horizon()
+          && set.close().filter(close -> close.objects() >= largeSet).isPresent()) {
+        claimed.addAll(set.membersAmong(ids.toSet()));
+      }
+    }
     return claimed;
   }
 
@@ -88,9 +101,11 @@ final class Trails {
   void expire() {
     long now = loop.millis();
     forgottenAtMs.values().removeIf(at -> now - at > keepMs);
-    drop(
-        trail ->
-            now - trail.lastUsedMs > keepMs && reclaimed.condemned(trail.walker.sweep()).isEmpty());
+    drop(trail -> now - trail.lastUsedMs > keepMs && !isBeingCondemned(trail.walker.sweep()));
+  }
+
+  private boolean isBeingCondemned(long sweep) {
+    return reclaimed.openSet(sweep).filter(set -> set.close().isEmpty()).isPresent();
   }
 
   private void drop(Predicate<Trail> over) {

@@ -59,6 +59,11 @@ final class Backlog {
     return tasks(ticket, jobs);
   }
 
+  /** An early job settles nothing, so the cursor does not wait for its ticket. */
+  static Task early(Job job) {
+    return tasks(new Ticket(0, 0), List.of(job)).getFirst();
+  }
+
   /** Replaces a finished task with what its sweep left over. */
   List<Task> finish(Task task, List<Job> leftOver) {
     List<Task> tasks = tasks(task.ticket(), leftOver);
@@ -90,7 +95,7 @@ final class Backlog {
       queuedAt = Math.max(queuedAt, due.queuedAt());
     }
     while (!ids.isEmpty()) {
-      jobs.add(new Job(ids.take(jobSize), queuedAt, false, 0, 0));
+      jobs.add(Job.due(ids.take(jobSize), queuedAt));
     }
   }
 

@@ -10,6 +10,7 @@ import winnow.collector.safety.SafetyRule;
 import winnow.collector.search.Descent;
 import winnow.collector.search.Scout;
 import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
 import winnow.replica.Replica;
@@ -17,25 +18,34 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * Takes a set that a search found dead through condemn, seal and execute, sparing whatever turns
- * out to be in use. Nothing is executed unless the {@link SafetyRule} holds under the seal.
+ * Takes a closed set through its window, the seal and the Execute, sparing whatever turns out to be
+ * in use. Nothing is executed unless the {@link SafetyRule} holds under the seal.
+ *
+ * <p>The set is in the log and the evidence is with the witnesses. So this holds nothing for each
+ * member, and any coordinator can take over at any point.
  */
 final class Reclamation {
   private static final Logger LOG = LoggerFactory.getLogger(Reclamation.class);
 
-  private static final long HELD_PAUSE_MS = 50;
+  /** An early set is looked at about so many times in what is left of its window. */
+  private static final int LOOKS = 8;
 
-  /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
-  private static final int QUICK_WAITS = 4;
+  private static final long LEAST_LOOK_PAUSE_MS = 1_000;
+  private static final long FLOOR_CHECK_MS = 20;
+
+  /** How a set ended. */
+  enum Result {
+    EXECUTED,
+    /** All or most of it was in use, or it is past the sweep limit. */
+    GIVEN_UP
+  }
 
   private final Scout scout;
   private final Replica replica;
-  private final IdSet members;
+  private final SweepRecord.Close close;
   private final Steps steps;
   private final Inquiry inquiry;
-  private final Evidence evidence;
-  private final long beganAtMs;
-  private long evidenceAt;
+  private final boolean large;
   private long sealedAtMs;
   private long longestSealMs;
 
@@ -44,202 +54,205 @@ final class Reclamation {
    */
   private long repairAllowanceMs;
 
-  private Reclamation(Scout scout, IdSet members) {
+  Reclamation(Scout scout, SweepRecord.Close close, Steps steps) {
     this.scout = scout;
-    this.members = members;
+    this.close = close;
+    this.steps = steps;
     replica = scout.replica();
-    steps = new Steps(replica, scout.sweep());
-    inquiry =
-        new Inquiry(
-            scout.copies(),
-            replica.partitions(),
-            scout.sweep(),
-            scout.limits().sweeping().examinedChunks());
+    inquiry = new Inquiry(replica, scout.copies(), close);
+    large = close.objects() > scout.limits().quickRows();
     repairAllowanceMs = scout.limits().sweeping().sealedRepairMs();
-    evidence = inquiry.evidence();
-    beganAtMs = replica.loop().millis();
+  }
+
+  /** In a fiber. After it has thrown {@link Unavailable}, it may be called again. */
+  Result finish() {
+    while (scout.isEarly()) {
+      scout.checkStillWanted();
+      if (!isWorthKeeping()) {
+        return giveUp();
+      }
+      awaitNextLook();
+    }
+    while (true) {
+      scout.checkStillWanted();
+      Optional<Result> result = repairUnsealed() ? sealAndExecute() : Optional.of(giveUp());
+      if (result.isPresent()) {
+        return result.get();
+      }
+      steps.take(new SweepStep.Renew(0));
+    }
   }
 
   /**
-   * Reclaims what it can of {@code members}, which it uses up. Returns false, having reclaimed
-   * nothing, if another sweep holds some of them.
-   *
-   * @param suspects gains the members that were spared because they were used
-   * @param approval the commit whose approval lets the set pass the sweep limit, if it needs one
+   * Spares what has been used inside the window, unless that is most of the set. What an earlier
+   * sweep has taken over still refers to members, but will be gone when they are due.
    */
-  static boolean run(Scout scout, IdSet members, IdSet suspects, long approval) {
-    Reclamation reclamation = new Reclamation(scout, members);
-    try {
-      if (!reclamation.condemn()) {
-        return false;
-      }
-      reclamation.sealAndExecute(approval);
-      suspects.addAll(reclamation.evidence.used());
-      return true;
-    } finally {
-      reclamation.steps.close();
+  private boolean isWorthKeeping() {
+    Evidence evidence = inquiry.gather(now());
+    steps.take(new SweepStep.Renew(evidence.bytes()));
+    IdSet tops = close.handover().tops();
+    if (evidence.members() == 0 || (!tops.isEmpty() && tops.without(evidence.used()).isEmpty())) {
+      return false;
     }
-  }
-
-  private boolean condemn() {
-    for (IdSet rest = members.copy(); !rest.isEmpty(); ) {
-      IdSet chunk = rest.take(scout.limits().condemnIds());
-      if (!condemn(chunk)) {
-        return false;
-      }
-      inquiry.examine(chunk, now());
+    IdSet unfit = evidence.used().copy();
+    unfit.addAll(evidence.reclaimed());
+    IdSet spared = Descent.throughMembers(scout.with(now()), unfit, evidence.members() / 2);
+    if (spared.size() > evidence.members() / 2) {
+      // If it is still detached, it is then found again from the use, a little later in its window.
+      scout.suspect(evidence.used());
+      return false;
     }
-    inquiry.awaitExamined();
+    spare(spared);
     return true;
   }
 
-  /** The older of two sweeps waits and the younger gives way, so they cannot wait on each other. */
-  private boolean condemn(IdSet chunk) {
-    for (int waits = 0; scout.view().background() || waits <= QUICK_WAITS; waits++) {
-      Optional<Outcome.Reason> refusal =
-          steps.attempt(new SweepStep.Condemn(scout.startedAt(), chunk));
-      if (refusal.isEmpty()) {
-        return true;
-      }
-      switch (refusal.get()) {
-        case YOUNGER_HOLDS -> replica.loop().sleep(HELD_PAUSE_MS);
-        case OLDER_HOLDS -> {
-          return false;
-        }
-        default -> throw steps.refused(refusal.get());
-      }
-    }
-    return false;
-  }
-
-  private void sealAndExecute(long approval) {
-    boolean catchUp = scout.view().background();
-    while (true) {
-      if (catchUp) {
-        repairUnsealed();
-      }
-      if (members.isEmpty()) {
-        return;
-      }
-      long asked = replica.loop().millis();
-      steps.take(new SweepStep.Seal(approval));
-      sealedAtMs = asked;
-      evidenceAt = steps.last();
-      inquiry.report(now().inBackground(false));
-      IdSet unfit = unfit();
-      if (!unfit.isEmpty() && !repairSealed(unfit)) {
-        catchUp = true;
-      } else if (!members.isEmpty() && isSafe(!unfit.isEmpty()) && execute()) {
-        return;
-      }
+  private void awaitNextLook() {
+    long pauseMs =
+        Math.max(LEAST_LOOK_PAUSE_MS, (close.dueMs() - replica.time().clockMs()) / LOOKS);
+    for (long until = replica.loop().millis() + pauseMs;
+        scout.isEarly() && replica.loop().millis() < until; ) {
+      scout.checkStillWanted();
+      replica.loop().sleep(FLOOR_CHECK_MS);
     }
   }
 
   /**
-   * Uses gather behind each repair, so it repairs for as long as that leaves fewer for the seal.
+   * Commits keep using members while others are spared. So it repeats until a round fails to halve
+   * their number, and leaves the rest for the seal. Returns whether any member may be left.
    */
-  private void repairUnsealed() {
-    for (long before = Long.MAX_VALUE; !members.isEmpty(); ) {
-      inquiry.report(now());
-      IdSet unfit = unfit();
+  private boolean repairUnsealed() {
+    for (long before = Long.MAX_VALUE; ; ) {
+      Evidence evidence = inquiry.gather(now());
+      IdSet unfit = evidence.unfit();
       long count = unfit.size();
       if (count == 0) {
-        return;
+        return evidence.members() > 0;
       }
-      spare(withdraw(unfit, now().inBackground(count > scout.limits().followRows())));
+      spare(reachedFrom(unfit, count > scout.limits().followRows()));
       if (count > before / 2) {
-        return;
+        return true;
       }
       before = count;
     }
   }
 
+  /** Empty if the set must be looked at again. */
+  private Optional<Result> sealAndExecute() {
+    sealedAtMs = replica.loop().millis();
+    Optional<Outcome.Reason> refusal = steps.attempt(new SweepStep.Seal(steps.newest()));
+    if (refusal.isPresent()) {
+      return switch (refusal.get()) {
+        case STALE -> Optional.empty();
+        case AWAITS_APPROVAL -> Optional.of(giveUp());
+        default -> throw steps.refused(refusal.get());
+      };
+    }
+    try {
+      return underSeal();
+    } catch (Unavailable e) {
+      steps.sendAside(new SweepStep.Unseal());
+      throw e;
+    }
+  }
+
+  private Optional<Result> underSeal() {
+    Evidence evidence = inquiry.gather(now().inBackground(false));
+    if (!evidence.unfit().isEmpty()) {
+      if (!repairSealed(evidence.unfit())) {
+        return Optional.empty();
+      }
+      evidence = inquiry.gather(now().inBackground(false));
+      if (!evidence.unfit().isEmpty()) {
+        unseal();
+        return Optional.empty();
+      }
+    }
+    if (evidence.members() == 0) {
+      return Optional.of(giveUp());
+    }
+    requireSafe(evidence);
+    return execute(evidence);
+  }
+
   /** Returns whether the seal was kept. */
   private boolean repairSealed(IdSet unfit) {
-    Viewpoint sealed = now().inBackground(false);
-    Promise<IdSet> spared = replica.loop().fork(() -> withdraw(unfit, sealed));
+    Promise<IdSet> spared = replica.loop().fork(() -> reachedFrom(unfit, false));
     boolean quick = spared.doneWithin(repairAllowanceMs);
     if (!quick) {
-      steps.take(new SweepStep.Unseal());
-      noteSealLifted();
+      unseal();
       repairAllowanceMs = Math.min(Math.ceilDiv(repairAllowanceMs * 5, 4), SweepStep.SEAL_MS / 2);
     }
     spare(spared.await());
     return quick;
   }
 
-  /** The members that the evidence rules out. */
-  private IdSet unfit() {
-    IdSet unfit = evidence.used().and(members);
-    unfit.addAll(evidence.reclaimed().and(members));
-    return unfit;
-  }
-
-  /** Finds all that must be spared with the unfit, and has its rows read for the evidence. */
-  private IdSet withdraw(IdSet unfit, Viewpoint view) {
-    IdSet spared = new Descent(scout.with(view)).throughCondemned(unfit, members);
-    for (IdSet rest = spared.copy(); !rest.isEmpty(); ) {
-      inquiry.withdraw(rest.take(scout.limits().condemnIds()), view);
-    }
-    return spared;
+  private IdSet reachedFrom(IdSet unfit, boolean paced) {
+    return Descent.throughMembers(scout.with(now().inBackground(paced)), unfit, Long.MAX_VALUE);
   }
 
   private void spare(IdSet spared) {
     replica.counters().get("objects_spared").add(spared.size());
-    members.removeAll(spared);
-    while (!members.isEmpty() && !spared.isEmpty()) {
+    while (!spared.isEmpty()) {
       steps.take(new SweepStep.Spare(spared.take(scout.limits().condemnIds())));
     }
   }
 
-  /**
-   * If the seal lapsed during a repair, a spared object may have gained a reference that the report
-   * is too old to show as a use. So after a repair a breach means only "seal and look again".
-   */
-  private boolean isSafe(boolean repaired) {
-    Optional<String> breach = SafetyRule.breach(members, evidence);
+  /** Once a set has ended, its own members look like outsiders. That is no reason for an alarm. */
+  private void requireSafe(Evidence evidence) {
+    Optional<String> breach = SafetyRule.breach(evidence);
     if (breach.isPresent()) {
-      inquiry.lookUpOutsiders(members, now().inBackground(false));
-      breach = SafetyRule.breach(members, evidence);
-    }
-    if (breach.isPresent() && !repaired) {
+      // Unlike a renewal, this step goes through the log, so a deposed leader cannot accept it.
+      unseal();
       scout
           .alarm()
           .raise(
               "safety_alarms",
               "the safety rule stopped a sweep, which deleted nothing: " + breach.get());
+      giveUp();
       throw new Unavailable("sweep " + scout.sweep() + " broke the safety rule");
     }
-    return breach.isEmpty();
   }
 
-  private boolean execute() {
-    var execute =
-        new SweepStep.Execute(scout.view().horizon(), members.size(), inquiry.bytes(), evidenceAt);
-    if (!steps.takeUnless(Outcome.Reason.NOT_SEALED, execute)) {
-      return false;
+  private Optional<Result> execute(Evidence evidence) {
+    Optional<Outcome.Reason> refusal =
+        steps.attempt(new SweepStep.Execute(evidence.members(), evidence.bytes(), steps.newest()));
+    if (refusal.isPresent()) {
+      return switch (refusal.get()) {
+        case STALE, NOT_SEALED -> Optional.empty();
+        default -> throw steps.refused(refusal.get());
+      };
     }
     replica.counters().get("sweeps_executed").increment();
-    replica.counters().get("objects_swept").add(members.size());
+    replica.counters().get("objects_swept").add(evidence.members());
     noteSealLifted();
-    if (members.size() > scout.limits().quickRows()) {
+    if (large) {
       LOG.info(
-          "sweep {} reclaimed {} objects and spared {}, {} ms after its search; it was sealed for at most {} ms at a time",
+          "sweep {} reclaimed {} objects and spared {}, {} ms after they were due; it was sealed for at most {} ms at a time",
           scout.sweep(),
-          members.size(),
-          evidence.spared().size(),
-          replica.loop().millis() - beganAtMs,
+          evidence.members(),
+          close.objects() - evidence.members(),
+          replica.time().clockMs() - close.dueMs(),
           longestSealMs);
     }
-    return true;
+    return Optional.of(Result.EXECUTED);
+  }
+
+  private Result giveUp() {
+    steps.take(new SweepStep.End());
+    return Result.GIVEN_UP;
+  }
+
+  private void unseal() {
+    steps.take(new SweepStep.Unseal());
+    noteSealLifted();
   }
 
   private void noteSealLifted() {
     longestSealMs = Math.max(longestSealMs, replica.loop().millis() - sealedAtMs);
   }
 
-  /** Reads that see this sweep's newest record. */
+  /** Reads that see the set's newest record. */
   private Viewpoint now() {
-    return scout.view().at(steps.last());
+    return scout.view().at(steps.newest()).inBackground(large);
   }
 }

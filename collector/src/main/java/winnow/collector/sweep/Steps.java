@@ -6,28 +6,31 @@ import winnow.model.message.SweepStep;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
-/** One sweep's chain of records in the log, and the lease that keeps it open. */
+/** One coordinator's steps for one set, and the lease that keeps the set open meanwhile. */
 final class Steps {
   private static final long RENEW_MS = SweepStep.LEASE_MS / 4;
 
   private final Replica replica;
   private final long sweep;
-  private long last;
+  private final long committed;
+  private long newest;
   private boolean over;
 
-  /** Made just before the first Condemn. {@link #close} must follow. */
-  Steps(Replica replica, long sweep) {
+  /** {@link #stop} must follow. The set has a record at {@code committed}, unless that is 0. */
+  Steps(Replica replica, long sweep, long committed) {
     this.replica = replica;
     this.sweep = sweep;
+    this.committed = committed;
+    newest = committed;
     renewLater();
   }
 
-  /** The TID of the newest step that was accepted. */
-  long last() {
-    return last;
+  /** The set's newest record, as far as this coordinator knows. */
+  long newest() {
+    return newest;
   }
 
-  /** Throws {@link Unavailable} unless the ledger accepts the step. */
+  /** In a fiber. Throws {@link Unavailable} unless the ledger accepts the step. */
   void take(SweepStep.Step step) {
     attempt(step)
         .ifPresent(
@@ -36,33 +39,26 @@ final class Steps {
             });
   }
 
-  /** Returns false if the ledger refuses the step for that reason. */
-  boolean takeUnless(Outcome.Reason expected, SweepStep.Step step) {
-    Optional<Outcome.Reason> refusal = attempt(step);
-    if (refusal.isPresent() && refusal.get() != expected) {
-      throw refused(refusal.get());
-    }
-    return refusal.isEmpty();
-  }
-
-  /** Returns the reason, if the ledger refuses the step. */
+  /** In a fiber. Returns the reason, if the ledger refuses the step. */
   Optional<Outcome.Reason> attempt(SweepStep.Step step) {
-    return switch (replica.cluster().askLedger(new SweepStep(sweep, last, step))) {
+    return switch (replica.cluster().askLedger(new SweepStep(sweep, step))) {
       case Outcome.Refused refused -> Optional.of(refused.reason());
       case Outcome.Accepted accepted -> {
-        last = accepted.tid();
-        over = step instanceof SweepStep.Execute;
+        // A deposed leader may answer a renewal with a record from before the set was closed.
+        newest = Math.max(committed, accepted.tid());
         yield Optional.empty();
       }
     };
   }
 
-  /** Ends the sweep unless it has executed. If that is lost, the lease runs out instead. */
-  void close() {
-    if (!over) {
-      over = true;
-      sendAside(new SweepStep.End());
-    }
+  /** Does not wait. If the step is lost, the seal or the lease runs out instead. */
+  void sendAside(SweepStep.Step step) {
+    replica.loop().fork(() -> replica.cluster().askLedger(new SweepStep(sweep, step)));
+  }
+
+  /** Stops renewing the lease. */
+  void stop() {
+    over = true;
   }
 
   Unavailable refused(Outcome.Reason reason) {
@@ -76,13 +72,9 @@ final class Steps {
             RENEW_MS,
             () -> {
               if (!over) {
-                sendAside(new SweepStep.Renew());
+                sendAside(new SweepStep.Renew(0));
                 renewLater();
               }
             });
-  }
-
-  private void sendAside(SweepStep.Step step) {
-    replica.loop().fork(() -> replica.cluster().askLedger(new SweepStep(sweep, last, step)));
   }
 }

@@ -15,7 +15,7 @@ import winnow.model.IdSet;
 import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
-/** One attempt at a job: confirm, extend, reclaim, and name the suspects. */
+/** One attempt at a job: confirm, extend, name the suspects, and reclaim. */
 final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
 
@@ -24,15 +24,24 @@ final class Sweep {
   private final IdSet candidates;
   private final Search search;
   private final Approvals approvals;
+  private final Reclamations reclamations;
+  private final long beganMs;
 
   /** The commit that this sweep names if it is past the limit, or 0. */
   private long approval;
 
-  Sweep(Scout scout, Job job, Approvals approvals) {
+  private boolean closed;
+
+  /** The candidates that it has put in the log. */
+  private IdSet condemned = new IdSet();
+
+  Sweep(Scout scout, Job job, Approvals approvals, Reclamations reclamations) {
+    this.reclamations = reclamations;
+    beganMs = scout.replica().loop().millis();
     this.approvals = approvals;
     this.scout = scout;
     this.job = job;
-    candidates = job.candidates().without(scout.replica().reclaimed().among(job.candidates()));
+    candidates = job.candidates();
     search = new Search(scout);
   }
 
@@ -40,7 +49,13 @@ final class Sweep {
   List<Job> run() {
     try {
       Terms terms = approvals.terms(scout.view().horizon());
-      return terms.mayBind() ? withinTheLimit(terms) : uncounted();
+      List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
+      // A candidate that was spared, or whose set is still open, is swept again.
+      IdSet unsettled = condemned.without(scout.replica().reclaimed().among(condemned));
+      if (!unsettled.isEmpty() && !job.isEarly()) {
+        leftOver.add(job.later(unsettled));
+      }
+      return leftOver;
     } catch (Unavailable e) {
       LOG.debug("sweep {} will be tried again: {}", scout.sweep(), e.getMessage());
       count("sweeps_retried", 1);
@@ -50,7 +65,17 @@ final class Sweep {
     }
   }
 
+  /** Whether it got as far as closing a set. */
+  boolean hasCondemned() {
+    return closed;
+  }
+
   private List<Job> uncounted() {
+    if (job.isEarly()) {
+      return search.decide(candidates) && settle(new IdSet())
+          ? List.of()
+          : List.of(job.later(candidates));
+    }
     return job.thorough() ? thoroughly() : quickly();
   }
 
@@ -83,7 +108,6 @@ final class Sweep {
 
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
   private List<Job> counted(Terms terms, Causes causes) {
-    long beganMs = scout.replica().loop().millis();
     Optional<Causes> found = OrphanCount.run(scout, search, candidates, causes);
     long objects = search.members().size();
     List<IdSet> groups = causes.divide(candidates);
@@ -96,7 +120,7 @@ final class Sweep {
     approval = found.get().main();
     if (!terms.allows(approval, objects)) {
       count("sweeps_past_the_limit", 1);
-      approvals.require(approval, objects, scout.replica().loop().millis() - beganMs);
+      approvals.require(approval, objects, elapsedMs());
       return List.of(job.awaiting(approval, candidates));
     }
     if (settle(new IdSet())) {
@@ -140,16 +164,24 @@ final class Sweep {
 
   /** Returns false if another sweep is in the way. */
   private boolean settle(IdSet unsettled) {
-    IdSet suspects = search.suspects();
-    long kept = candidates.without(search.members()).without(unsettled).size();
-    if (!search.members().isEmpty()
-        && !Reclamation.run(scout, search.members(), suspects, approval)) {
-      count("sweeps_blocked", 1);
-      return false;
+    IdSet members = search.members();
+    scout.suspect(search.suspects());
+    if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
+      if (!reclamations.run(scout, members, candidates, approval, elapsedMs())) {
+        count("sweeps_blocked", 1);
+        return false;
+      }
+      closed = true;
+      condemned = candidates.and(members);
     }
-    scout.suspect(suspects);
-    count("candidates_kept", kept);
+    if (!job.isEarly()) {
+      count("candidates_kept", candidates.without(members).without(unsettled).size());
+    }
     return true;
+  }
+
+  long elapsedMs() {
+    return scout.replica().loop().millis() - beganMs;
   }
 
   private void count(String counter, long amount) {

@@ -1,6 +1,7 @@
 package winnow.collector.sweep;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
@@ -8,38 +9,45 @@ import winnow.collector.index.Limits;
 import winnow.collector.limit.Approvals;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
-import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Stamps;
+import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
 
 /**
  * Runs a partition's sweeps while this copy leads it, and saves the cursor behind them.
  *
- * <p>Quick and thorough sweeps have separate lanes, so that a long one holds up no small one.
+ * <p>Quick, thorough and early sweeps have separate lanes, so that a long one holds up no small
+ * one.
  */
 public final class Sweeper {
   private static final int GATHERINGS_A_CURSOR = 8;
 
   private static final class Lane {
     final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
-    int running;
+    final List<Job> running = new ArrayList<>();
   }
 
   private final Replica replica;
-  private final Index index;
+
   private final CandidateQueue queue;
-  private final Copies copies;
+
   private final Limits limits;
   private final long gatherMs;
-  private final Stamps stamps;
+  private final Scouts scouts;
+  private final WasteBudget waste;
+  private final Reclamations reclamations;
+  private final EarlyProbe probe;
   private final Backlog backlog;
   private final Approvals approvals;
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
+  private final Lane early = new Lane();
   private int tasks;
+  private int earlyTasks;
 
   /**
    * A new index serves during its audit, while the ledger still refuses what any search finds. A
@@ -48,16 +56,20 @@ public final class Sweeper {
   private boolean built;
 
   public Sweeper(Replica replica, Index index, Copies copies, Stamps stamps, Limits limits) {
-    this.stamps = stamps;
+
     this.replica = replica;
-    this.index = index;
+
     queue = index.queue();
-    this.copies = copies;
+    scouts = new Scouts(replica, index, copies, stamps);
+    waste = new WasteBudget(replica, limits.early().wasteMs());
+    reclamations = new Reclamations(replica, scouts, waste);
+    probe = new EarlyProbe(replica, index, scouts);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
     approvals = new Approvals(replica);
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::gatherOnceBuilt);
+    replica.loop().repeat(gatherMs, this::probeEarly);
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
@@ -74,8 +86,17 @@ public final class Sweeper {
     if (!built && maySweep()) {
       built = !replica.cluster().askLedger(new LedgerCalls.GetNewest()).rebuilding();
     }
-    if (built) {
+    if (built && maySweep()) {
+      reclamations.adopt();
       gather();
+    }
+  }
+
+  private void probeEarly() {
+    if (!built || !maySweep()) {
+      probe.reset();
+    } else if (earlyTasks < limits.sweeping().mostJobs()) {
+      probe.run(job -> schedule(Backlog.early(job)));
     }
   }
 
@@ -89,6 +110,7 @@ public final class Sweeper {
     }
     startSweeps(quick);
     startSweeps(thorough);
+    startSweeps(early);
   }
 
   private void schedule(Backlog.Task task) {
@@ -100,8 +122,8 @@ public final class Sweeper {
   }
 
   private void enqueue(Backlog.Task task) {
-    tasks++;
-    Lane lane = task.job().thorough() ? thorough : quick;
+    count(task.job(), 1);
+    Lane lane = laneOf(task.job());
     Runnable enter =
         () -> {
           lane.waiting.add(task);
@@ -115,18 +137,35 @@ public final class Sweeper {
     }
   }
 
+  private Lane laneOf(Job job) {
+    if (job.isEarly()) {
+      return early;
+    }
+    return job.thorough() ? thorough : quick;
+  }
+
+  private void count(Job job, int change) {
+    if (job.isEarly()) {
+      earlyTasks += change;
+    } else {
+      tasks += change;
+    }
+  }
+
   private void startSweeps(Lane lane) {
-    while (maySweep() && lane.running < limits.sweeping().laneSweeps() && !lane.waiting.isEmpty()) {
+    while (maySweep()
+        && lane.running.size() < limits.sweeping().laneSweeps()
+        && !lane.waiting.isEmpty()) {
       Backlog.Task task = lane.waiting.remove();
-      lane.running++;
+      lane.running.add(task.job());
       replica.loop().spawn(() -> run(lane, task));
     }
   }
 
   private void run(Lane lane, Backlog.Task task) {
-    List<Job> leftOver = new Sweep(scout(task), task.job(), approvals).run();
-    lane.running--;
-    tasks--;
+    List<Job> leftOver = task.job().isEarly() ? sweepEarly(task.job()) : sweepDue(task);
+    lane.running.remove(task.job());
+    count(task.job(), -1);
     backlog.finish(task, leftOver).forEach(this::schedule);
     approvals.finish(task.job().awaited());
     startSweeps(lane);
@@ -135,23 +174,49 @@ public final class Sweeper {
     }
   }
 
-  /** A sweep starts at the replica's position, and its horizon is the floor there. */
-  private Scout scout(Backlog.Task task) {
+  /** A candidate waits for the work on it that is under way, unless that is not yet due. */
+  private List<Job> sweepDue(Backlog.Task task) {
     Job job = task.job();
-    Viewpoint view =
-        new Viewpoint(
-            replica.position(), replica.time().floor(), job.thorough(), task.ticket().dueMs);
-    long sweep = replica.loop().random().nextLong(1, Long.MAX_VALUE);
-    return new Scout(
-        replica,
-        index.alarm(),
-        copies.forOneSweep(),
-        stamps,
-        limits,
-        view,
-        sweep,
-        task.ticket().after,
-        job.queuedAt());
+    long floor = replica.time().floor();
+    IdSet free = unreclaimed(job);
+    IdSet busy = reclamations.held(free, floor);
+    early.running.stream()
+        .filter(begun -> begun.earlyDue() <= floor)
+        .forEach(begun -> busy.addAll(free.and(begun.candidates())));
+    free.removeAll(busy);
+    List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
+    if (!free.isEmpty()) {
+      leftOver.addAll(
+          new Sweep(scouts.forDue(job, task.ticket()), job.only(free), approvals, reclamations)
+              .run());
+    }
+    return leftOver;
+  }
+
+  private List<Job> sweepEarly(Job job) {
+    IdSet free = unreclaimed(job);
+    free.removeAll(reclamations.held(free, job.earlyDue()));
+    if (free.isEmpty() || job.earlyDue() <= replica.time().floor()) {
+      return List.of();
+    }
+    if (waste.isSpent() || reclamations.early() >= limits.early().sets()) {
+      return List.of(job.later(free));
+    }
+    try {
+      Scout scout = scouts.forEarly(free, job.earlyDue());
+      Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
+      if (!sweep.hasCondemned() && (leftOver.isEmpty() || !scout.wanted().getAsBoolean())) {
+        waste.charge(sweep.elapsedMs());
+      }
+      return leftOver;
+    } catch (Unavailable e) {
+      return List.of(job.later(free));
+    }
+  }
+
+  private IdSet unreclaimed(Job job) {
+    return job.candidates().without(replica.reclaimed().among(job.candidates()));
   }
 
   private void saveCursor() {

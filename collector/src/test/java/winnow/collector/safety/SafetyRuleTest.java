@@ -4,41 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 
 class SafetyRuleTest {
-  private final IdSet members = IdSet.of(1, 2);
   private final Evidence evidence = Evidence.none();
 
   @Test
   void aClosedUnusedSetMayGo() {
-    evidence.referrers().addAll(IdSet.of(1, 2));
-    assertThat(SafetyRule.breach(members, evidence)).isEmpty();
+    assertThat(SafetyRule.breach(evidence)).isEmpty();
   }
 
   @Test
   void theRootMayNot() {
-    members.add(Ids.ROOT);
-    assertBreach("root");
+    IdSet none = new IdSet();
+    assertThat(
+            SafetyRule.breach(
+                evidence.with(new Evidence(1, 0, true, none, none, none, none), true)))
+        .contains("the root is a member");
   }
 
   @Test
   void anOutsideReferrerKeepsTheSet() {
-    evidence.referrers().add(3);
+    evidence.outsiders().add(3);
     assertBreach("outsiders refer to members: [3]");
-  }
-
-  @Test
-  void anOutsideReferrerThatIsReclaimedKeepsNothing() {
-    evidence.referrers().add(3);
-    evidence.goneReferrers().add(3);
-    assertThat(SafetyRule.breach(members, evidence)).isEmpty();
-  }
-
-  @Test
-  void aSetThatDiffersFromTheLogsIsKept() {
-    evidence.miscounted().add(5);
-    assertBreach("other members in partitions: [5]");
   }
 
   @Test
@@ -55,15 +42,12 @@ class SafetyRuleTest {
 
   @Test
   void aSparedObjectMustNotReferToWhatIsLeft() {
-    evidence.referrers().add(3);
-    evidence.spared().add(3);
-    evidence.used().add(3);
-    assertThat(SafetyRule.breach(members, evidence)).isEmpty();
-    evidence.referentsOfSpared().add(2);
+    evidence.reached().add(2);
     assertBreach("spared objects refer to members: [2]");
   }
 
   private void assertBreach(String words) {
-    assertThat(SafetyRule.breach(members, evidence).orElseThrow()).contains(words);
+    assertThat(SafetyRule.breach(Evidence.none().with(evidence, false)).orElseThrow())
+        .contains(words);
   }
 }

@@ -79,7 +79,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   }
 
   @Override
-  public void reclaim(long tid, long sweep, IdSet ids) {
+  public void reclaim(long tid, long clockMs, IdSet ids) {
     purge.add(ids);
   }
 

@@ -15,6 +15,7 @@ import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
+import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
@@ -69,24 +70,24 @@ class LedgerTest {
 
   @Test
   void aLinkToASealedMemberWaitsAndIsStoppedByTheExecute() {
-    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    long seal = seal(1, close(1, x));
     Promise<CommitCalls.Verdict> link = ledger.send(write(x + 1, x));
     assertThat(ledger.ask(write(x + 2))).as("other commits pass").isInstanceOf(Committed.class);
     ledger.world.runFor(500);
     assertThat(link.isDone()).isFalse();
 
-    accepted(1, seal, new SweepStep.Execute(0, 1, 7, seal));
+    accepted(1, new SweepStep.Execute(1, 7, seal));
     assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(NotCommitted.class);
     assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isEqualTo(1);
   }
 
   @Test
   void onlyACommitThatMeetsASealIsCountedWithItsWait() {
-    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    seal(1, close(1, x));
     ledger.ask(write(x + 2));
     Promise<CommitCalls.Verdict> link = ledger.send(write(x + 1, x));
     ledger.world.runFor(150);
-    accepted(1, seal, new SweepStep.Unseal());
+    accepted(1, new SweepStep.Unseal());
 
     assertThat(ledger.world.call(ledger.loop, link::await)).isInstanceOf(Committed.class);
     assertThat(ledger.counted("seal_waits")).isEqualTo(1);
@@ -98,28 +99,27 @@ class LedgerTest {
   void aLinkThatWasValidatedBeforeAHugeExecuteIsStopped() {
     long first = ledger.ask(new CommitCalls.Allocate(1_000_000)).first();
     Propose link = write(x, first + 999_999);
-    long condemned = condemn(1, LongStream.range(first, first + 1_000_000).toArray());
-    long seal = accepted(1, condemned, new SweepStep.Seal());
-    accepted(1, seal, new SweepStep.Execute(0, 1_000_000, 0, seal));
+    long seal = seal(1, close(1, LongStream.range(first, first + 1_000_000).toArray()));
+    accepted(1, new SweepStep.Execute(1_000_000, 0, seal));
 
     assertThat(ledger.ask(link)).isInstanceOf(NotCommitted.class);
   }
 
   @Test
   void anExecuteOfAnotherSetThanWasCheckedPausesReclaiming() {
-    long seal = accepted(1, condemn(1, x, x + 1), new SweepStep.Seal());
-    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.PAUSED);
+    long seal = seal(1, close(1, x, x + 1));
+    assertRefused(1, new SweepStep.Execute(1, 0, seal), Reason.PAUSED);
     assertThat(ledger.ask(new Status.Get()).pauseReason())
         .contains("checked 1 objects, and holds 2");
     assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isZero();
   }
 
   @Test
-  void anExecuteOnTheEvidenceOfAnEarlierSealPausesReclaiming() {
-    long first = accepted(1, condemn(1, x), new SweepStep.Seal());
-    long second = accepted(1, first, new SweepStep.Seal());
-    assertRefused(1, second, new SweepStep.Execute(0, 1, 0, first), Reason.PAUSED);
-    assertThat(ledger.ask(new Status.Get()).indexFault()).contains("older than its seal");
+  void anExecuteOnTheEvidenceOfAnEarlierSealIsRefused() {
+    long first = seal(1, close(1, x));
+    seal(1, first);
+    assertRefused(1, new SweepStep.Execute(1, 0, first), Reason.STALE);
+    assertThat(ledger.ask(new Status.Get()).objectsReclaimed()).isZero();
   }
 
   @Test
@@ -131,33 +131,77 @@ class LedgerTest {
 
   @Test
   void aLapsedSealLetsTheLinkInAndRefusesTheExecute() {
-    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    long seal = seal(1, close(1, x));
     assertThat(ledger.ask(write(x + 1, x))).isInstanceOf(Committed.class);
-    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.NOT_SEALED);
+    assertRefused(1, new SweepStep.Execute(1, 0, seal), Reason.NOT_SEALED);
   }
 
   @Test
   void sweepsTakeTurnsByAgeAndNeverGetTheRoot() {
-    long held = condemn(5, x);
-    assertRefused(6, 0, new SweepStep.Condemn(6, IdSet.of(x)), Reason.OLDER_HOLDS);
-    assertRefused(4, 0, new SweepStep.Condemn(4, IdSet.of(x)), Reason.YOUNGER_HOLDS);
-    assertRefused(4, 0, new SweepStep.Condemn(4, IdSet.of(Ids.ROOT)), Reason.ROOT);
-    assertRefused(5, held - 1, new SweepStep.Seal(), Reason.OUT_OF_TURN);
+    condemn(5, 1, x);
+    assertRefused(6, new SweepStep.Condemn(6, 1, IdSet.of(x)), Reason.OLDER_HOLDS);
+    assertRefused(4, new SweepStep.Condemn(4, 1, IdSet.of(x)), Reason.YOUNGER_HOLDS);
+    assertRefused(4, new SweepStep.Condemn(4, 1, IdSet.of(Ids.ROOT)), Reason.ROOT);
+    assertRefused(5, new SweepStep.Seal(0), Reason.ENDED);
 
     ledger.world.runFor(SweepStep.LEASE_MS + 200);
-    condemn(6, x);
+    condemn(6, 1, x);
+  }
+
+  @Test
+  void anEarlySetIsSealedOnlyOnceTheFloorHasReachedItsHorizon() {
+    long horizon = commit(x);
+    condemn(1, horizon, x);
+    long closed = closeCondemned(1, 1, 0);
+    assertRefused(1, new SweepStep.Seal(closed), Reason.HORIZON_ABOVE_FLOOR);
+    assertRefused(1, new SweepStep.Execute(1, 0, closed), Reason.NOT_SEALED);
+
+    ledger.world.runFor(LoneLedger.GRACE_MS + 300);
+    assertRefused(1, new SweepStep.Seal(closed - 1), Reason.STALE);
+    accepted(1, new SweepStep.Execute(1, 0, seal(1, closed)));
+  }
+
+  @Test
+  void aSetOutlivesTheLeaderAndItsSealDoesNot() {
+    long sealed = seal(1, close(1, x, x + 1));
+    ledger.world.runFor(1_500);
+    ledger.crashAndRestart();
+
+    assertRefused(1, new SweepStep.Execute(2, 0, sealed), Reason.NOT_SEALED);
+    assertRefused(2, new SweepStep.Condemn(2, 1, IdSet.of(x)), Reason.OLDER_HOLDS);
+    accepted(1, new SweepStep.Execute(2, 0, seal(1, accepted(1, new SweepStep.Renew(0)))));
+  }
+
+  @Test
+  void aSweepThatIsDueTakesItsIdsFromASetThatIsNot() {
+    condemn(1, commit(x), x, x + 1);
+    closeCondemned(1, 2, 0);
+
+    accepted(2, new SweepStep.Execute(1, 0, seal(2, close(2, x + 1))));
+
+    assertThat(ledger.ask(new Status.Get()).sweeps())
+        .singleElement()
+        .matches(sweep -> sweep.objects() == 1);
+  }
+
+  @Test
+  void aSetThatLacksAPieceIsNotClosedAndAClosedOneTakesNoMore() {
+    condemn(1, 1, x);
+    assertRefused(1, new SweepStep.Close(2, handover(0)), Reason.ENDED);
+    closeCondemned(1, 1, 0);
+    assertRefused(1, new SweepStep.Condemn(1, 1, IdSet.of(x + 1)), Reason.ENDED);
   }
 
   @Test
   void aPauseEndsSweepsAndOutlivesARestart() {
-    long seal = accepted(1, condemn(1, x), new SweepStep.Seal());
+    long seal = seal(1, close(1, x));
     order(new Order.Pause(""));
     order(new Order.Resume());
-    assertRefused(1, seal, new SweepStep.Execute(0, 1, 0, seal), Reason.OUT_OF_TURN);
+    assertRefused(1, new SweepStep.Execute(1, 0, seal), Reason.ENDED);
 
     order(new Order.Pause("upgrade"));
     ledger.crashAndRestart();
-    assertRefused(2, 0, new SweepStep.Condemn(2, IdSet.of(x)), Reason.PAUSED);
+    assertRefused(2, new SweepStep.Condemn(2, 1, IdSet.of(x)), Reason.PAUSED);
   }
 
   @Test
@@ -166,7 +210,7 @@ class LedgerTest {
     ledger.forceRecovery(above);
     assertThat(ledger.newest().position()).isGreaterThan(above);
     assertThat(ledger.ask(new CommitCalls.Allocate(1)).first()).isGreaterThan(x + (1L << 40));
-    assertRefused(1, 0, new SweepStep.Condemn(1, IdSet.of(x)), Reason.PAUSED);
+    assertRefused(1, new SweepStep.Condemn(1, 1, IdSet.of(x)), Reason.PAUSED);
 
     order(new Order.Resume());
     ledger.crashAndRestart();
@@ -176,7 +220,8 @@ class LedgerTest {
   @Test
   void aSetPastTheLimitNeedsAnApprovalWhichOutlivesARestart() {
     order(new Order.SetSweepLimit(1));
-    assertRefused(1, condemn(1, x, x + 1), new SweepStep.Seal(7), Reason.AWAITS_APPROVAL);
+    condemn(1, 1, x, x + 1);
+    assertRefused(1, new SweepStep.Seal(closeCondemned(1, 2, 7)), Reason.AWAITS_APPROVAL);
     ledger.ask(new LimitCalls.GetTerms(List.of(new LimitCalls.Waiting(7, 2))));
     assertThat(ledger.ask(new Status.Get()).blockers())
         .anyMatch(blocker -> blocker.contains("waits for approval"));
@@ -184,9 +229,9 @@ class LedgerTest {
     order(new Order.Approve(7));
     ledger.crashAndRestart();
 
-    long held = condemn(2, x, x + 1);
-    assertRefused(2, held, new SweepStep.Seal(8), Reason.AWAITS_APPROVAL);
-    accepted(2, held, new SweepStep.Seal(7));
+    condemn(2, 1, x + 2, x + 3);
+    assertRefused(2, new SweepStep.Seal(closeCondemned(2, 2, 8)), Reason.AWAITS_APPROVAL);
+    seal(1, accepted(1, new SweepStep.Renew(0)));
   }
 
   @Test
@@ -260,18 +305,35 @@ class LedgerTest {
         .isInstanceOf(Order.CarriedOut.class);
   }
 
-  private long condemn(long sweep, long... ids) {
-    return accepted(sweep, 0, new SweepStep.Condemn(sweep, IdSet.of(ids)));
+  /** Closes a set that is due. */
+  private long close(long sweep, long... ids) {
+    condemn(sweep, 1, ids);
+    return accepted(sweep, new SweepStep.Close(ids.length, handover(0)));
   }
 
-  private long accepted(long sweep, long previous, SweepStep.Step step) {
-    Outcome outcome = ledger.ask(new SweepStep(sweep, previous, step));
+  private long closeCondemned(long sweep, long objects, long approval) {
+    return accepted(sweep, new SweepStep.Close(objects, handover(approval)));
+  }
+
+  private static SweepRecord.Handover handover(long approval) {
+    return new SweepRecord.Handover(0, approval, new IdSet(), List.of());
+  }
+
+  private long seal(long sweep, long after) {
+    return accepted(sweep, new SweepStep.Seal(after));
+  }
+
+  private void condemn(long sweep, long horizon, long... ids) {
+    accepted(sweep, new SweepStep.Condemn(sweep, horizon, IdSet.of(ids)));
+  }
+
+  private long accepted(long sweep, SweepStep.Step step) {
+    Outcome outcome = ledger.ask(new SweepStep(sweep, step));
     assertThat(outcome).isInstanceOf(Outcome.Accepted.class);
     return ((Outcome.Accepted) outcome).tid();
   }
 
-  private void assertRefused(long sweep, long previous, SweepStep.Step step, Reason reason) {
-    assertThat(ledger.ask(new SweepStep(sweep, previous, step)))
-        .isEqualTo(new Outcome.Refused(reason));
+  private void assertRefused(long sweep, SweepStep.Step step, Reason reason) {
+    assertThat(ledger.ask(new SweepStep(sweep, step))).isEqualTo(new Outcome.Refused(reason));
   }
 }

@@ -39,7 +39,8 @@ final class LoneLedger {
     network = client.network(loop);
     loop.execute(() -> loop.repeat(50, this::reportAsGatewayAndStores));
     boot();
-    world.runFor(2 * Heartbeat.INTERVAL_MS);
+    // The floor must have moved before anything can be due.
+    world.runFor(GRACE_MS + 4 * Heartbeat.INTERVAL_MS);
   }
 
   /** The window's clock runs only while a gateway is up and every partition is served. */

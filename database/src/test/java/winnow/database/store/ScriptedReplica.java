@@ -3,12 +3,15 @@ package winnow.database.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -241,8 +244,13 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public IdSet condemned(long sweep) {
-    return new IdSet();
+  public Optional<OpenSet> openSet(long sweep) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Collection<OpenSet> openSets() {
+    return List.of();
   }
 
   @Override

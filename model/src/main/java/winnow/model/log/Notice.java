@@ -19,6 +19,7 @@ public sealed interface Notice extends LogRecord {
    * @param stoppedMs the part of {@code clockMs} in which no re-link could commit
    * @param lostMs the leaders' time that {@code clockMs} missed, because ticks came too late
    * @param held whether a hold stops all reclaiming
+   * @param earlyFloor the newest TID that is a tenth of the window old, so that sweeps may prepare
    */
   @Tag(11)
   record Tick(
@@ -28,13 +29,14 @@ public sealed interface Notice extends LogRecord {
       long commitMicros,
       @Since(2) long stoppedMs,
       @Since(2) long lostMs,
-      @Since(2) boolean held)
+      @Since(2) boolean held,
+      @Since(2) long earlyFloor)
       implements Notice {
     public static final Tick START = new Tick(0, 0, 0, 0);
 
     /** A tick of a clock that has never stopped, under no hold. */
     public Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) {
-      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false);
+      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false, floor);
     }
 
     /** The time that has counted toward windows. */
@@ -43,7 +45,7 @@ public sealed interface Notice extends LogRecord {
     }
   }
 
-  /** A leader's first record. It ends every open sweep. */
+  /** A leader's first record. It lifts every seal, and ends the sets that have no horizon. */
   @Tag(12)
   record NewLeader() implements Notice {}
 

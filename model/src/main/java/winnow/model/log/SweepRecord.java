@@ -1,15 +1,52 @@
 package winnow.model.log;
 
+import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** A step in reclaiming one set. The ledger writes these when it accepts a sweep's request. */
 public sealed interface SweepRecord extends LogRecord {
   long sweep();
 
-  /** Adds ids to the sweep's open set. */
+  /**
+   * Adds ids to the sweep's open set.
+   *
+   * @param horizon no member may be used after it, and the set may go once the floor has reached
+   *     it. A set without one, as 0.1.0 and imports write it, ends with its leader's term
+   */
   @Tag(20)
-  record Condemn(long sweep, IdSet ids) implements SweepRecord {}
+  record Condemn(long sweep, IdSet ids, @Since(2) long horizon) implements SweepRecord {
+    public Condemn(long sweep, IdSet ids) {
+      this(sweep, ids, 0);
+    }
+  }
+
+  /**
+   * The set is whole, and from here on only shrinks.
+   *
+   * @param objects how many ids were condemned, in all partitions
+   * @param dueMs when the floor should reach the horizon, on the log's clock
+   * @param partitions every partition with a share, and the owner
+   */
+  @Tag(26)
+  record Close(
+      long sweep, long horizon, long objects, long dueMs, int[] partitions, Handover handover)
+      implements SweepRecord {}
+
+  /**
+   * What a coordinator needs in order to finish a set that another found.
+   *
+   * @param owner the partition whose leading copy coordinates
+   * @param approval the commit that the sweep names if it is past the limit, or 0
+   * @param tops the candidates from which it was found
+   */
+  record Handover(int owner, long approval, IdSet tops, List<Searched> searched) {
+    public static final Handover NONE = new Handover(-1, 0, new IdSet(), List.of());
+  }
+
+  /** A copy that the search relied on, and that therefore cannot be its only witness. */
+  record Searched(int partition, String address) {}
 
   /** From here on, commits that write or link a member wait. */
   @Tag(21)
@@ -26,9 +63,15 @@ public sealed interface SweepRecord extends LogRecord {
    * Reclaims the open set, on every partition at this TID.
    *
    * @param partitions every partition that was ever condemned by this sweep
+   * @param lazy whether copies may take the ids in steps. Those of 0.1.0 took them all at once
    */
   @Tag(24)
-  record Execute(long sweep, long objects, long bytes, int[] partitions) implements SweepRecord {}
+  record Execute(long sweep, long objects, long bytes, int[] partitions, @Since(2) boolean lazy)
+      implements SweepRecord {
+    public Execute(long sweep, long objects, long bytes, int[] partitions) {
+      this(sweep, objects, bytes, partitions, false);
+    }
+  }
 
   /** Forgets the open set. */
   @Tag(25)

@@ -14,8 +14,12 @@ public sealed interface Outcome {
 
   /** Why a request was refused. All but the last two answer a sweep's step. */
   enum Reason {
-    /** The sweep is not open, or its newest record is not the one named. */
-    OUT_OF_TURN,
+    /** The set has ended, has lost pieces, or is not at a stage that allows this step. */
+    ENDED,
+    /** The set's newest record is not the one named. */
+    STALE,
+    /** The open sets take too much memory for one that is not yet due. */
+    NO_ROOM,
     /** An older sweep holds one of the ids: end, and try later. */
     OLDER_HOLDS,
     /** Only younger sweeps hold some of the ids: wait, and send the step again. */

@@ -80,5 +80,17 @@ public record Status(
   /**
    * A sweep that has condemned something, or one that awaits approval, whose id is a commit's TID.
    */
-  public record Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {}
+  public record Sweep(
+      long id,
+      long objects,
+      long ageMs,
+      boolean sealed,
+      boolean awaitsApproval,
+      long bytes,
+      long dueInMs,
+      long top) {
+    public Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {
+      this(id, objects, ageMs, sealed, awaitsApproval, 0, 0, 0);
+    }
+  }
 }

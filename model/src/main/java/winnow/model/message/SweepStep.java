@@ -2,16 +2,19 @@ package winnow.model.message;
 
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
+import winnow.model.log.SweepRecord;
 
 /**
- * A sweep's request to the ledger.
+ * A sweep's request to the ledger. Any step may be repeated, or come late.
  *
  * @param sweep a random number that names the sweep
- * @param previous the TID of the sweep's last accepted step; 0 with its first Condemn
  */
-public record SweepStep(long sweep, long previous, Step step) implements Request<Outcome> {
-  /** An open sweep that sends nothing for this long is ended. */
+public record SweepStep(long sweep, Step step) implements Request<Outcome> {
+  /** A set that is still being condemned is ended if its sweep sends nothing for this long. */
   public static final long LEASE_MS = 10_000;
+
+  /** A closed set waits longer, since another coordinator can finish it. */
+  public static final long CLOSED_LEASE_MS = 60_000;
 
   /** A seal lapses this long after it was set. */
   public static final long SEAL_MS = 2_000;
@@ -21,15 +24,15 @@ public record SweepStep(long sweep, long previous, Step step) implements Request
 
   /** Of two sweeps, the one with the lower {@code (startedAt, sweep)} is the older. */
   @Tag(0)
-  public record Condemn(long startedAt, IdSet ids) implements Step {}
+  public record Condemn(long startedAt, long horizon, IdSet ids) implements Step {}
 
-  /** A set past the sweep limit must name an approved commit whose orphans it holds. */
+  /** Says that the set is whole, with so many ids. */
+  @Tag(7)
+  public record Close(long objects, SweepRecord.Handover handover) implements Step {}
+
+  /** {@code after} must be the set's newest record, so that a late Seal holds up no commit. */
   @Tag(1)
-  public record Seal(long approval) implements Step {
-    public Seal() {
-      this(0);
-    }
-  }
+  public record Seal(long after) implements Step {}
 
   @Tag(2)
   public record Unseal() implements Step {}
@@ -38,20 +41,23 @@ public record SweepStep(long sweep, long previous, Step step) implements Request
   public record Spare(IdSet ids) implements Step {}
 
   /**
-   * Reclaims the set. The ledger checks that it is the one that the safety rule was applied to.
+   * Reclaims the set.
    *
-   * @param objects how many members the rule was applied to
+   * @param objects how many members the witnesses vouched for
    * @param bytes the total size of their last bodies
-   * @param evidenceAt the evidence covers every use through this TID
+   * @param evidenceAt the record at which they did, which must still be the set's newest
    */
   @Tag(4)
-  public record Execute(long horizon, long objects, long bytes, long evidenceAt) implements Step {}
+  public record Execute(long objects, long bytes, long evidenceAt) implements Step {}
 
-  /** Accepted whatever {@code previous} says. */
   @Tag(5)
   public record End() implements Step {}
 
-  /** Extends the lease, whatever {@code previous} says, and writes no record. */
+  /**
+   * Extends the lease. It writes no record, and is answered with the set's newest.
+   *
+   * @param bytes the size of the members' bodies for the status, or 0 if that is not known
+   */
   @Tag(6)
-  public record Renew() implements Step {}
+  public record Renew(long bytes) implements Step {}
 }

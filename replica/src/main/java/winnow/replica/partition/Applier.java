@@ -4,19 +4,22 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import winnow.model.IdSet;
+import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
+import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.replica.stream.Pieces;
 
 /** Applies the log to one copy: the replica's own bookkeeping first, and then the role's state. */
 final class Applier<S> implements Pieces.Receiver<S> {
   private final Rows rows;
-  private final CondemnedSets sweeps;
+  private final OpenSets sweeps;
+  private final SetFolder folder;
   private final ReclaimedIds reclaimed;
 
   private final LongConsumer onMarker;
@@ -27,11 +30,19 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private boolean paused;
   private boolean outdated;
 
-  Applier(Rows rows, Bookmark bookmark, LongConsumer onMarker, Predicate<Notice> outdates) {
+  Applier(
+      Rows rows,
+      Bookmark bookmark,
+      ReplicaTuning.Folding folding,
+      LongConsumer onMarker,
+      Predicate<Notice> outdates) {
     this.outdates = outdates;
     this.rows = rows;
-    this.sweeps = new CondemnedSets(rows);
-    this.reclaimed = new ReclaimedIds(rows, sweeps);
+    this.reclaimed = new ReclaimedIds(rows);
+    this.sweeps = reclaimed.sweeps();
+    this.folder =
+        new SetFolder(
+            rows, reclaimed, folding, (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
 
     this.onMarker = onMarker;
     this.position = bookmark.position();
@@ -65,7 +76,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
   }
 
   long settledMs() {
-    return state().settledMs();
+    return Math.min(state().settledMs(), folder.oldestMs().orElse(Long.MAX_VALUE));
   }
 
   Upkeep upkeep() {
@@ -94,17 +105,19 @@ final class Applier<S> implements Pieces.Receiver<S> {
       return;
     }
     position = tid;
+    OpenSet set = sweeps.apply(tid, record).orElse(null);
+    if (set == null) {
+      return;
+    }
     switch (record) {
-      case SweepRecord.Condemn _, SweepRecord.Spare _ -> sweeps.add(tid, record);
-      case SweepRecord.End _ -> sweeps.end(record.sweep(), rows);
-      case SweepRecord.Execute _ -> {
-        IdSet ids = sweeps.end(record.sweep(), rows);
-        if (!ids.isEmpty()) {
-          reclaimed.add(ids, rows);
-          state().reclaim(tid, record.sweep(), ids);
-        }
+      case SweepRecord.Close _ -> state().closed(set);
+      case SweepRecord.Spare spare -> state().spared(set, spare.ids());
+      case SweepRecord.End _ -> state().ended(set);
+      case SweepRecord.Execute execute -> {
+        folder.add(set, execute.lazy(), time.clockMs());
+        state().ended(set);
       }
-      case SweepRecord.Seal _, SweepRecord.Unseal _ -> {}
+      case SweepRecord.Condemn _, SweepRecord.Seal _, SweepRecord.Unseal _ -> {}
     }
   }
 
@@ -118,13 +131,18 @@ final class Applier<S> implements Pieces.Receiver<S> {
     position = tid;
     switch (notice) {
       case Notice.Tick tick -> time = tick;
-      case Notice.NewLeader _, Notice.Rebuild _ -> sweeps.endAll(rows);
-      case Notice.Pause _ -> {
-        sweeps.endAll(rows);
-        paused = true;
-      }
+      case Notice.Pause _ -> paused = true;
       case Notice.Resume _ -> paused = false;
-      case Notice.Genesis _, Notice.Marker _, Notice.Loading _, Notice.Base _ -> {}
+      case Notice.NewLeader _,
+          Notice.Rebuild _,
+          Notice.Genesis _,
+          Notice.Marker _,
+          Notice.Loading _,
+          Notice.Base _ -> {}
+    }
+    sweeps.apply(notice).forEach(state()::ended);
+    if (notice instanceof Notice.Tick) {
+      folder.tick();
     }
     state().notice(tid, notice);
     if (notice instanceof Notice.Marker || notice instanceof Notice.Rebuild) {
@@ -135,7 +153,14 @@ final class Applier<S> implements Pieces.Receiver<S> {
   /** Puts everything into the rows, with their bookmark. Returns the state's work on its files. */
   Runnable flush(long placedAt) {
     Runnable files = state().flush();
-    sweeps.flush(rows);
+    sweeps.save(
+        change -> {
+          if (change.value() == null) {
+            rows.delete(change.key());
+          } else {
+            rows.put(change.key(), change.value());
+          }
+        });
     rows.put(Bookmark.key(), new Bookmark(position, time, paused, placedAt).encode());
     return files;
   }

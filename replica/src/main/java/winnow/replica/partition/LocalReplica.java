@@ -77,6 +77,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         new Applier<>(
             rows,
             opened.bookmark(),
+            tuning(ReplicaTuning.STANDARD).folding(),
             marker -> checkpoints.addIfAbsent(marker, saver::snapshot),
             lane.kind()::isOutdatedBy);
 

@@ -1,7 +1,13 @@
 package winnow.replica.partition;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Reclaimed;
@@ -11,6 +17,7 @@ import winnow.runtime.Keys;
 
 /**
  * The permanent record of a partition's reclaimed ids: a row of bits for each block that has any.
+ * An executed set counts from its Execute on, and is folded into the rows later.
  */
 final class ReclaimedIds implements Reclaimed {
   private static final char KIND = 'R';
@@ -20,29 +27,44 @@ final class ReclaimedIds implements Reclaimed {
   private static final int CACHED_BLOCKS = 2_048;
 
   private final KeyValueReader rows;
-  private final CondemnedSets sweeps;
+  private final OpenSets sweeps;
+  private final List<OpenSet> unfolded;
   private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
 
   /** With the open sweeps that the rows hold now. */
   ReclaimedIds(KeyValueReader rows) {
-    this(rows, new CondemnedSets(rows));
+    this.rows = rows;
+    sweeps = OpenSets.load(rows);
+    unfolded = new ArrayList<>(sweeps.executed());
   }
 
-  ReclaimedIds(KeyValueReader rows, CondemnedSets sweeps) {
-    this.rows = rows;
-    this.sweeps = sweeps;
+  OpenSets sweeps() {
+    return sweeps;
+  }
+
+  /** The executed sets that the rows of bits do not hold whole. The applier keeps the list. */
+  List<OpenSet> unfolded() {
+    return unfolded;
   }
 
   @Override
   public boolean contains(long id) {
+    for (int i = 0; i < unfolded.size(); i++) {
+      if (unfolded.get(i).condemned().contains(id)) {
+        return true;
+      }
+    }
     return bits(Ids.block(id)).get(offset(id));
   }
 
   @Override
   public IdSet among(IdSet ids) {
     IdSet found = new IdSet();
-    ids.forEachRun(
-        (first, length) -> collect(bits(Ids.block(first)), first, offset(first) + length, found));
+    unfolded.forEach(set -> found.addAll(ids.and(set.condemned())));
+    (found.isEmpty() ? ids : ids.without(found))
+        .forEachRun(
+            (first, length) ->
+                collect(bits(Ids.block(first)), first, offset(first) + length, found));
     return found;
   }
 
@@ -55,12 +77,18 @@ final class ReclaimedIds implements Reclaimed {
         collect(BitSet.valueOf(scan.value()), first, IN_BLOCK + 1, found);
       }
     }
-    return found;
+    unfolded.forEach(set -> found.addAll(set.condemned().slice(id, Integer.MAX_VALUE, maxBlocks)));
+    return found.slice(id, Integer.MAX_VALUE, maxBlocks);
   }
 
   @Override
-  public IdSet condemned(long sweep) {
-    return sweeps.ids(sweep);
+  public Optional<OpenSet> openSet(long sweep) {
+    return sweeps.find(sweep);
+  }
+
+  @Override
+  public Collection<OpenSet> openSets() {
+    return sweeps.all();
   }
 
   /** Marks the ids, writing each block's row once. */

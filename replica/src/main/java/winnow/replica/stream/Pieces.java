@@ -119,15 +119,33 @@ public final class Pieces<S> {
       BiConsumer<Integer, SweepRecord> out =
           (partition, share) -> SWEEPS.write(begin(partition, tid, SWEEP), share);
       switch (record) {
-        case SweepRecord.Condemn(long sweep, IdSet ids) ->
+        case SweepRecord.Condemn(long sweep, IdSet ids, long horizon) ->
             ids.byPartition(partitions)
-                .forEach((at, own) -> out.accept(at, new SweepRecord.Condemn(sweep, own)));
+                .forEach((at, own) -> out.accept(at, new SweepRecord.Condemn(sweep, own, horizon)));
         case SweepRecord.Spare(long sweep, IdSet ids) ->
             ids.byPartition(partitions)
                 .forEach((at, own) -> out.accept(at, new SweepRecord.Spare(sweep, own)));
-        case SweepRecord.Execute(long sweep, long objects, long bytes, int[] holders) -> {
+        case SweepRecord.Execute(
+                long sweep,
+                long objects,
+                long bytes,
+                int[] holders,
+                boolean lazy) -> {
           for (int at : holders) {
-            out.accept(at, new SweepRecord.Execute(sweep, objects, bytes, NO_PARTITIONS));
+            out.accept(at, new SweepRecord.Execute(sweep, objects, bytes, NO_PARTITIONS, lazy));
+          }
+        }
+        case SweepRecord.Close close -> {
+          var bare =
+              new SweepRecord.Close(
+                  close.sweep(),
+                  close.horizon(),
+                  close.objects(),
+                  close.dueMs(),
+                  NO_PARTITIONS,
+                  SweepRecord.Handover.NONE);
+          for (int at : close.partitions()) {
+            out.accept(at, at == close.handover().owner() ? close : bare);
           }
         }
         case SweepRecord.End(long sweep, int[] holders) -> {

@@ -96,7 +96,7 @@ final class SplitBatch {
           weight += 8L * (write.refs().length + write.undo().middle().length);
         }
       }
-      case SweepRecord.Condemn condemn -> weight += condemn.ids().size();
+      case SweepRecord.Condemn condemn -> weight += condemn.ids().bytes();
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
       default -> {}

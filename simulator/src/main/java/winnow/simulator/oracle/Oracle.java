@@ -40,6 +40,7 @@ public final class Oracle {
   private final Window window;
   private final Lag lag;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
+  private final Map<Long, Long> horizons = new TreeMap<>();
   private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
   private final List<Consumer<Entry>> watchers = new ArrayList<>();
   private final List<Long> clockAfterBatch = new ArrayList<>(List.of(0L));
@@ -119,7 +120,7 @@ public final class Oracle {
   /** The same, for only what is due once the floor is at this TID. */
   public boolean isSettledThrough(long floor) {
     return graph.orphans().stream().allMatch(life -> life.dueAt() > floor)
-        && openSweeps.isEmpty()
+        && openSweeps.keySet().stream().allMatch(sweep -> horizons.getOrDefault(sweep, 0L) > floor)
         && coverage.isIdleThrough(floor);
   }
 
@@ -187,7 +188,7 @@ public final class Oracle {
         importing = false;
         window.commit(position);
       }
-      case Notice.NewLeader _, Notice.Pause _ -> openSweeps.clear();
+      case Notice.Pause _ -> openSweeps.clear();
       case Notice.Rebuild _ -> {
         openSweeps.clear();
         coverage.rebuild(position);
@@ -199,7 +200,10 @@ public final class Oracle {
   private void judgeSweep(SweepRecord step) {
     Set<Long> members = openSweeps.computeIfAbsent(step.sweep(), _ -> new TreeSet<>());
     switch (step) {
-      case SweepRecord.Condemn condemn -> condemn.ids().forEach(members::add);
+      case SweepRecord.Condemn condemn -> {
+        horizons.put(step.sweep(), condemn.horizon());
+        condemn.ids().forEach(members::add);
+      }
       case SweepRecord.Spare spare -> spare.ids().forEach(members::remove);
       case SweepRecord.Execute execute -> judgeExecute(execute, members);
       case SweepRecord.End _ -> openSweeps.remove(step.sweep());

@@ -12,6 +12,9 @@ final class Mutants {
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
+  private static final String GATE = "gate/SweepGate";
+  private static final String WATCH = "collector/safety/Watch";
+  private static final String CONDEMNATION = "collector/sweep/Condemnation";
   private static final String LEADER = "database/ledger/leader/Leader";
   private static final String SEQUENCER = "database/ledger/leader/Sequencer";
   private static final String ORDERS = "database/ledger/leader/Orders";
@@ -25,8 +28,8 @@ final class Mutants {
   private static final String STAMP = "collector/search/Stamp";
   private static final String ANCHOR = "collector/search/Anchor";
 
-  private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "isSealed(write.id())");
-  private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "isSealed(id)");
+  private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "gate.isSealed(write.id())");
+  private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "gate.isSealed(id)");
 
   /** Validation and admission of commits. */
   private static final List<Mutant> COMMITS =
@@ -75,28 +78,32 @@ final class Mutants {
   /** The ledger's part in sweeps. */
   private static final List<Mutant> SEALS =
       List.of(
-          new Mutant("chain", never(SWEEPS, "request.previous() != sweep.lastTid")),
-          new Mutant("hold_lease", never(SWEEPS, "loop.millis() >= sweep.leaseUntilMs")),
-          new Mutant("holds", never(SWEEPS, "oldestHolder.isPresent()")),
+          new Mutant("newest_evidence", never(GATE, "execute.evidenceAt() != set.newestRecord()")),
+          new Mutant("hold_lease", never(GATE, "loop.millis() >= sweep.leaseUntilMs")),
+          new Mutant(
+              "holds",
+              never(GATE, "inTheWay.isPresent()"),
+              drop(GATE, "holders.forEach(holder -> spare(holder, ids));")),
+          new Mutant(
+              "due_goes_first",
+              swap(GATE, "!isDue(holder) && holder.set.horizon() > asker.set.horizon()", "false")),
+          new Mutant(
+              "whole_before_close", never(GATE, "set.condemned().size() != close.objects()")),
           new Mutant("seal_writes_and_links", SEAL_IGNORES_WRITES, SEAL_IGNORES_LINKS),
           new Mutant("seal_writes", SEAL_IGNORES_WRITES),
           new Mutant("seal_links", SEAL_IGNORES_LINKS),
-          new Mutant("live_seal", never(SWEEPS, "!sealed.contains(sweep)")),
+          new Mutant("live_seal", never(GATE, "!sealed.contains(sweep)")),
           new Mutant(
-              "abandon",
-              drop(LEADER, "sweeps.closeAll();"),
-              swap(
-                  SWEEPS,
-                  "private final Map<Long, Sweep> open = new LinkedHashMap<>();",
-                  """
-                  static final Map<Loop, Map<Long, Sweep>> KEPT =
-                      java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());
-                  private final Map<Long, Sweep> open;
-                  """),
-              swap(
-                  SWEEPS,
-                  "this.recent = recent;",
-                  "this.recent = recent; open = KEPT.computeIfAbsent(loop, _ -> new LinkedHashMap<>());")));
+              "floor_at_horizon",
+              never(GATE, "sweep.set.horizon() > log.floor()"),
+              drop(RECLAMATION, "awaitNextLook();"),
+              swap(RECLAMATION, "while (scout.isEarly()) {", "if (scout.isEarly()) {")),
+          new Mutant(
+              "sets_saved",
+              drop("database/ledger/state/LedgerTable", "state.openSets().save(changes::add);")),
+          new Mutant(
+              "unfolded_is_reclaimed",
+              never("replica/partition/ReclaimedIds", "unfolded.get(i).condemned().contains(id)")));
 
   /** Analysis and the queue of candidates. */
   private static final List<Mutant> ANALYSIS =
@@ -148,38 +155,47 @@ final class Mutants {
           new Mutant(
               "read_p",
               drop("collector/reading/Reading", "replica.awaitPosition(view.position());")),
-          new Mutant("through_f", drop(WITNESS, "replica.awaitPosition(request.position());")),
-          new Mutant("used_check", swap(WITNESS, "watch.used.and(condemned)", "new IdSet()")),
           new Mutant(
-              "report_reclaimed", swap(WITNESS, "watch.reclaimed.and(condemned)", "new IdSet()")),
+              "through_f",
+              never(WITNESS, "open.position < view.position()"),
+              swap(
+                  WITNESS,
+                  "Viewpoint view = request.view();",
+                  "Viewpoint view = request.view().at(Math.min(request.view().position(), replica.position()));")),
+          new Mutant("used_check", swap(WATCH, "set.membersAmong(used)", "new IdSet()")),
+          new Mutant("report_reclaimed", swap(WATCH, "set.membersAmong(reclaimed)", "new IdSet()")),
           new Mutant(
               "propagate",
+              drop(WATCH, "reached.addAll(members);"),
               swap(
                   RECLAMATION,
-                  "new Descent(scout.with(view)).throughCondemned(unfit, members)",
+                  "Descent.throughMembers(scout.with(now().inBackground(paced)), unfit, Long.MAX_VALUE)",
                   "unfit.copy()")),
+          new Mutant("follow_spared", drop(WATCH, "reached.addAll(members);")),
+          new Mutant(
+              "spared_unsettled",
+              drop("collector/sweep/Sweep", "leftOver.add(job.later(unsettled));")),
           new Mutant(
               "leave_with_reach",
               never("collector/search/LocalWalk", "!allVisited(referrers.inline())")),
-          new Mutant("suspect", drop("collector/sweep/Sweep", "scout.suspect(suspects);")),
+          new Mutant("suspect", drop("collector/sweep/Sweep", "scout.suspect(search.suspects());")),
           new Mutant(
               "give_way",
               // Ascending chunks cannot deadlock, so the mutant also takes them in any order.
               swap(
-                  RECLAMATION,
+                  CONDEMNATION,
                   "IdSet chunk = rest.take(scout.limits().condemnIds());",
-                  "IdSet chunk = IdSet.of(rest.toArray()[replica.loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
-              swap(RECLAMATION, "waits <= QUICK_WAITS", "waits >= 0"),
+                  "IdSet chunk = IdSet.of(rest.toArray()[scout.replica().loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
+              swap(CONDEMNATION, "waits <= QUICK_WAITS", "waits >= 0"),
               swap(
-                  RECLAMATION,
+                  CONDEMNATION,
                   "case OLDER_HOLDS -> { return false; }",
-                  "case OLDER_HOLDS -> replica.loop().sleep(HELD_PAUSE_MS);")),
+                  "case OLDER_HOLDS -> scout.replica().loop().sleep(HELD_PAUSE_MS);")),
           new Mutant(
               "stop_at_lost",
               never(ANCHOR, "row.lost() > horizon"),
-              // Each of these two shortcuts makes the rule redundant, so they go with it.
-              never(ANCHOR, "row.used() > horizon"),
-              swap(RECLAMATION, "reclamation.evidence.used()", "reclamation.evidence.spared()")),
+              // This shortcut makes the rule redundant, so it goes with it.
+              never(ANCHOR, "row.used() > horizon")),
           new Mutant(
               "queue_lag",
               swap(
@@ -265,7 +281,7 @@ final class Mutants {
           new Mutant("order_once", never(ORDERS, "earlier.nonce() == ticket.nonce()")),
           new Mutant(
               "hold_stops_sweeps",
-              swap(SWEEPS, "state.held() || state.position() < heldAt", "false")),
+              swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
           new Mutant(
               "silent_lag",
               swap("database/ledger/leader/Lags", "fresh ? reportedAtMs", "true ? reportedAtMs")));

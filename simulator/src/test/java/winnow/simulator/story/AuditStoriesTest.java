@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
@@ -71,10 +72,18 @@ class AuditStoriesTest {
 
   @Test
   void aDanglingReferenceIsFoundAndPausesReclaiming() {
+    story.runUntilFloorPasses(1);
     story.fleet.dismissOracle();
-    long condemned = step(0, new SweepStep.Condemn(0, IdSet.of(child)));
-    long seal = step(condemned, new SweepStep.Seal());
-    step(seal, new SweepStep.Execute(0, 1, 0, seal));
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.request() instanceof SweepStep && message.from().startsWith("collector"));
+    step(new SweepStep.Condemn(0, 1, IdSet.of(child)));
+    long closed =
+        step(new SweepStep.Close(1, new SweepRecord.Handover(0, 0, new IdSet(), List.of())));
+    step(new SweepStep.Execute(1, 0, step(new SweepStep.Seal(closed))));
 
     assertThat(audit().danglingReferences()).isEqualTo(1);
     assertThat(status().pauseReason()).contains("1 dangling references");
@@ -124,7 +133,7 @@ class AuditStoriesTest {
     return story.forge(new Status.Get());
   }
 
-  private long step(long previous, SweepStep.Step step) {
-    return ((Outcome.Accepted) story.forge(new SweepStep(1, previous, step))).tid();
+  private long step(SweepStep.Step step) {
+    return ((Outcome.Accepted) story.forge(new SweepStep(1, step))).tid();
   }
 }

@@ -47,7 +47,10 @@ class WrongIndexStoriesTest {
     ReplicaTuning standard = ReplicaTuning.STANDARD;
     story.world.tune(
         new ReplicaTuning(
-            new ReplicaTuning.Scans(1, 8, 6, 1, 1), standard.hedging(), standard.following()));
+            new ReplicaTuning.Scans(1, 8, 6, 1, 1),
+            standard.hedging(),
+            standard.following(),
+            ReplicaTuning.STANDARD.folding()));
     story.restart(story.fleet.nodes(Role.STORE));
     story.folder(100, 16);
     story

@@ -70,7 +70,7 @@ public final class Leader {
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.hear(request));
-    router.serve(SweepStep.class, (it, step) -> it.sweeps.step(step));
+    router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
@@ -117,14 +117,22 @@ public final class Leader {
     }
 
     roster = new Roster(loop);
-    sweeps = new OpenSweeps(loop, sequencer, state, recent, new SealWaits(host.counters()));
+    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    sweeps =
+        new OpenSweeps(
+            loop,
+            sequencer,
+            state,
+            recent,
+            new SealWaits(host.counters()),
+            backpressure::heapBytes);
     if (forced) {
       sweeps.pause(
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
     wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
-    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+
     relinks = new RelinkWatch(state, roster, backpressure);
     Timekeeper timekeeper =
         new Timekeeper(loop, sequencer, state, () -> relinks.obstacle().isEmpty());
@@ -138,7 +146,7 @@ public final class Leader {
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    every(Timekeeper.TICK_MS, sweeps::expire);
+    every(Timekeeper.TICK_MS, sweeps.gate()::expire);
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
     every(
         Heartbeat.INTERVAL_MS,
@@ -159,7 +167,7 @@ public final class Leader {
 
   public void stop() {
     sequencer.stop();
-    sweeps.closeAll();
+    sweeps.gate().forgetAll();
   }
 
   /** A new database's first records. They are small, so they commit as one batch. */

@@ -130,7 +130,8 @@ final class Orders {
       case Order.SetSweepLimit(long objects) -> {
         require(objects >= 1, "the sweep limit must be at least 1 object");
         yield Change.ofSetting(
-            "set the sweep limit", () -> sequencer.append(new LedgerRecord.SetSweepLimit(objects)));
+            "set the sweep limit",
+            () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(objects)));
       }
       case Order.Approve(long commit) -> {
         require(

@@ -190,8 +190,8 @@ public final class Sequencer {
     return 64
         + switch (record) {
           case Commit commit -> commit.bytes();
-          case SweepRecord.Condemn condemn -> condemn.ids().size();
-          case SweepRecord.Spare spare -> spare.ids().size();
+          case SweepRecord.Condemn condemn -> condemn.ids().bytes();
+          case SweepRecord.Spare spare -> spare.ids().bytes();
           case CollectorRecord _ -> 16 << 10;
           default -> 0;
         };

@@ -21,6 +21,9 @@ public final class GraceClock {
   private static final long MIN_GRACE_MS = 100;
   private static final long MAX_GRACE_MS = 30L * 24 * 3_600_000;
 
+  /** Most cuts are pasted within this part of the window, and should cost no search. */
+  private static final long EARLY_AFTER_ONE_IN = 10;
+
   private static final long MARKS_PER_WINDOW = 6_000;
   private static final long MAX_MARK_SPACING_MS = 60_000;
 
@@ -151,7 +154,16 @@ public final class GraceClock {
         commitMicros,
         stoppedMs,
         time.lostMs() + step.lostMs(),
-        holds.stream().anyMatch(hold -> !hold.fromTid()));
+        holds.stream().anyMatch(hold -> !hold.fromTid()),
+        earlyFloor(clockMs - stoppedMs));
+  }
+
+  private long earlyFloor(long nowMs) {
+    return marks.reversed().stream()
+        .filter(mark -> nowMs - mark.clockMs() >= graceMs / EARLY_AFTER_ONE_IN)
+        .mapToLong(Mark::tid)
+        .findFirst()
+        .orElse(0);
   }
 
   void setGrace(long graceMs) {

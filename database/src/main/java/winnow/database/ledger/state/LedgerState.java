@@ -4,8 +4,11 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
 import winnow.model.Ids;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
@@ -101,6 +104,7 @@ public final class LedgerState {
   }
 
   private final RecentRequests requests;
+  private final OpenSets openSets;
   private final GraceClock clock;
   private final SweepLimit sweepLimit;
   private final ClockHistory history;
@@ -125,7 +129,8 @@ public final class LedgerState {
   private LastAudit lastAudit;
   private IndexStanding index;
 
-  LedgerState(Saved saved, RecentRequests requests) {
+  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
+    this.openSets = openSets;
     this.requests = requests;
     clock = new GraceClock(saved.clock());
     saved.holds().forEach(hold -> holds.put(hold.name(), hold));
@@ -194,20 +199,28 @@ public final class LedgerState {
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
         }
-        case SweepRecord.Execute execute ->
-            totals =
-                new Totals(
-                    totals.commits(),
-                    totals.objectsReclaimed() + execute.objects(),
-                    totals.bytesReclaimed() + execute.bytes());
+        case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
-        case SweepRecord _, CollectorRecord _ -> {}
+        case CollectorRecord _ -> {}
       }
     }
   }
 
+  private void apply(SweepRecord record) {
+    Optional<OpenSet> set = openSets.apply(position, record);
+    if (record instanceof SweepRecord.Execute execute) {
+      set.ifPresent(openSets::forget);
+      totals =
+          new Totals(
+              totals.commits(),
+              totals.objectsReclaimed() + execute.objects(),
+              totals.bytesReclaimed() + execute.bytes());
+    }
+  }
+
   private void apply(Notice notice) {
+    openSets.apply(notice);
     switch (notice) {
       case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
       case Notice.Tick tick -> {
@@ -323,6 +336,10 @@ public final class LedgerState {
   /** The TID that the last forced recovery started above, or 0. */
   public long epochAbove() {
     return epochAbove;
+  }
+
+  public OpenSets openSets() {
+    return openSets;
   }
 
   public RecentRequests requests() {

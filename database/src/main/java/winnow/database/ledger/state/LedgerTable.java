@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
+import winnow.gate.OpenSets;
 import winnow.model.codec.Codec;
 import winnow.model.log.Batch;
 import winnow.runtime.KeyValueReader;
@@ -13,8 +14,8 @@ import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
- * A member's state and the table that it is saved in: one head row, and a row of request ids for
- * each save. A table without a head is an unfinished copy.
+ * A member's state and the table that it is saved in: one head row, the open sets, and a row of
+ * request ids for each save. A table without a head is an unfinished copy.
  */
 public final class LedgerTable {
   /** The interface promises ten minutes. The rest covers a tick that was under way. */
@@ -66,7 +67,7 @@ public final class LedgerTable {
     this.consensus = consensus;
     this.table = table;
     place = head.place();
-    state = new LedgerState(head.state(), requests);
+    state = new LedgerState(head.state(), requests, OpenSets.load(table));
     log = new RetainedLog(consensus, table, head.log());
     try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
       while (scan.next()) {
@@ -105,6 +106,7 @@ public final class LedgerTable {
   void save(Loop loop) {
     Head head = new Head(place, state.save(), log.save());
     List<KeyValues.Change> changes = requestChanges();
+    state.openSets().save(changes::add);
     loop.awaitOffloaded(
         () -> {
           changes.add(head.toRow());

@@ -1,0 +1,141 @@
+package winnow.collector.sweep;
+
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.search.Scout;
+import winnow.gate.OpenSet;
+import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The closed sets that this partition owns. Its leading copy finishes each, whoever condemned it.
+ */
+final class Reclamations {
+  private static final Logger LOG = LoggerFactory.getLogger(Reclamations.class);
+  private static final long RETRY_MS = 100;
+
+  private final Replica replica;
+  private final Scouts scouts;
+  private final WasteBudget waste;
+  private final Set<Long> running = new HashSet<>();
+
+  Reclamations(Replica replica, Scouts scouts, WasteBudget waste) {
+    this.replica = replica;
+    this.scouts = scouts;
+    this.waste = waste;
+  }
+
+  /**
+   * In a fiber: condemns the members and, if they are due, reclaims what it can. Returns false,
+   * having condemned nothing, if another sweep holds some of them.
+   *
+   * @param searchMs how long it took to find them
+   */
+  boolean run(Scout scout, IdSet members, IdSet candidates, long approval, long searchMs) {
+    var handover =
+        new SweepRecord.Handover(
+            replica.partition(), approval, candidates.and(members), scout.copies().asked());
+    running.add(scout.sweep());
+    try {
+      OptionalLong closedAt = Condemnation.run(scout, members, handover);
+      if (closedAt.isEmpty()) {
+        return false;
+      }
+      replica.awaitPosition(closedAt.getAsLong());
+    } finally {
+      running.remove(scout.sweep());
+    }
+    if (scout.isEarly()) {
+      replica.counters().get("sweeps_early").increment();
+    }
+    replica
+        .reclaimed()
+        .openSet(scout.sweep())
+        .map(set -> start(set, scout.isEarly() ? searchMs : 0))
+        .filter(_ -> !scout.isEarly())
+        .ifPresent(Promise::await);
+    return true;
+  }
+
+  /** Takes up the sets that another copy, or an earlier run of this one, has left. */
+  void adopt() {
+    for (OpenSet set : owned().toList()) {
+      if (!running.contains(set.sweep())) {
+        replica.counters().get("sweeps_adopted").increment();
+        start(set, 0);
+      }
+    }
+  }
+
+  /** How many sets wait for their window to end. */
+  long early() {
+    return owned().filter(set -> set.horizon() > replica.time().floor()).count();
+  }
+
+  /** Those of the ids that some set holds which is due by this horizon. */
+  IdSet held(IdSet ids, long horizon) {
+    IdSet held = new IdSet();
+    for (OpenSet set : replica.reclaimed().openSets()) {
+      if (set.horizon() <= horizon) {
+        held.addAll(set.membersAmong(ids));
+      }
+    }
+    return held;
+  }
+
+  private Stream<OpenSet> owned() {
+    return replica.reclaimed().openSets().stream()
+        .filter(
+            set ->
+                set.close()
+                    .filter(close -> close.handover().owner() == replica.partition())
+                    .isPresent());
+  }
+
+  /**
+   * The promise completes once the first attempt is over. Later attempts take up no sweep's slot.
+   */
+  private Promise<Boolean> start(OpenSet set, long searchMs) {
+    Promise<Boolean> attempted = new Promise<>();
+    running.add(set.sweep());
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              finish(set, searchMs, attempted);
+              running.remove(set.sweep());
+              attempted.complete(true);
+            });
+    return attempted;
+  }
+
+  private void finish(OpenSet set, long searchMs, Promise<Boolean> attempted) {
+    SweepRecord.Close close = set.close().orElseThrow();
+    BooleanSupplier isOpen =
+        () -> replica.reclaimed().openSet(set.sweep()).filter(set::equals).isPresent();
+    Steps steps = new Steps(replica, set.sweep(), set.newestRecord());
+    Reclamation reclamation = new Reclamation(scouts.forSet(close, isOpen), close, steps);
+    while (isOpen.getAsBoolean() && replica.leads()) {
+      try {
+        if (reclamation.finish() == Reclamation.Result.GIVEN_UP) {
+          waste.charge(searchMs);
+        }
+        replica.awaitPosition(steps.newest());
+      } catch (Unavailable e) {
+        LOG.debug("sweep {} goes on after a pause: {}", set.sweep(), e.getMessage());
+        replica.counters().get("sweeps_retried").increment();
+        attempted.complete(false);
+        replica.loop().sleep(RETRY_MS);
+      }
+    }
+    steps.stop();
+  }
+}

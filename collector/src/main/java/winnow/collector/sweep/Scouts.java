@@ -1,0 +1,75 @@
+package winnow.collector.sweep;
+
+import java.util.function.BooleanSupplier;
+import winnow.collector.index.Index;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Copies;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Scout;
+import winnow.collector.search.Stamps;
+import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.replica.Replica;
+
+/** Makes each sweep's view of the index. A sweep starts at the replica's position. */
+record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
+  /** For candidates that are due. The horizon is the floor. */
+  Scout forDue(Job job, Backlog.Ticket ticket) {
+    var view =
+        new Viewpoint(replica.position(), replica.time().floor(), job.thorough(), ticket.dueMs);
+    return make(view, newName(), ticket.after, job.queuedAt(), () -> true);
+  }
+
+  /**
+   * In a fiber: for candidates inside their window. It sees the graph as their own sweep will when
+   * they fall due, and ends once every one of them has been used again.
+   */
+  Scout forEarly(IdSet candidates, long due) {
+    long leftMs =
+        replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {due})).leftMs()[0];
+    var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
+    long[] unused = {candidates.next(0)};
+    BooleanSupplier anyUnused =
+        () -> {
+          while (unused[0] >= 0 && !isUnused(unused[0], due)) {
+            unused[0] = candidates.next(unused[0] + 1);
+          }
+          return unused[0] >= 0;
+        };
+    return make(view, newName(), due, due, anyUnused);
+  }
+
+  Scout forProbe(long due) {
+    return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, due, () -> true);
+  }
+
+  Scout forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
+    var view = new Viewpoint(replica.position(), close.horizon(), false, close.dueMs());
+    return make(view, close.sweep(), close.horizon(), close.horizon(), isOpen);
+  }
+
+  private boolean isUnused(long id, long horizon) {
+    Row row = index.row(id);
+    return row != null && row.used() <= horizon;
+  }
+
+  private long newName() {
+    return replica.loop().random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  private Scout make(
+      Viewpoint view, long sweep, long startedAt, long queuedAt, BooleanSupplier wanted) {
+    return new Scout(
+        replica,
+        index.alarm(),
+        copies.forOneSweep(),
+        stamps,
+        index.limits(),
+        view,
+        sweep,
+        startedAt,
+        queuedAt,
+        wanted);
+  }
+}

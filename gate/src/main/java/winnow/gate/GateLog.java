@@ -1,0 +1,39 @@
+package winnow.gate;
+
+import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+
+/** What a {@link SweepGate} needs from the leader that embeds it. Only one method may wait. */
+public interface GateLog {
+  /** Orders the record, and returns its TID. All that follows is decided as if it will commit. */
+  long append(SweepRecord record);
+
+  /** In a fiber: waits until all that has been appended has committed. */
+  void awaitCommitted();
+
+  /** The newest TID given. */
+  long newest();
+
+  /** The newest TID that has left the grace window. */
+  long floor();
+
+  /** When the floor should reach this TID, on the log's clock. */
+  long dueMs(long horizon);
+
+  int partitions();
+
+  /** False under a pause or a hold, or while the index cannot be trusted. */
+  boolean mayReclaim();
+
+  /** Whether the sweep limit, or an approval of this commit, lets so many objects go. */
+  boolean allows(long approval, long objects);
+
+  /** How much memory the sets that are not yet due may take together. */
+  long earlyBytes();
+
+  /** These ids are reclaimed by the record that was just appended. The set will not change. */
+  void reclaimed(IdSet ids);
+
+  /** A sweep broke a rule that only faulty code or data can break. Reclaiming must stop. */
+  void raiseAlarm(String reason);
+}
