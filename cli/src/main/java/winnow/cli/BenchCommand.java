@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.bench.Scenario;
 import winnow.testkit.bench.Settings;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
 @Command(
@@ -55,18 +57,35 @@ final class BenchCommand implements Runnable {
   Optional<Long> size = Optional.empty();
 
   @Option(
-      names = "--gap",
-      paramLabel = "N",
-      description = "Live objects after each run of 10 to 50 of those.")
-  Optional<Integer> gap = Optional.empty();
+      names = "--layout",
+      paramLabel = "LAYOUT",
+      description = "Of that graph's ids: young, aged, shuffled or sparse (aged).")
+  Optional<Layout> layout = Optional.empty();
 
-  @Option(names = "--parents", description = "Gives the subtree parent pointers.")
+  @Option(
+      names = "--live",
+      paramLabel = "N",
+      description = "Live objects that lie among that graph's, for each of them (3).")
+  double live = 3;
+
+  @Option(
+      names = "--graph-bodies",
+      paramLabel = "MIX",
+      description = "The bodies of both: small, editorial or real (small).")
+  Bodies.Sizes graphBodies = Bodies.Sizes.SMALL;
+
+  @Option(
+      names = "--parents",
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description = "Gives the subtree parent pointers, and references to live objects (yes).")
   boolean parents;
 
   @Option(
       names = "--bodies",
       paramLabel = "MIX",
-      description = "The editors' bodies: ${COMPLETION-CANDIDATES}.")
+      description = "The editors' bodies: small, editorial, real or photo.")
   Optional<Bodies.Sizes> bodies = Optional.empty();
 
   @Option(
@@ -98,9 +117,10 @@ final class BenchCommand implements Runnable {
 
   @Option(
       names = "--import",
+      negatable = true,
       description =
-          "Imports the large graph, into a new database. With --url it needs --ledgers and --secret.")
-  boolean imports;
+          "Imports the large graph, into a new database (yes, unless --dir is given, or --url without --ledgers and --secret).")
+  @Nullable Boolean imports;
 
   @Option(
       names = "--no-audit",
@@ -110,7 +130,7 @@ final class BenchCommand implements Runnable {
   @Option(
       names = "--window",
       paramLabel = "TIME",
-      description = "The grace window of the cluster that it starts.")
+      description = "The grace window of the cluster that it starts (10m for a burst).")
   Optional<Duration> window = Optional.empty();
 
   @Option(
@@ -139,16 +159,20 @@ final class BenchCommand implements Runnable {
     return new Settings(
         seed,
         objects,
-        size.orElse(scenario.size()),
-        gap.orElse(scenario.gap()),
-        parents,
+        new Settings.Graph(
+            size.orElse(scenario.size()),
+            layout.orElse(scenario.layout()),
+            live,
+            parents,
+            graphBodies,
+            Objects.requireNonNullElse(
+                imports, dir.isEmpty() && (fleet != null || !where.isElsewhere()))),
         bodies.orElse(scenario.bodies()),
         rate,
         connections,
         warmUp.orElse(scenario.warmUp()),
         duration.orElse(scenario.duration()),
         patience,
-        imports,
         !noAudit);
   }
 

@@ -99,6 +99,7 @@ public final class Main {
     Main main = new Main();
     return new CommandLine(main)
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Main::duration)
         .setParameterExceptionHandler((mistake, _) -> mistyped(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> main.failed(failure, command));

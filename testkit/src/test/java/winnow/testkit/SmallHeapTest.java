@@ -14,6 +14,7 @@ import winnow.testkit.graph.Imported;
 import winnow.testkit.graph.Region;
 import winnow.testkit.graph.Session;
 import winnow.testkit.graph.Shape;
+import winnow.testkit.graph.layout.Layout;
 
 /** A node that runs out of heap stops, and nothing here starts it again. */
 class SmallHeapTest {
@@ -38,7 +39,8 @@ class SmallHeapTest {
       var bodies = new Bodies(1, Bodies.Sizes.SMALL);
       var session = Session.of(cluster.client(), bodies);
       Imported graph =
-          Imported.load(nodes, session, new Region.Plan(Shape.PARENTS, ORPHANS, 1, bodies));
+          Imported.load(
+              nodes, session, new Region.Plan(Shape.PARENTS, ORPHANS, Layout.YOUNG, 0, bodies));
       cluster.awaitHealthy();
 
       graph.archive().detach(session.edit());

@@ -1,5 +1,6 @@
 package winnow.testkit.bench;
 
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -30,6 +31,8 @@ import winnow.v1.StatusReply;
 
 /** One run: the cluster, the model, and the steps that scenarios share. */
 final class Bench {
+  private static final Duration LAST_WINDOW = Duration.ofSeconds(1);
+
   private final TestCluster cluster;
   private final Settings settings;
   private final Report report;
@@ -80,15 +83,29 @@ final class Bench {
     return library;
   }
 
-  Archive loadArchive(Shape shape, long size) {
-    return loadArchive(shape, size, settings.gap(), 0);
+  /** The large subtree that the run's options describe. */
+  Archive loadSubtree() {
+    return loadArchive(settings.graph().subtree(), settings.size());
   }
 
-  Archive loadArchive(Shape shape, long size, int gap, long hub) {
+  Archive loadArchive(Shape shape, long size) {
+    return loadArchive(shape, size, settings.graph().live(), 0);
+  }
+
+  Archive loadArchive(Shape shape, long size, double live, long hub) {
     long start = System.nanoTime();
-    var plan = new Region.Plan(shape, size, gap, new Bodies(settings.seed(), Bodies.Sizes.SMALL));
+    Settings.Graph graph = settings.graph();
+    var plan =
+        new Region.Plan(
+            shape, size, graph.layout(), live, new Bodies(settings.seed(), graph.bodies()));
+    // A scenario's first graph is the one that it is about.
+    if (!report.summary().containsKey("size")) {
+      report.figure("layout", graph.layout().name().toLowerCase(Locale.ROOT));
+      report.figure("size", size);
+      report.figure("graph_objects", plan.ids());
+    }
     Archive archive =
-        site == null && settings.imports()
+        site == null && graph.imports()
             ? importArchive(plan)
             : Archive.load(session, site(), plan, hub);
     loaded(
@@ -115,6 +132,7 @@ final class Bench {
         () -> "the bootstrap has not ended: " + cluster.client().status().getBlockersList(),
         () -> cluster.client().status().getHealthy());
     report.add("bootstrap", Time.since(start));
+    report.figure("bootstrap_s", Time.since(start));
   }
 
   /** Starts the editorial load, and lets it warm up. */
@@ -186,7 +204,7 @@ final class Bench {
 
   void finish() {
     report.progress("waiting for the last orphans, then reading every object");
-    Census census = site().check();
+    Census census = checkSite();
     if (settings.audit()) {
       long start = System.nanoTime();
       site().audit(census);
@@ -200,6 +218,20 @@ final class Bench {
         census.liveBytes() / 1e6,
         census.dead(),
         census.deadBytes() / 1e6);
+    report.figure("check", "passed");
+  }
+
+  /** In a database of its own, the run does not wait a whole window for its last orphans. */
+  private Census checkSite() {
+    if (!site().isAlone() || session.window().compareTo(LAST_WINDOW) <= 0) {
+      return site().check();
+    }
+    cluster.client().operator().setGrace(LAST_WINDOW);
+    try {
+      return site().check();
+    } finally {
+      cluster.client().operator().setGrace(session.window());
+    }
   }
 
   private void loaded(String what, long objects, long start) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Archive;
 import winnow.testkit.graph.Edit;
@@ -14,13 +15,16 @@ import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 
 /**
- * One detached {@link Archive}, followed from the end of its window.
+ * One detached {@link Archive}. Its times count from the end of its window.
  *
  * @param count the least that the cluster's count of reclaimed objects is once it has gone
  */
 record Burst(Bench bench, Archive archive, long windowEnd, long count) {
-  private static final int PROBES_A_BRANCH = 3;
+  private static final int PROBES = 2_000;
   private static final int READ_SIZE = 500;
+
+  /** The last look before the window's end is taken this early. */
+  private static final Duration LEAD = Duration.ofMillis(200);
 
   static Burst detach(Bench bench, Archive archive, Edit edit) {
     bench.report().progress("detaching " + archive.subject().size() + " objects");
@@ -29,36 +33,45 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
   }
 
   /** Follows it to the end, on a cluster that has nothing else to reclaim. */
-  void follow() {
+  Duration follow() {
+    var reclaimed = new AtomicLong();
     Phase phase =
         Phase.of(
             bench.cluster(),
             () -> {
-              awaitWindowEnd().awaitReclaimed();
+              reclaimed.set(awaitWindowEnd().awaitReclaimed().toNanos());
               awaitPurged();
               bench.awaitCaughtUp();
             });
     bench.report().add("index rows read", "%s", phase.rowsReadFor(archive.subject().size()));
+    bench.report().figure("rows_per_dead", (double) phase.rowsRead() / archive.subject().size());
+    return Duration.ofNanos(reclaimed.get());
   }
 
-  /** Waits for the window's end, and checks that the first branch has not gone before it. */
+  /**
+   * Waits for the window's end, and checks that the first branch has not gone before it. The result
+   * does not count the other orphans that were reclaimed meanwhile.
+   */
   Burst awaitWindowEnd() {
-    Time.sleepUntil(windowEnd - Duration.ofMillis(200).toNanos());
+    Time.sleepUntil(windowEnd - LEAD.toNanos());
+    long others = bench.reclaimed();
+    boolean inWindow = Time.since(windowEnd).isNegative();
     long top = archive.subject().id(0);
     if (Session.isReclaimed(bench.session().read(top).getFirst())) {
       Session.expectWindowOver(top, windowEnd);
     }
     Time.sleepUntil(windowEnd);
-    return this;
+    return inWindow
+        ? new Burst(bench, archive, windowEnd, others + archive.subject().size())
+        : this;
   }
 
   /**
-   * Waits until a sample from every branch is gone, and the cluster's count of reclaimed objects
-   * has reached {@code count}. Reading all of them would take longer than the collector does; the
-   * final check does that.
+   * Waits until the cluster's count of reclaimed objects has reached {@code count}, and a sample of
+   * the members reads as reclaimed. The final check reads them all.
    */
-  void awaitReclaimed() {
-    await("all reclaimed", count);
+  Duration awaitReclaimed() {
+    return await("all reclaimed", count);
   }
 
   /** For when some members are re-linked, so that the count is not known. */
@@ -66,13 +79,22 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     await(name, 0);
   }
 
-  private void await(String name, long least) {
+  /** The time is taken before the reads that confirm it, so that it does not include them. */
+  private Duration await(String name, long least) {
     LongArrayList probes = probes();
+    var seen = new AtomicLong();
     Time.await(
         Time.PROMISE,
         () -> "the detached objects are not all reclaimed: " + status().getSummary(),
-        () -> dropReclaimed(probes) && bench.reclaimed() >= least);
-    bench.report().add(name, Time.since(windowEnd));
+        () -> {
+          long reclaimed = bench.reclaimed();
+          seen.set(System.nanoTime());
+          return reclaimed >= least && dropReclaimed(probes);
+        });
+    Duration after = Duration.ofNanos(seen.get() - windowEnd);
+    bench.report().add(name, after);
+    bench.report().figure("reclaimed_s", after);
+    return after;
   }
 
   /** Waits until no store has work left from what is reclaimed now. */
@@ -84,7 +106,9 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
         Time.PROMISE,
         () -> "the stores have not purged: " + status().getSummary(),
         () -> status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
-    bench.report().add("purged", Time.since(windowEnd));
+    Duration after = Time.since(windowEnd);
+    bench.report().add("purged", after);
+    bench.report().figure("purged_s", after);
   }
 
   private StatusReply status() {
@@ -93,13 +117,9 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
 
   private LongArrayList probes() {
     Forest subject = archive.subject();
-    var numbers = LongArrayList.of(subject.foliage());
-    for (int branch = 0; branch < subject.branches(); branch++) {
-      numbers.add(subject.first(branch + 1) - 1);
-      for (int i = 1; i < PROBES_A_BRANCH; i++) {
-        numbers.add(subject.first(branch) + bench.random().nextInt(subject.branchSize()));
-      }
-    }
+    var numbers = LongArrayList.toList(bench.random().longs(PROBES, 0, subject.foliage()));
+    numbers.add(subject.foliage());
+    numbers.add(subject.foliage() - 1);
     return numbers;
   }
 

@@ -2,9 +2,7 @@ package winnow.testkit.bench;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import winnow.client.Operator;
-import winnow.testkit.Parallel;
 import winnow.testkit.Violation;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Library;
@@ -22,32 +20,15 @@ final class Bursts {
 
   static void burst(Bench bench) {
     Settings settings = bench.settings();
-    Archive archive =
-        bench.loadArchive(settings.parents() ? Shape.PARENTS : Shape.TREE, settings.size());
-    Optional<Library> library =
-        settings.rate() > 0 ? Optional.of(bench.loadLibrary()) : Optional.empty();
-    bench.reportDisk("disk once loaded");
-    var space = new SpaceWatch(bench, archive);
-    if (library.isEmpty()) {
-      alone(bench, archive, space);
+    Archive archive = bench.loadSubtree();
+    if (settings.rate() == 0) {
+      new BurstRun(bench, archive, Optional.empty()).run();
       return;
     }
-    try (Editors editors = bench.startEditors(library.get(), Pace.everyday(settings.rate()))) {
-      underLoad(bench, archive, editors, space);
+    try (Editors editors =
+        bench.startEditors(bench.loadLibrary(), Pace.everyday(settings.rate()))) {
+      new BurstRun(bench, archive, Optional.of(editors)).run();
     }
-  }
-
-  /** Compares the load during the burst with the same load while reclaiming is paused. */
-  static void underLoad(Bench bench, Archive archive, Editors editors, SpaceWatch space) {
-    Report report = bench.report();
-    bench.measure(editors).reportBriefly(report, "before");
-    Load paused = bench.whilePaused(() -> bench.measure(editors));
-    paused.reportBriefly(report, "paused");
-    bench.awaitCaughtUp();
-    Burst burst = Burst.detach(bench, archive, bench.session().edit());
-    CompletableFuture<Void> watch = space.start(burst.windowEnd());
-    compare(bench, editors, burst.awaitWindowEnd(), paused, "paused");
-    Parallel.join(watch);
   }
 
   /** Orphans pile up under a hold, a branch with each commit, and all fall due at its release. */
@@ -65,35 +46,22 @@ final class Bursts {
         throw new Violation("an orphan was reclaimed under a hold");
       }
       operator.releaseHold(HOLD);
-      compare(
-          bench,
-          editors,
-          new Burst(bench, archive, System.nanoTime(), burst.count()),
-          held,
-          "held");
+      compare(bench, editors, new Burst(bench, archive, System.nanoTime(), burst.count()), held);
     }
   }
 
   /** Measures the load from now until the burst is purged. */
-  private static void compare(Bench bench, Editors editors, Burst burst, Load calm, String name) {
+  private static void compare(Bench bench, Editors editors, Burst burst, Load calm) {
     Report report = bench.report();
     Load reclaiming = bench.measure(editors, burst::awaitReclaimed);
     Load purging = bench.measure(editors, burst::awaitPurged);
     reclaiming.report(report, "reclaiming");
     purging.report(report, "purging");
     report.add(
-        "p99 against " + name,
+        "p99 against held",
         "reclaiming %.2fx, purging %.2fx",
         reclaiming.p99() / calm.p99(),
         purging.p99() / calm.p99());
     bench.reportMemory("memory");
-  }
-
-  private static void alone(Bench bench, Archive archive, SpaceWatch space) {
-    Burst burst = Burst.detach(bench, archive, bench.session().edit());
-    CompletableFuture<Void> watch = space.start(burst.windowEnd());
-    burst.follow();
-    bench.reportMemory("memory");
-    Parallel.join(watch);
   }
 }

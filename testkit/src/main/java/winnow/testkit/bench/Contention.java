@@ -48,7 +48,7 @@ final class Contention {
 
   static long loadHub(Bench bench, long referrers) {
     long hub = bench.site().holder().id();
-    bench.loadArchive(Shape.HUB, referrers, 1, hub);
+    bench.loadArchive(Shape.HUB, referrers, 0, hub);
     return hub;
   }
 

@@ -1,14 +1,18 @@
 package winnow.testkit.bench;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import winnow.testkit.Parallel;
+import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Library;
 import winnow.testkit.editorial.Pace;
 import winnow.testkit.graph.Shape;
+import winnow.testkit.measure.Cohort;
 import winnow.testkit.measure.Footprint;
 import winnow.v1.StatusReply;
 
@@ -23,16 +27,20 @@ final class Everyday {
   static void editorial(Bench bench) {
     Library library = bench.loadLibrary();
     bench.reportDisk("disk once loaded");
-    var space = new SpaceWatch(bench, library.mark(), 0);
+    // The proofs are too few to show in the disk use of a cluster elsewhere.
+    Optional<Cohort> proofs =
+        Optional.of(bench.cluster())
+            .filter(TestCluster::isLocal)
+            .map(here -> Cohort.on(here, library.mark()));
     try (Editors editors = bench.startEditors(library, Pace.everyday(bench.settings().rate()))) {
       long windowEnd = bench.session().windowEnd(library.detachProofs());
-      // The proofs are too few to show in the disk use of a cluster elsewhere.
       Optional<CompletableFuture<Void>> watch =
-          bench.cluster().isLocal() ? Optional.of(space.start(windowEnd)) : Optional.empty();
+          proofs.map(cohort -> Parallel.start(() -> awaitSpace(bench, cohort, windowEnd)));
       var disk = new ArrayList<Long>();
       Load load = bench.measure(editors, () -> sampleDisk(bench, editors, disk));
       load.report(bench.report(), "editorial");
       load.reportMix(bench.report());
+      load.summarise(bench.report());
       bench.report().add("disk over the run", "%s MB", disk);
       bench.reportMemory("memory");
       watch.ifPresent(Parallel::join);
@@ -49,6 +57,7 @@ final class Everyday {
         if (load.rate() < 0.98 * rate) {
           return;
         }
+        load.summarise(bench.report());
         rate = (rate / RATE_STEP + 1) * RATE_STEP;
         editors.change(Pace.everyday(rate));
         bench.warmUp(editors);
@@ -61,10 +70,9 @@ final class Everyday {
     Library library = bench.loadLibrary();
     long objects = library.census().live();
     Load small = atSize(bench, library, "small", objects);
-    // With a gap of 30, the neighbours are as many as the subject.
     objects +=
         bench
-            .loadArchive(Shape.PARENTS, (bench.settings().size() - objects) / 2, 30, 0)
+            .loadArchive(Shape.PARENTS, (bench.settings().size() - objects) / 2, 1, 0)
             .region()
             .size();
     Load large = atSize(bench, library, "large", objects);
@@ -90,6 +98,18 @@ final class Everyday {
             .add(name + " index", "%.1f bytes a live object a copy", index / 3.0 / objects);
       }
       return load;
+    }
+  }
+
+  private static void awaitSpace(Bench bench, Cohort cohort, long windowEnd) {
+    Time.sleepUntil(windowEnd);
+    Optional<Duration> back =
+        cohort.awaitReturn(windowEnd + bench.settings().patience().toNanos()).stream()
+            .mapToObj(instant -> Duration.ofNanos(instant - windowEnd))
+            .findFirst();
+    bench.report().figure("space_s", back);
+    if (back.isEmpty()) {
+      bench.report().figure("back_pct", 100 * cohort.searchAndCount());
     }
   }
 

@@ -1,10 +1,10 @@
 package winnow.testkit.bench;
 
+import java.util.Optional;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Library;
 import winnow.testkit.editorial.Pace;
 import winnow.testkit.graph.Archive;
-import winnow.testkit.graph.Shape;
 
 /**
  * Every kind of traffic in turn, on one publishing graph. It stops no node, so it suits a cluster
@@ -15,12 +15,10 @@ final class Fleet {
 
   static void run(Bench bench) {
     Settings settings = bench.settings();
-    Archive archive =
-        bench.loadArchive(settings.parents() ? Shape.PARENTS : Shape.TREE, settings.size());
+    Archive archive = bench.loadSubtree();
     long hub = Contention.loadHub(bench, Math.ceilDiv(settings.size() * 3, 50));
     Library library = bench.loadLibrary();
     bench.reportDisk("disk once loaded");
-    var space = new SpaceWatch(bench, archive);
     Pace everyday = Pace.everyday(settings.rate());
     try (Editors editors = bench.startEditors(library, everyday)) {
       bench.report().progress("phase editorial");
@@ -45,7 +43,7 @@ final class Fleet {
       // Before the burst, which takes a quarter of the graph.
       WholeGraph.underLoad(bench, editors);
       bench.report().progress("phase burst");
-      Bursts.underLoad(bench, archive, editors, space);
+      new BurstRun(bench, archive, Optional.of(editors)).run();
     }
   }
 }

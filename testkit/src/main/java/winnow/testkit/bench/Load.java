@@ -1,8 +1,5 @@
 package winnow.testkit.bench;
 
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.measure.Meter;
@@ -34,7 +31,7 @@ record Load(Phase phase, Meter.Reading reading, Editors editors) {
   }
 
   double nodesCpuSeconds() {
-    return phase.counted("process_cpu_ms").values().stream().mapToLong(ms -> ms).sum() / 1e3;
+    return phase.total(Phase.CPU_MS) / 1e3;
   }
 
   /** The rate and latency, in one line. */
@@ -61,20 +58,17 @@ record Load(Phase phase, Meter.Reading reading, Editors editors) {
   }
 
   void reportCpu(Report report, String name) {
-    Map<String, Long> millis = phase.counted("process_cpu_ms");
-    millis.put("bench", phase.ownCpu().toMillis());
-    report.add(
-        name + " cores busy",
-        "%s",
-        millis.entrySet().stream()
-            .map(
-                role ->
-                    String.format(
-                        Locale.ROOT,
-                        "%s %.1f",
-                        role.getKey(),
-                        role.getValue() / 1e3 / phase.seconds()))
-            .collect(Collectors.joining(", ")));
+    report.add(name + " cores busy", "%s", phase.coresBusy());
+  }
+
+  /** The figures of a steady load, for the summary line. */
+  void summarise(Report report) {
+    report.figure("commits_per_s", rate());
+    report.figure("p50_ms", reading.latency().getValueAtPercentile(50) / 1e3);
+    report.figure("p99_ms", p99());
+    report.figure("commit_cpu_us", nodesCpuSeconds() * 1e6 / commits());
+    report.figure("rows_per_commit", rowsReadACommit());
+    report.figure("reclaimed_p99_s", Report.p99(reclaimDelays()) / 1e3);
   }
 
   /** All of it. Waits for the orphans whose windows ended in this phase. */

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import winnow.client.WinnowClient;
 import winnow.testkit.TestCluster;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
 /** What {@code winnow bench} can run, with each one's defaults. */
@@ -18,15 +19,15 @@ public final class Scenario {
           new Scenario("leaks", Leaks::run, 0, 840, 30),
           new Scenario("throughput", Everyday::throughput, 0, 60, 30),
           new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
-          new Scenario("burst", Bursts::burst, 1_000_000, 20, 30),
+          new Scenario("burst", Bursts::burst, 1_000_000, 20, 600),
           new Scenario("hold", Bursts::hold, 10_000_000, 60, 30),
           new Scenario("hub", Contention::hub, 3_000_000, 80, 1),
           new Scenario("race", Contention::race, 0, 300, 30),
-          new Scenario("rescue", Contention::rescue, 50_000_000, 0, 30),
+          new Scenario("rescue", Contention::rescue, 50_000_000, 0, 600),
           new Scenario("failover", Failures::failover, 0, 20, 30),
           new Scenario("outage", Failures::outage, 0, 600, 30),
           new Scenario("whole-graph", WholeGraph::run, 50_000_000, 60, 30),
-          new Scenario("fleet", Fleet::run, 50_000_000, 60, 30),
+          new Scenario("fleet", Fleet::run, 50_000_000, 60, 600),
           new Scenario("transports", Transports::compare, 0, 10, 5),
           new Scenario("btree", Shapes::btree, 1_000_000, 0, 5),
           new Scenario("chain", Shapes::chain, 1_000_000, 0, 5),
@@ -78,9 +79,9 @@ public final class Scenario {
     return name.equals("leaks") ? Duration.ofMinutes(16) : Duration.ofSeconds(30);
   }
 
-  /** The fleet's graph is three quarters live. */
-  public int gap() {
-    return name.equals("fleet") ? 87 : 10;
+  /** The scattered chain needs branches in blocks of their own, to change block at every link. */
+  public Layout layout() {
+    return name.equals("scattered-chain") ? Layout.YOUNG : Layout.AGED;
   }
 
   public Bodies.Sizes bodies() {
@@ -98,6 +99,9 @@ public final class Scenario {
           settings.seed(),
           bench.session().window().toSeconds(),
           settings.connections());
+      report.figure("scenario", name);
+      report.figure("seed", settings.seed());
+      report.figure("window_s", bench.session().window().toSeconds());
       steps.accept(bench);
       bench.finish();
     }

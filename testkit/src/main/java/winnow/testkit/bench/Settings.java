@@ -2,37 +2,60 @@ package winnow.testkit.bench;
 
 import java.time.Duration;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.Shape;
+import winnow.testkit.graph.layout.Layout;
 
 /**
  * A run's options, with the scenario's defaults filled in.
  *
  * @param objects in the library that editors work on
- * @param size of the scenario's own graph, such as the subtree of a burst
- * @param gap live objects after each run of that graph's ids
+ * @param bodies of that library
  * @param duration of each measured phase
- * @param imports whether a scenario that opens with a large graph imports it, and commits no part
  * @param patience how long after a window's end the run waits for space
  */
 public record Settings(
     long seed,
     long objects,
-    long size,
-    int gap,
-    boolean parents,
+    Graph graph,
     Bodies.Sizes bodies,
     int rate,
     int connections,
     Duration warmUp,
     Duration duration,
     Duration patience,
-    boolean imports,
     boolean audit) {
+  /**
+   * The scenario's own graph, such as the subtree of a burst.
+   *
+   * @param live the live objects that lie among it, for each of its own
+   * @param parents whether a subtree has parent pointers, and references to live objects
+   * @param imports whether a scenario that opens with the graph imports it, and commits no part
+   */
+  public record Graph(
+      long size,
+      Layout layout,
+      double live,
+      boolean parents,
+      Bodies.Sizes bodies,
+      boolean imports) {
+    public Graph {
+      require("size", size, 0, 2_000_000_000);
+      require("live", (long) Math.ceil(live), 0, 30);
+    }
+
+    Shape subtree() {
+      return parents ? Shape.SUBTREE : Shape.TREE;
+    }
+  }
+
   public Settings {
     require("objects", objects, 1_000, 20_000_000);
-    require("size", size, 0, 120_000_000);
-    require("gap", gap, 1, 300);
     require("rate", rate, 0, 1_000_000);
     require("connections", connections, 1, 20_000);
+  }
+
+  long size() {
+    return graph.size();
   }
 
   private static void require(String option, long value, long least, long most) {

@@ -49,7 +49,7 @@ final class Shapes {
 
   /** A subtree is moved in one commit, and then cut and pasted in two. */
   static void moved(Bench bench) {
-    Archive archive = load(bench, bench.settings().parents() ? Shape.PARENTS : Shape.TREE);
+    Archive archive = bench.loadSubtree();
     Session session = bench.session();
     Known elsewhere = bench.site().holder();
     long top = archive.subject().top();
@@ -73,7 +73,7 @@ final class Shapes {
     Known first = bench.site().holder();
     long hub = Album.create(bench.session(), bench.site(), first, 0).id();
     Archive archive =
-        bench.loadArchive(Shape.HUB, bench.settings().size(), bench.settings().gap(), hub);
+        bench.loadArchive(Shape.HUB, bench.settings().size(), bench.settings().graph().live(), hub);
     Known newest = bench.site().holder();
     Burst.detach(bench, archive, bench.session().edit().write(first).write(newest, hub)).follow();
   }

@@ -1,85 +1,89 @@
 package winnow.testkit.bench;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import winnow.testkit.Parallel;
-import winnow.testkit.TestCluster;
-import winnow.testkit.Time;
-import winnow.testkit.graph.Archive;
-import winnow.testkit.measure.Cohort;
-import winnow.testkit.measure.Footprint;
+import java.util.Optional;
+import java.util.function.Predicate;
+import winnow.testkit.measure.DiskWatch;
+import winnow.testkit.measure.DiskWatch.Sample;
+import winnow.testkit.measure.Report;
 
-/**
- * Measures time to space. On this machine it follows a marked {@link Cohort}. Elsewhere it can see
- * only the stores' disk use, which other writes also change.
- */
-final class SpaceWatch {
+/** Measures a burst's time to space, against the nodes' disk use when this watch was made. */
+final class SpaceWatch implements AutoCloseable {
   private static final int COPIES = 3;
+  private static final double SHARE = 0.9;
 
   private final Bench bench;
-  private final long bytes;
-  private final @Nullable Cohort cohort;
+  private final long deadBytes;
+  private final DiskWatch disk;
+  private final Sample before;
 
-  SpaceWatch(Bench bench, Archive archive) {
-    this(bench, archive.region().mark(), archive.subjectBytes());
+  /** The bodies that will die are {@code bytes} long, in one copy. */
+  SpaceWatch(Bench bench, long bytes) {
+    this.bench = bench;
+    long stores =
+        bench.cluster().client().status().getNodesList().stream()
+            .filter(node -> node.getRole().equals("store"))
+            .count();
+    deadBytes = bytes * Math.min(COPIES, stores);
+    disk = new DiskWatch(bench.cluster());
+    before = disk.samples().getFirst();
+  }
+
+  /** The dead bodies' bytes in all copies. */
+  long deadBytes() {
+    return deadBytes;
   }
 
   /**
-   * Finds the marked bodies, in a pass over the stores' files. All that will die is {@code bytes}.
+   * Waits until the space is back, or the run's patience is over, and reports. The stores must meet
+   * the goal by themselves too, so that a ledger's log that happens to be cut does not count.
    */
-  SpaceWatch(Bench bench, long mark, long bytes) {
-    this.bytes = bytes;
-    this.bench = bench;
-    TestCluster cluster = bench.cluster();
-    cohort =
-        cluster.isLocal()
-            ? new Cohort(mark, folders(cluster.nodes("store")), folders(cluster.nodes()))
-            : null;
+  void awaitAndReport(long windowEnd) {
+    Report report = bench.report();
+    long goal = (long) (SHARE * deadBytes);
+    Predicate<Sample> onStores = sample -> sample.stores() <= before.stores() - goal;
+    Predicate<Sample> everywhere = onStores.and(sample -> sample.all() <= before.all() - goal);
+    long deadline = windowEnd + bench.settings().patience().toNanos();
+    Optional<Sample> back = disk.await(windowEnd, everywhere, deadline);
+
+    List<Sample> samples = disk.samples();
+    Sample atEnd =
+        samples.reversed().stream()
+            .filter(sample -> sample.instant() - windowEnd < 0)
+            .findFirst()
+            .orElse(before);
+    Sample last = samples.getLast();
+    long peak = samples.stream().mapToLong(Sample::all).max().orElseThrow();
+    report.add(
+        "disk, all nodes (stores)",
+        "%s before the detach, %s at the window's end, %s now; the dead bodies took %.0f MB",
+        inWords(before),
+        inWords(atEnd),
+        inWords(last),
+        deadBytes / 1e6);
+    report.figure("space_s", delay(back, windowEnd));
+    report.figure("stores_space_s", delay(disk.first(windowEnd, onStores), windowEnd));
+    report.figure(
+        "stores_fall_s",
+        delay(
+            disk.first(windowEnd, sample -> sample.stores() <= atEnd.stores() - goal), windowEnd));
+    report.figure("back_pct", 100.0 * (before.all() - last.all()) / deadBytes);
+    report.figure("dead_mb", deadBytes / 1e6);
+    report.figure("before_mb", before.all() / 1e6);
+    report.figure("peak_mb", peak / 1e6);
   }
 
-  /** Watches, in the background, orphans whose window ends then. */
-  CompletableFuture<Void> start(long windowEnd) {
-    return Parallel.start(
-        () -> {
-          Time.sleepUntil(windowEnd);
-          Duration patience = bench.settings().patience();
-          long deadline = windowEnd + patience.toNanos();
-          String name =
-              cohort == null ? "stores' disk down by 90% of the bytes" : "90% of the bytes back";
-          OptionalLong back =
-              cohort == null ? awaitShrinking(deadline) : cohort.awaitReturn(deadline);
-          if (back.isPresent()) {
-            bench.report().add(name, Duration.ofNanos(back.getAsLong() - windowEnd));
-          } else {
-            String share =
-                cohort == null
-                    ? ""
-                    : "; %.0f%% just after".formatted(100 * cohort.searchAndCount());
-            bench.report().add(name, "not within %d s%s", patience.toSeconds(), share);
-          }
-        });
+  @Override
+  public void close() {
+    disk.close();
   }
 
-  private OptionalLong awaitShrinking(long deadline) {
-    long goal = storesDisk() - (long) (0.9 * COPIES * bytes);
-    while (deadline - System.nanoTime() > 0) {
-      if (storesDisk() <= goal) {
-        return OptionalLong.of(System.nanoTime());
-      }
-      Time.sleep(Duration.ofSeconds(1));
-    }
-    return OptionalLong.empty();
+  private static Optional<Duration> delay(Optional<Sample> sample, long windowEnd) {
+    return sample.map(met -> Duration.ofNanos(met.instant() - windowEnd));
   }
 
-  private long storesDisk() {
-    return Footprint.disk(bench.cluster()).getOrDefault("store", 0L);
-  }
-
-  private static List<Path> folders(List<TestCluster.Node> nodes) {
-    return nodes.stream().map(TestCluster.Node::folder).toList();
+  private static String inWords(Sample sample) {
+    return "%d (%d) MB".formatted(sample.all() / 1_000_000, sample.stores() / 1_000_000);
   }
 }

@@ -6,7 +6,6 @@ import winnow.testkit.Time;
 import winnow.testkit.Violation;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Pace;
-import winnow.testkit.graph.Shape;
 import winnow.testkit.measure.Report;
 import winnow.v1.AuditReply;
 
@@ -22,7 +21,7 @@ final class WholeGraph {
 
   static void run(Bench bench) {
     Settings settings = bench.settings();
-    bench.loadArchive(settings.parents() ? Shape.PARENTS : Shape.TREE, settings.size());
+    bench.loadSubtree();
     try (Editors editors =
         bench.startEditors(bench.loadLibrary(), Pace.everyday(settings.rate()))) {
       underLoad(bench, editors);
@@ -56,6 +55,8 @@ final class WholeGraph {
         "%.2f s, p99 %.2fx",
         during.phase().seconds(),
         during.p99() / before.p99());
+    report.figure(name + "_s", during.phase().seconds());
+    report.figure(name + "_p99_x", during.p99() / before.p99());
   }
 
   private static void audit(Bench bench) {

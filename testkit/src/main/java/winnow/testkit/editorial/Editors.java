@@ -29,6 +29,7 @@ public final class Editors implements AutoCloseable {
   private final Editor.Office office;
   private final CompletableFuture<Void> working;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final long started = System.nanoTime();
   private volatile Schedule schedule;
   private volatile boolean stopped;
 
@@ -58,6 +59,11 @@ public final class Editors implements AutoCloseable {
   /** Goes on at another pace. Commits that are overdue and not begun are dropped. */
   public void change(Pace pace) {
     schedule = new Schedule(pace, System.nanoTime(), new AtomicLong());
+  }
+
+  /** How long they have been at work. */
+  public Duration age() {
+    return Time.since(started);
   }
 
   public Meter meter() {

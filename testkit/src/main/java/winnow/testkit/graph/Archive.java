@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import winnow.testkit.Parallel;
+import winnow.testkit.graph.layout.Layout;
 import winnow.v1.CommitRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
@@ -16,7 +17,8 @@ import winnow.v1.Write;
 /** A {@link Region} in the database. Its neighbours stay live; its subject may be detached. */
 public final class Archive implements Part {
   private static final int AT_ONCE = 24;
-  private static final int READ_SIZE = 3_000;
+  private static final int SMALL_BODIES_A_READ = 3_000;
+  private static final int LARGE_BODIES_A_READ = 300;
   private static final int BRANCHES_A_REWRITE = 8;
 
   private final Session session;
@@ -34,6 +36,11 @@ public final class Archive implements Part {
 
   /** Commits a region, in parallel, and adds it to the site. */
   public static Archive load(Session session, Site site, Region.Plan plan, long hub) {
+    if (plan.layout() == Layout.SPARSE || plan.bodies().sizes().areLarge()) {
+      throw new IllegalArgumentException(
+          "a graph with sparse ids or large bodies can only be imported: use a new database, and a"
+              + " scenario that opens with that graph, such as burst");
+    }
     List<Known> holders = site.holders(2);
     Region region = plan.at(session.allocate(plan.ids()), site.id(), hub);
     var archive = new Archive(session, region, holders.getFirst());
@@ -108,12 +115,11 @@ public final class Archive implements Part {
 
   @Override
   public void check() {
-    for (Forest forest : region.forests()) {
-      Parallel.each(
-          (int) Math.ceilDiv(forest.size(), READ_SIZE),
-          AT_ONCE,
-          i -> check(forest, (long) i * READ_SIZE, Math.min(forest.size(), (i + 1L) * READ_SIZE)));
-    }
+    long step = region.bodies().sizes().areLarge() ? LARGE_BODIES_A_READ : SMALL_BODIES_A_READ;
+    Parallel.each(
+        (int) Math.ceilDiv(region.size(), step),
+        AT_ONCE,
+        i -> check(i * step, Math.min(region.size(), (i + 1) * step)));
   }
 
   private Census census(Forest forest, LongPredicate lives) {
@@ -128,14 +134,16 @@ public final class Archive implements Part {
         .orElseThrow();
   }
 
-  private void check(Forest forest, long from, long to) {
-    List<StoredObject> read = session.read(LongStream.range(from, to).map(forest::id).toArray());
-    boolean allLive = forest.equals(region.neighbours());
+  /** Reads the objects between two positions, which lie together on disk. */
+  private void check(long from, long to) {
+    List<Region.Member> members = LongStream.range(from, to).mapToObj(region::at).toList();
+    List<StoredObject> read = session.read(members.stream().mapToLong(Region.Member::id).toArray());
     var lingering = new LongArrayList();
-    for (long number = from; number < to; number++) {
-      StoredObject object = read.get((int) (number - from));
-      if (allLive || survives(number)) {
-        region.last(forest, number).expect(object);
+    for (int i = 0; i < members.size(); i++) {
+      Region.Member member = members.get(i);
+      StoredObject object = read.get(i);
+      if (!member.inSubject() || survives(member.number())) {
+        region.last(member.forest(), member.number()).expect(object);
       } else if (!Session.isReclaimed(object)) {
         lingering.add(object.getId());
       }

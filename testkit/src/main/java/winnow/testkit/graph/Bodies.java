@@ -27,6 +27,11 @@ public record Bodies(long seed, Sizes sizes) {
     /** 32 to 96 KB. */
     PHOTO;
 
+    /** Whether ten thousand of them are too much for one call. */
+    boolean areLarge() {
+      return this == REAL || this == PHOTO;
+    }
+
     int draw(RandomGenerator random) {
       return switch (this) {
         case SMALL -> random.nextInt(64, 97);

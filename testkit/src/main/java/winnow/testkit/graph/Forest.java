@@ -15,13 +15,19 @@ import java.util.function.LongUnaryOperator;
  *
  * @param branchSize objects in each branch
  * @param parent a live object above the forest
- * @param hub what the objects of {@link Shape#HUB} refer to
+ * @param outside the id outside the forest that the object with a number refers to, if it does
  * @param ids the id of the object with a number
  */
 public record Forest(
-    Shape shape, int branches, int branchSize, long parent, long hub, LongUnaryOperator ids) {
+    Shape shape,
+    int branches,
+    int branchSize,
+    long parent,
+    LongUnaryOperator outside,
+    LongUnaryOperator ids) {
   private static final int FANOUT = 8;
   private static final int REWRITTEN_ONE_IN = 37;
+  private static final int SHARING_ONE_IN = 10;
 
   /** The objects in a trunk that has at least this many leaves. */
   static int trunkSize(int branches) {
@@ -80,7 +86,7 @@ public record Forest(
           case RING -> place == 0;
           case CHAIN -> place == branchSize - 1;
           case SCATTERED_CHAIN -> true;
-          case TREE, PARENTS, HUB, FOLDER -> false;
+          case TREE, PARENTS, SUBTREE, HUB, FOLDER -> false;
         };
     return linksOtherBranch || number % REWRITTEN_ONE_IN == 0 ? 1 : 0;
   }
@@ -92,7 +98,7 @@ public record Forest(
     } else {
       addBranchRefs(refs, number, revision > 0);
     }
-    if (shape == Shape.PARENTS) {
+    if (shape == Shape.PARENTS || shape == Shape.SUBTREE) {
       refs.add(number == foliage() ? parent : id(above(number)));
     }
     return refs.toLongArray();
@@ -116,7 +122,12 @@ public record Forest(
     var across = new LongArrayList();
     switch (shape) {
       case TREE, PARENTS -> {}
-      case HUB -> refs.add(hub);
+      case SUBTREE -> {
+        if (number % SHARING_ONE_IN == 0) {
+          refs.add(outside.applyAsLong(number));
+        }
+      }
+      case HUB -> refs.add(outside.applyAsLong(number));
       case FOLDER -> refs.add(top());
       case CHAIN -> across.add(number + 1);
       case RING -> across.add(place == 0 ? (first + branchSize) % foliage() : -1);

@@ -1,10 +1,7 @@
 package winnow.testkit.graph;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.server.backup.Import;
@@ -18,9 +15,10 @@ public record Imported(Site site, Archive archive) {
   public static Imported load(Visit nodes, Session session, Region.Plan plan) {
     List<Known> holders = List.of(new Known(Ids.FIRST), new Known(Ids.FIRST + 1));
     long firstId = Ids.FIRST + holders.size();
-    Region region = plan.at(position -> firstId + position, holders.getLast().id(), Ids.ROOT);
+    Region region =
+        plan.at(plan.layout().ids(plan.bodies().seed(), firstId), holders.getLast().id(), Ids.ROOT);
     Import load = Import.begin(nodes, ThreadLocalRandom.current().nextLong(), 0);
-    Parallel.each(WRITERS, WRITERS, share -> addBranches(load.writer(), region, share));
+    Parallel.each(WRITERS, WRITERS, share -> addShare(load.writer(), region, share));
 
     Import.Writer writer = load.writer();
     writer.add(Ids.ROOT, Known.ids(holders), new byte[0]);
@@ -30,35 +28,24 @@ public record Imported(Site site, Archive archive) {
       Known holder = holders.get(i);
       writer.add(holder.id(), refs, session.bodies().of(holder.id(), 0, Bodies.UNMARKED));
       holder.committed(refs, Bodies.UNMARKED, session.bodies(), load.tid());
-      LongStream.range(forest.foliage(), forest.size())
-          .forEach(number -> add(writer, region.last(forest, number)));
     }
     writer.flush();
-    load.finish(region.size() + holders.size() + 1, firstId + plan.ids(), new IdSet());
+    load.finish(
+        region.size() + holders.size() + 1, firstId + plan.layout().span(plan.ids()), new IdSet());
     session.client().operator().resume();
 
     var site = new Site(session, holders);
     return new Imported(site, site.add(new Archive(session, region, holders.getFirst())));
   }
 
-  /** In the order of their ids, so that the two forests are interleaved on disk as well. */
-  private static void addBranches(Import.Writer writer, Region region, int share) {
-    long branches = region.subject().branches();
-    for (int branch = (int) (branches * share / WRITERS);
-        branch < branches * (share + 1) / WRITERS;
-        branch++) {
-      var drafts = new ArrayList<Draft>();
-      for (Forest forest : region.forests()) {
-        LongStream.range(forest.first(branch), forest.first(branch + 1))
-            .forEach(number -> drafts.add(region.last(forest, number)));
-      }
-      drafts.sort(Comparator.comparingLong(Draft::id));
-      drafts.forEach(draft -> add(writer, draft));
+  /** In the order of their positions, so that the two forests are mixed on disk as well. */
+  private static void addShare(Import.Writer writer, Region region, int share) {
+    long end = region.size() * (share + 1) / WRITERS;
+    for (long position = region.size() * share / WRITERS; position < end; position++) {
+      Region.Member member = region.at(position);
+      Draft draft = region.last(member.forest(), member.number());
+      writer.add(draft.id(), draft.refs(), draft.body());
     }
     writer.flush();
-  }
-
-  private static void add(Import.Writer writer, Draft draft) {
-    writer.add(draft.id(), draft.refs(), draft.body());
   }
 }

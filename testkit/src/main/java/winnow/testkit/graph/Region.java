@@ -3,68 +3,70 @@ package winnow.testkit.graph;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import winnow.testkit.graph.layout.Layout;
+import winnow.testkit.graph.layout.Placement;
+import winnow.testkit.graph.layout.Slots;
 
 /**
- * Two forests whose ids are interleaved: the subject of a benchmark, and live neighbours that share
- * its blocks and its disk pages.
- *
- * @param mark opens the last bodies of a sample of the subject's runs
+ * Two forests whose ids are mixed: the subject of a benchmark, and live neighbours that share its
+ * blocks and its disk pages.
  */
-public record Region(Forest subject, Forest neighbours, Bodies bodies, long mark) {
+public record Region(Forest subject, Forest neighbours, Bodies bodies, Placement placement) {
   private static final int STRIPES_A_BRANCH = 50;
-  private static final int BRANCH_SIZE = STRIPES_A_BRANCH * Stripes.PAIR;
-  private static final int MARKED_OBJECTS = 30_000;
+  private static final int BRANCH_SIZE = STRIPES_A_BRANCH * Slots.STRIPE;
+
+  /** An object of either forest. */
+  public record Member(Forest forest, long number, boolean inSubject) {
+    public long id() {
+      return forest.id(number);
+    }
+  }
 
   /**
    * A region before it has ids.
    *
    * @param objects the least size of the subject
-   * @param gap the neighbours after each of the subject's runs
+   * @param live the neighbours for each object of the subject, of which there is at least 1 in 30
    */
-  public record Plan(Shape shape, long objects, int gap, Bodies bodies) {
+  public record Plan(Shape shape, long objects, Layout layout, double live, Bodies bodies) {
     private int branches() {
       return (int) Math.max(1, Math.ceilDiv(objects, BRANCH_SIZE));
     }
 
-    private Stripes stripes() {
-      return new Stripes(bodies.seed(), gap);
-    }
-
-    private long striped() {
-      return (long) branches() * STRIPES_A_BRANCH * stripes().width();
+    private Slots slots() {
+      int gap = (int) Math.max(1, Math.round(live * Slots.STRIPE / 2));
+      return new Slots((long) branches() * STRIPES_A_BRANCH, gap, Forest.trunkSize(branches()));
     }
 
     public long ids() {
-      return striped() + 2L * Forest.trunkSize(branches());
+      return slots().total();
     }
 
     /** The region whose positions, below {@link #ids}, have these ids. */
     public Region at(LongUnaryOperator ids, long parent, long hub) {
-      Stripes stripes = stripes();
-      long secondTrunk = striped() + Forest.trunkSize(branches());
-      int neighbours = STRIPES_A_BRANCH * 2 * gap;
-      return new Region(
-          new Forest(
-              shape,
-              branches(),
-              BRANCH_SIZE,
-              parent,
-              hub,
-              numbering(BRANCH_SIZE, stripes::subject, striped()).andThen(ids)),
+      Placement placement = layout.placement(bodies.seed(), slots());
+      LongUnaryOperator idOfSlot = slot -> ids.applyAsLong(placement.position(slot));
+      long subjectSize = (long) branches() * BRANCH_SIZE + slots().trunk();
+      var neighbours =
           new Forest(
               Shape.PARENTS,
               branches(),
-              neighbours,
+              STRIPES_A_BRANCH * 2 * slots().gap(),
               parent,
-              hub,
-              numbering(neighbours, stripes::neighbour, secondTrunk).andThen(ids)),
-          bodies,
-          HashCommon.murmurHash3(bodies.seed() + ids.applyAsLong(0)));
+              _ -> hub,
+              number -> idOfSlot.applyAsLong(subjectSize + number));
+      LongUnaryOperator outside =
+          shape == Shape.HUB ? _ -> hub : number -> neighbourOf(number, neighbours);
+      var subject = new Forest(shape, branches(), BRANCH_SIZE, parent, outside, idOfSlot);
+      return new Region(subject, neighbours, bodies, placement);
     }
 
-    private LongUnaryOperator numbering(int branchSize, LongUnaryOperator position, long trunk) {
-      long foliage = (long) branches() * branchSize;
-      return number -> number < foliage ? position.applyAsLong(number) : trunk + number - foliage;
+    /** A random one in the branch that is made in the same commit. */
+    private long neighbourOf(long number, Forest neighbours) {
+      long random = HashCommon.murmurHash3(bodies.seed() + number);
+      return neighbours.id(
+          neighbours.first((int) (number / BRANCH_SIZE))
+              + Math.floorMod(random, neighbours.branchSize()));
     }
   }
 
@@ -76,17 +78,17 @@ public record Region(Forest subject, Forest neighbours, Bodies bodies, long mark
     return subject.size() + neighbours.size();
   }
 
+  /** The object at a position below {@link #size}. Unless ids are sparse, they rise with it. */
+  public Member at(long position) {
+    long slot = placement.slot(position);
+    return slot < subject.size()
+        ? new Member(subject, slot, true)
+        : new Member(neighbours, slot - subject.size(), false);
+  }
+
   public Draft draft(Forest forest, long number, int revision) {
     long id = forest.id(number);
-    boolean marked =
-        forest.equals(subject)
-            && number < forest.foliage()
-            && revision == forest.revision(number)
-            && number / Stripes.PAIR % Math.ceilDiv(forest.foliage(), MARKED_OBJECTS) == 0;
-    return new Draft(
-        id,
-        forest.refs(number, revision),
-        bodies.of(id, revision, marked ? mark : Bodies.UNMARKED));
+    return new Draft(id, forest.refs(number, revision), bodies.of(id, revision, Bodies.UNMARKED));
   }
 
   /** The object as it is once loading is over. */

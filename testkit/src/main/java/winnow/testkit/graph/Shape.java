@@ -6,6 +6,8 @@ public enum Shape {
   TREE,
   /** Their children and their parent, which makes the whole forest one component. */
   PARENTS,
+  /** Their children and their parent, and one in ten a live object outside the forest. */
+  SUBTREE,
   /** Their children, and each leaf the leaves to its left and right, across branches. */
   BTREE,
   /** Their children and one hub outside the forest. */

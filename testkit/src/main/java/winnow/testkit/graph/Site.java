@@ -36,6 +36,11 @@ public final class Site {
     return top.id();
   }
 
+  /** Whether the database holds nothing but this site. */
+  public boolean isAlone() {
+    return alone;
+  }
+
   /** New empty objects that stay live, for the caller to write. */
   public List<Known> holders(int count) {
     List<Known> added = session.fresh(count);

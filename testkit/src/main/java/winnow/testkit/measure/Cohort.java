@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import winnow.testkit.Parallel;
+import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Bodies;
 
@@ -74,6 +75,14 @@ public final class Cohort {
           return held() > 0;
         });
     total = held();
+  }
+
+  /** Finds the marked bodies, in a pass over the files of a cluster on this machine. */
+  public static Cohort on(TestCluster cluster, long mark) {
+    return new Cohort(
+        mark,
+        cluster.nodes("store").stream().map(TestCluster.Node::folder).toList(),
+        cluster.nodes().stream().map(TestCluster.Node::folder).toList());
   }
 
   /**

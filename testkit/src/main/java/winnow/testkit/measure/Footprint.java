@@ -1,44 +1,28 @@
 package winnow.testkit.measure;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Scanner;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import winnow.platform.Folders;
 import winnow.testkit.TestCluster;
 
-/** What the nodes take, in bytes, by role. Those on other machines report it themselves. */
+/** What the nodes take, in bytes. Those on other machines report it themselves. */
 public final class Footprint {
+  /** What one node takes. */
+  record Use(String node, String role, long bytes) {}
+
   private Footprint() {}
 
   /** Allocated blocks, summed over each role's nodes. */
   public static Map<String, Long> disk(TestCluster cluster) {
-    if (!cluster.isLocal()) {
-      return reported(cluster, "disk_used_bytes", Long::sum);
-    }
-    var bytes = new TreeMap<String, Long>();
-    for (TestCluster.Node node : cluster.nodes()) {
-      bytes.merge(node.role(), du(node.folder()), Long::sum);
-    }
-    return bytes;
+    return byRole(diskByNode(cluster), Long::sum);
   }
 
   /** The resident memory of each role's largest node. */
   public static Map<String, Long> memory(TestCluster cluster) {
-    return reported(cluster, "resident_bytes", Math::max);
-  }
-
-  private static Map<String, Long> reported(
-      TestCluster cluster, String counter, BinaryOperator<Long> merge) {
-    var bytes = new TreeMap<String, Long>();
-    for (var node : cluster.client().status().getNodesList()) {
-      bytes.merge(node.getRole(), node.getCountersOrDefault(counter, 0), merge);
-    }
-    return bytes;
+    return byRole(reported(cluster, "resident_bytes"), Math::max);
   }
 
   public static String inMegabytes(Map<String, Long> bytes) {
@@ -48,18 +32,21 @@ public final class Footprint {
         + " MB";
   }
 
-  /** du fails whenever a file is deleted under it, and still counts. */
-  private static long du(Path folder) {
-    try {
-      Process process =
-          new ProcessBuilder("du", "-sk", folder.toString())
-              .redirectError(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      try (var output = new Scanner(process.getInputStream(), StandardCharsets.UTF_8)) {
-        return output.hasNextLong() ? output.nextLong() * 1_024 : 0;
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot run du: " + e, e);
-    }
+  static List<Use> diskByNode(TestCluster cluster) {
+    return cluster.isLocal()
+        ? cluster.nodes().stream()
+            .map(node -> new Use(node.name(), node.role(), Folders.allocatedBytes(node.folder())))
+            .toList()
+        : reported(cluster, "disk_used_bytes");
+  }
+
+  private static List<Use> reported(TestCluster cluster, String counter) {
+    return cluster.client().status().getNodesList().stream()
+        .map(node -> new Use(node.getName(), node.getRole(), node.getCountersOrDefault(counter, 0)))
+        .toList();
+  }
+
+  private static Map<String, Long> byRole(List<Use> uses, BinaryOperator<Long> merge) {
+    return uses.stream().collect(Collectors.toMap(Use::role, Use::bytes, merge, TreeMap::new));
   }
 }

@@ -21,6 +21,7 @@ import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Known;
 import winnow.testkit.graph.Session;
 import winnow.testkit.graph.Site;
+import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
 /** Scenarios at toy size, and proof that their check can fail. */
@@ -30,16 +31,13 @@ class ScenarioTest {
       new Settings(
           3,
           2_000,
-          6_000,
-          10,
-          true,
+          new Settings.Graph(6_000, Layout.AGED, 1, true, Bodies.Sizes.SMALL, false),
           Bodies.Sizes.EDITORIAL,
           100,
           4,
           Duration.ZERO,
           SECOND,
           SECOND,
-          false,
           true);
 
   private static TestCluster cluster;

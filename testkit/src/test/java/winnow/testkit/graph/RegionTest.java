@@ -2,36 +2,49 @@ package winnow.testkit.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.model.Ids;
+import winnow.testkit.graph.layout.Layout;
 
 class RegionTest {
   private static final long FIRST_ID = 1_000;
   private static final long PARENT = 1;
   private static final long HUB = 2;
 
-  private static Region.Plan plan(Shape shape) {
-    return new Region.Plan(shape, 30_000, 7, new Bodies(11, Bodies.Sizes.SMALL));
+  private static Region region(Shape shape, Layout layout) {
+    return new Region.Plan(shape, 30_000, layout, 3, new Bodies(11, Bodies.Sizes.SMALL))
+        .at(layout.ids(11, FIRST_ID), PARENT, HUB);
   }
 
-  private static Region region(Shape shape) {
-    return plan(shape).at(position -> FIRST_ID + position, PARENT, HUB);
+  /** The lengths of the runs in which consecutive objects of the subject have consecutive ids. */
+  private static IntSummaryStatistics runs(Layout layout) {
+    Forest subject = region(Shape.TREE, layout).subject();
+    var lengths = new ArrayList<Integer>();
+    for (long number = 1, start = 0; number < subject.foliage(); number++) {
+      if (subject.id(number) != subject.id(number - 1) + 1) {
+        lengths.add((int) (number - start));
+        start = number;
+      }
+    }
+    return lengths.stream().mapToInt(length -> length).summaryStatistics();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUBTREE")
   void eachForestsTopReachesAllOfItAndNothingElse(Shape shape) {
-    for (Forest forest : region(shape).forests()) {
+    for (Forest forest : region(shape, Layout.AGED).forests()) {
       var refs = new HashMap<Long, long[]>();
       for (long number = 0; number < forest.size(); number++) {
         refs.put(forest.id(number), forest.refs(number, forest.revision(number)));
@@ -48,30 +61,63 @@ class RegionTest {
   }
 
   @Test
-  void theForestsShareTheIdsAndTheSubjectLiesInRunsOf10To50() {
-    Region region = region(Shape.TREE);
-    var subject = new BitSet();
-    var all = new BitSet();
-    LongStream.range(0, region.subject().foliage())
-        .forEach(number -> subject.set((int) region.subject().id(number)));
-    region
-        .forests()
-        .forEach(
-            forest ->
-                LongStream.range(0, forest.size())
-                    .forEach(number -> all.set((int) forest.id(number))));
-
-    assertThat((long) all.cardinality())
-        .isEqualTo(region.size())
-        .isEqualTo(all.length() - FIRST_ID)
-        .isEqualTo(plan(Shape.TREE).ids());
-    var runs = new TreeSet<Integer>();
-    for (int at = subject.nextSetBit(0);
-        at >= 0;
-        at = subject.nextSetBit(subject.nextClearBit(at))) {
-      runs.add(subject.nextClearBit(at) - at);
+  void aSubtreeHasParentPointersAndOneInTenOfItsObjectsRefersToALiveOne() {
+    Region region = region(Shape.SUBTREE, Layout.AGED);
+    Forest subject = region.subject();
+    Forest neighbours = region.neighbours();
+    var live = LongOpenHashSet.toSet(LongStream.range(0, neighbours.size()).map(neighbours::id));
+    int sharing = 0;
+    for (long number = 0; number < subject.foliage(); number++) {
+      long[] refs = region.last(subject, number).refs();
+      assertThat(refs).contains(subject.id(subject.above(number)));
+      sharing += Arrays.stream(refs).anyMatch(live::contains) ? 1 : 0;
     }
-    assertThat(List.of(runs.first(), runs.last())).containsExactly(10, 50);
+    assertThat(sharing).isEqualTo(3_000);
+    assertThat(neighbours.foliage()).isEqualTo(3 * subject.foliage());
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SPARSE")
+  void everyPositionHoldsAnObjectWithTheNextId(Layout layout) {
+    Region region = region(Shape.TREE, layout);
+    for (long position = 0; position < region.size(); position++) {
+      Region.Member member = region.at(position);
+      assertThat(member.number()).isBetween(0L, member.forest().size() - 1);
+      assertThat(member.id()).isEqualTo(FIRST_ID + position);
+    }
+  }
+
+  @Test
+  void eachLayoutHasItsStatedRuns() {
+    IntSummaryStatistics young = runs(Layout.YOUNG);
+    assertThat(List.of(young.getMin(), young.getMax())).containsExactly(10, 50);
+    IntSummaryStatistics aged = runs(Layout.AGED);
+    assertThat(aged.getMin()).isEqualTo(1);
+    assertThat(aged.getMax()).isBetween(20, 35);
+    assertThat(aged.getAverage()).isBetween(5.9, 6.1);
+    assertThat(runs(Layout.SHUFFLED).getAverage()).isLessThan(1.01);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AGED", "SHUFFLED"})
+  void oneBranchLiesInEveryBlockAndEveryBlockIsAQuarterDead(Layout layout) {
+    Region region = region(Shape.TREE, layout);
+    for (long block = 0; block < region.size() / 4_096; block++) {
+      List<Region.Member> dead =
+          LongStream.range(block * 4_096, (block + 1) * 4_096)
+              .mapToObj(region::at)
+              .filter(Region.Member::inSubject)
+              .toList();
+      assertThat(dead).hasSizeBetween(650, 1_400).anyMatch(member -> member.number() < 3_000);
+    }
+  }
+
+  @Test
+  void sparseIdsShareNoBlockAndUseAll61Bits() {
+    Region region = region(Shape.TREE, Layout.SPARSE);
+    long[] ids = LongStream.range(0, region.size()).map(at -> region.at(at).id()).toArray();
+    assertThat(Arrays.stream(ids).map(Ids::block).distinct().count()).isEqualTo(region.size());
+    assertThat(Arrays.stream(ids).max().orElseThrow()).isBetween(15L << 57, FIRST_ID + (1L << 61));
   }
 
   @Test
