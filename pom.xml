@@ -156,7 +156,7 @@
   </build>
 
   <profiles>
-    <!-- Formatting, Error Prone and NullAway. -Dquick leaves them out. -->
+    <!-- Formatting, Error Prone, NullAway and forbidden calls. -Dquick leaves them out. -->
     <profile>
       <id>checks</id>
       <activation>
@@ -203,6 +203,27 @@
                     <arg>${errorprone} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>de.thetaphi</groupId>
+            <artifactId>forbiddenapis</artifactId>
+            <version>3.11</version>
+            <configuration>
+              <signaturesFiles>
+                <signaturesFile>${maven.multiModuleProjectDirectory}/.mvn/forbidden-calls.txt</signaturesFile>
+              </signaturesFiles>
+              <excludes>
+                <exclude>winnow/testkit/**</exclude>
+              </excludes>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>process-classes</phase>
+                <goals>
+                  <goal>check</goal>
+                </goals>
               </execution>
             </executions>
           </plugin>

@@ -109,3 +109,17 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="WinnowIndexFault"}', value: 1 }
+
+  - name: a large detach pages at once, and a window that stands still soon after
+    interval: 1m
+    input_series:
+      - { series: 'winnow_detached_objects{instance="a"}', values: 5000 2000000x4 }
+      - { series: 'winnow_window_stopped{instance="a"}', values: 0 1x4 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x5 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 0m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="WinnowLargeDetach"}', value: 1 }
+          - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }

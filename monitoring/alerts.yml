@@ -99,6 +99,19 @@ groups:
         annotations:
           summary: A sweep is past the limit. See 'winnow preview', then approve it or relink.
 
+      - alert: WinnowLargeDetach
+        expr: max(winnow_detached_objects) > 1e6 or max(winnow_detached_bytes) > 10 * 2^30
+        labels: { severity: page }
+        annotations:
+          summary: Much has been detached, and goes when its window ends. See 'winnow preview'.
+
+      - alert: WinnowWindowStopped
+        expr: min(winnow_window_stopped) > 0 or min(winnow_window_delay_seconds) > 120
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The grace window's clock stands still or runs slow. 'winnow status' says why.
+
       - alert: WinnowLeftSuspended
         expr: max(winnow_paused) > 0 or max(winnow_holds) > 0
         for: 6h

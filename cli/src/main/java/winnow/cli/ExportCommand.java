@@ -3,8 +3,10 @@ package winnow.cli;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import winnow.database.backup.TransferFailure;
 import winnow.server.backup.Export;
 
 @Command(
@@ -24,5 +26,11 @@ final class ExportCommand extends TransferCommand {
             : Export.write(visit(), target.file, target.binary(), progress());
     PrintWriter notes = piped ? spec.commandLine().getErr() : spec.commandLine().getOut();
     notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
+    if (!result.lost().isEmpty()) {
+      throw new TransferFailure(
+          "the export is whole, but these objects have an empty body in it, because theirs is damaged in every copy: "
+              + Arrays.toString(result.lost().toArray())
+              + ". Keep your earlier export, which may have them");
+    }
   }
 }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,31 +23,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import winnow.database.ledger.Consensus.Place;
 import winnow.platform.Folders;
+import winnow.world.real.Strace;
 
 /** A member's disk fails or is slow. The faults are real ones, which strace puts into its calls. */
 @Isolated("a process can have only one tracer")
 class DiskTroubleTest {
   @TempDir Path root;
-
-  /** Spoils the system calls on one member's log files, in this process, until it is closed. */
-  private record Strace(Process process) implements AutoCloseable {
-    static Strace inject(String calls, String fault, List<Path> files) throws IOException {
-      List<String> command = new ArrayList<>(List.of("strace", "-f", "-o", "/dev/null"));
-      command.addAll(List.of("-e", "trace=" + calls, "-e", "inject=" + calls + ":" + fault));
-      files.forEach(file -> command.addAll(List.of("-P", file.toString())));
-      command.addAll(List.of("-p", String.valueOf(ProcessHandle.current().pid())));
-      Process process = new ProcessBuilder(command).start();
-      assertThat(process.errorReader().readLine()).contains("attached");
-      Thread.startVirtualThread(() -> process.errorReader().lines().forEach(_ -> {}));
-      return new Strace(process);
-    }
-
-    @Override
-    public void close() {
-      process.toHandle().destroy();
-      process.onExit().join();
-    }
-  }
 
   @Test
   void anErrorInAnyCallOnAnyFileAtTheStartLosesNothing() throws IOException {

@@ -4,7 +4,7 @@
  * @typedef {{name: string, address: string, up: boolean, draining: boolean, copies: number,
  *   serving: number, freeBytes: string, counters: Record<string, string>}} ClusterNode
  * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
- *   awaitsApproval: boolean}} Sweep
+ *   awaitsApproval: boolean, dueInMs: string, top: string}} Sweep
  * @typedef {{name: string, floor: string, remainingMs: string}} Hold
  * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,

@@ -59,11 +59,13 @@ function show({ nodes, ...status }) {
     bytes(usedBytes(node)),
     bytes(node.freeBytes),
   ]);
-  fill("sweeps", ["sweep", "objects", "running for", "state"], status.sweeps, (sweep) => [
+  fill("sweeps", ["sweep", "objects", "due for", "state"], status.sweeps, (sweep) => [
     sweep.id,
     count(sweep.objects),
     time(sweep.ageMs),
-    sweep.awaitsApproval ? "awaits approval" : sweep.sealed ? "sealed" : "condemning",
+    Number(sweep.dueInMs) > 0
+      ? `detached at object ${sweep.top}; goes in ${time(sweep.dueInMs)}`
+      : sweep.awaitsApproval ? "awaits approval" : sweep.sealed ? "sealed" : "condemning",
   ]);
   fill("holds", ["name", "keeps from TID", "expires in"], status.holds, (hold) => [
     hold.name,

@@ -55,7 +55,7 @@ public final class StatusCommand extends ClusterCommand {
 
   private static void printSweeps(List<Sweep> sweeps, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("SWEEP", "OBJECTS", "RUNNING FOR", "STATE"));
+    rows.add(List.of("SWEEP", "OBJECTS", "DUE FOR", "STATE"));
     for (Sweep sweep : sweeps) {
       rows.add(
           List.of(
@@ -64,9 +64,16 @@ public final class StatusCommand extends ClusterCommand {
               Figures.time(sweep.getAgeMs()),
               sweep.getAwaitsApproval()
                   ? "awaits 'winnow sweep approve " + sweep.getId() + "'"
-                  : sweep.getSealed() ? "sealed" : "condemning"));
+                  : stage(sweep)));
     }
     screen.table(rows);
+  }
+
+  private static String stage(Sweep sweep) {
+    if (sweep.getDueInMs() > 0) {
+      return "detached; goes in " + Figures.time(sweep.getDueInMs()) + ", see 'winnow preview'";
+    }
+    return sweep.getSealed() ? "sealed" : "condemning";
   }
 
   private static void printNodes(StatusReply status, Screen screen) {

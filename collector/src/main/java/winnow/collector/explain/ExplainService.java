@@ -9,6 +9,7 @@ import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.StoreCalls;
@@ -105,6 +106,12 @@ public final class ExplainService {
       due += list.ids().size();
       if (list.queuedAt() > question.since()) {
         ids.addAll(list.ids());
+      }
+    }
+    // The gateway lists a set that a sweep has counted, so that nobody walks it again.
+    for (OpenSet set : replica.reclaimed().openSets()) {
+      if (set.close().isPresent() && set.horizon() > replica.time().floor()) {
+        ids.removeAll(set.membersAmong(ids));
       }
     }
     return new Questions.Candidates(ids, all && due < enough);

@@ -34,13 +34,20 @@ public record Frozen(long tid, long nextId) {
     pin(courier, tid);
   }
 
-  /** Hands over a partition's objects in ascending batches. The receiver may wait. */
-  public void readObjects(Courier courier, int partition, Consumer<List<BulkCalls.Item>> receiver) {
+  /**
+   * Hands over a partition's objects in ascending batches. The receiver may wait. Returns those
+   * whose body is lost, which it hands over empty.
+   */
+  public IdSet readObjects(
+      Courier courier, int partition, Consumer<List<BulkCalls.Item>> receiver) {
+    IdSet lost = new IdSet();
     for (long from = 0; from >= 0; ) {
       BulkCalls.Items page = courier.askAnyCopy(new BulkCalls.GetItems(partition, tid, from));
       receiver.accept(page.items());
+      lost.addAll(page.lost());
       from = page.next();
     }
+    return lost;
   }
 
   /** Likewise for its reclaimed ids. */

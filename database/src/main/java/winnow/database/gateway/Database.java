@@ -45,6 +45,9 @@ public interface Database {
   /** How much is left of the window that began at each TID. Holds are not counted. */
   long[] windowsLeftMs(long... tids);
 
+  /** At least how long ago the log passed this TID, on its own clock. */
+  long ageMs(long tid);
+
   /** A position that the log had passed so long ago, on its own clock. */
   long positionAgo(long ageMs);
 

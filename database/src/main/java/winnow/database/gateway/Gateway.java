@@ -83,6 +83,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public long ageMs(long tid) {
+    return refusing(() -> cluster.askLedger(new LedgerCalls.GetAge(tid)).ageMs());
+  }
+
+  @Override
   public long positionAgo(long ageMs) {
     return refusing(
         () -> {

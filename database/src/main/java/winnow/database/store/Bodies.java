@@ -59,6 +59,11 @@ final class Bodies {
     }
   }
 
+  /** Whether the body is known to be damaged in every copy. */
+  boolean isLost(Header header) {
+    return damage.get(header.id(), header.version()).filter(Damage.Entry::lost).isPresent();
+  }
+
   /** Answers another copy's repair. It waits for none itself, or two copies could wait for ever. */
   StoreCalls.Fetched supply(StoreCalls.FetchBody request) {
     replica.awaitPosition(request.version());

@@ -39,8 +39,13 @@ public final class BulkCalls {
   /** Some objects at a marker, ascending. The copy must have been pinned since before it. */
   public record GetItems(int partition, long marker, long from) implements Request<Items> {}
 
-  /** {@code next} is where to go on, or -1 at the end. */
-  public record Items(List<Item> items, long next) {}
+  /**
+   * Some of a partition's objects.
+   *
+   * @param next where to go on, or -1 at the end
+   * @param lost those whose body is damaged in every copy, and is given as empty
+   */
+  public record Items(List<Item> items, long next, IdSet lost) {}
 
   /** The lowest of the ids that were reclaimed by a marker, from a block's start on. */
   public record GetReclaimed(int partition, long marker, long from) implements Request<Gone> {}

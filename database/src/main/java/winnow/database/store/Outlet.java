@@ -2,7 +2,7 @@ package winnow.database.store;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import winnow.model.IdSet;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 import winnow.replica.Reclaimed;
@@ -60,12 +60,15 @@ final class Outlet {
         size += Write.bytes(refs.getLast(), header.body().size());
       }
     }
-    byte[][] bytes = bodies.read(headers);
-    return new BulkCalls.Items(
-        IntStream.range(0, bytes.length)
-            .mapToObj(i -> new BulkCalls.Item(headers.get(i).id(), refs.get(i), bytes[i]))
-            .toList(),
-        next);
+    IdSet lost = IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
+    byte[][] sound = bodies.read(headers.stream().filter(it -> !lost.contains(it.id())).toList());
+    List<BulkCalls.Item> items = new ArrayList<>();
+    for (int i = 0, read = 0; i < headers.size(); i++) {
+      long id = headers.get(i).id();
+      items.add(
+          new BulkCalls.Item(id, refs.get(i), lost.contains(id) ? new byte[0] : sound[read++]));
+    }
+    return new BulkCalls.Items(items, next, lost);
   }
 
   BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {

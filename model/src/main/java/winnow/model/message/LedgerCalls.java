@@ -50,6 +50,12 @@ public final class LedgerCalls {
    */
   public record Moment(long position, long clockMs) {}
 
+  /** Asks how long ago the log passed this TID, on its own clock. */
+  public record GetAge(long tid) implements Request<Age> {}
+
+  /** It may be up to a tenth too low. */
+  public record Age(long ageMs) {}
+
   /** Asks how much is left of the windows that began at these TIDs. */
   public record GetWindows(long[] tids) implements Request<Windows> {}
 

@@ -78,7 +78,13 @@ public record Status(
   public record Hold(String name, long floor, long remainingMs, boolean fromTid) {}
 
   /**
-   * A sweep that has condemned something, or one that awaits approval, whose id is a commit's TID.
+   * A sweep that has condemned something, or a commit's orphans that wait for an approval.
+   *
+   * @param ageMs how long it has been due
+   * @param bytes the members' bodies, or 0 until they have been counted
+   * @param dueInMs how much is left of their window, which began at {@code horizon}
+   * @param tops how many candidates the set was found from, or 0 until it is whole
+   * @param top the lowest of those
    */
   public record Sweep(
       long id,
@@ -88,9 +94,11 @@ public record Status(
       boolean awaitsApproval,
       long bytes,
       long dueInMs,
+      long horizon,
+      long tops,
       long top) {
     public Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {
-      this(id, objects, ageMs, sealed, awaitsApproval, 0, 0, 0);
+      this(id, objects, ageMs, sealed, awaitsApproval, 0, 0, 0, 0, 0);
     }
   }
 }

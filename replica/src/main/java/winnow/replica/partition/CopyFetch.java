@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import winnow.model.message.Request;
 import winnow.replica.CopySizes;
@@ -28,10 +29,13 @@ final class CopyFetch {
   private final Disk disk;
   private final int partition;
   private final String peer;
+  private final BooleanSupplier isSafeElsewhere;
   private final long copy;
   private final LongAdder bytesCopied;
 
-  CopyFetch(Lane<?> lane, int partition, String peer) {
+  /** {@code isSafeElsewhere} waits, and says whether the partition can do without what is here. */
+  CopyFetch(Lane<?> lane, int partition, String peer, BooleanSupplier isSafeElsewhere) {
+    this.isSafeElsewhere = isSafeElsewhere;
     this.lane = lane;
     this.loop = lane.loop();
     this.disk = lane.host().disk();
@@ -108,10 +112,11 @@ final class CopyFetch {
   }
 
   /**
-   * If both generations do not fit, the old one goes: the peer has just shown that it has better.
+   * If both generations do not fit, the old one goes, unless it may hold the last sound copy of a
+   * body.
    */
   private void ensureRoom(Folder folder) {
-    if (disk.isFull()) {
+    if (disk.isFull() && isSafeElsewhere.getAsBoolean()) {
       loop.awaitOffloaded(folder::deleteOthers);
     }
     if (disk.isFull()) {

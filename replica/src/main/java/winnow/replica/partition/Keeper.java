@@ -293,7 +293,8 @@ final class Keeper<S> {
     Sibling peer =
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
     Folder.Opened copy =
-        new CopyFetch(lane, partition, peer.address()).run(placedAt, this::reportNotServing);
+        new CopyFetch(lane, partition, peer.address(), this::isSafeElsewhere)
+            .run(placedAt, this::reportNotServing);
     damaged = peer.standing().damaged();
     lane.host().counters().get("replicas_copied").increment();
     LOG.info("Partition {} ({}) has been copied from {}", partition, reason, peer.address());

@@ -129,7 +129,7 @@ final class ApplicationCalls {
 
   private CompletableFuture<ExplainReply> explain(ExplainRequest request) {
     long id = inRange(request.getId(), "id");
-    return lanes.run(database -> Explanations.explain(database, id));
+    return lanes.run(database -> new Explanations(database).explain(id));
   }
 
   private static ReferrersReply reply(IndexCalls.Referrers page) {

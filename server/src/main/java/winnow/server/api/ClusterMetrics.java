@@ -51,6 +51,15 @@ final class ClusterMetrics {
     gauge("window_delay_seconds", "How late windows end.", status.getWindowDelayMs() / 1e3);
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
+    List<Sweep> early = status.getSweepsList().stream().filter(it -> it.getDueInMs() > 0).toList();
+    gauge(
+        "detached_objects",
+        "Objects in large detached sets that are inside their window.",
+        (double) early.stream().mapToLong(Sweep::getObjects).sum());
+    gauge(
+        "detached_bytes",
+        "The bodies of those objects, one copy.",
+        (double) early.stream().mapToLong(Sweep::getBytes).sum());
     gauge(
         "sweeps_awaiting_approval",
         "Sweeps past the sweep limit.",

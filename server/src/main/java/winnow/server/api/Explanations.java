@@ -1,30 +1,32 @@
 package winnow.server.api;
 
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import winnow.database.gateway.Database;
 import winnow.model.Ids;
-import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.Status;
 import winnow.v1.ExplainReply;
-import winnow.v1.PreviewReply;
 
-/** The index's explanations and previews as the API gives them, with what the ledger adds. */
+/** The index's explanations as the API gives them, with what the ledger adds. */
 final class Explanations {
   private static final int MAX_PATH = 1_000;
 
-  private Explanations() {}
+  private final Database database;
+  private final Status status;
 
-  static ExplainReply explain(Database database, long id) {
+  /** In a fiber, as are all its methods. */
+  Explanations(Database database) {
+    this.database = database;
+    status = database.status();
+  }
+
+  ExplainReply explain(long id) {
     Explanation found = database.explain(id);
     long windowMs = found.lastUse() == 0 ? 0 : database.windowsLeftMs(found.lastUse())[0];
-    Status status = database.status();
     ExplainReply.Builder reply =
         ExplainReply.newBuilder()
             .setId(id)
@@ -40,44 +42,12 @@ final class Explanations {
       reply.setCutOff(found.detachment().top()).setFormerParent(found.detachment().parent());
     }
     if (found.lastUse() > 0) {
-      reply.setDueInMs(dueInMs(found.lastUse(), windowMs, status));
+      reply.setDueInMs(dueInMs(found.lastUse(), windowMs));
     }
-    return reply.setSummary("Object " + id + " " + story(found, windowMs, status)).build();
+    return reply.setSummary("Object " + id + " " + story(found, windowMs)).build();
   }
 
-  static PreviewReply preview(Database database, long since, int candidates) {
-    ExplainCalls.Pending pending = database.preview(since, candidates);
-    List<ExplainCalls.Subtree> all = pending.subtrees();
-    PreviewReply.Builder reply =
-        PreviewReply.newBuilder()
-            .setComplete(pending.complete())
-            .setTotalSubtrees(all.size())
-            .setTotalObjects(all.stream().mapToLong(ExplainCalls.Subtree::objects).sum())
-            .setTotalBytes(all.stream().mapToLong(ExplainCalls.Subtree::bytes).sum());
-    List<ExplainCalls.Subtree> listed = all.stream().limit(ExplainCalls.MOST_SUBTREES).toList();
-
-    long[] windowsMs =
-        database.windowsLeftMs(listed.stream().mapToLong(ExplainCalls.Subtree::lastUse).toArray());
-    Status status = database.status();
-    for (int i = 0; i < listed.size(); i++) {
-      ExplainCalls.Subtree subtree = listed.get(i);
-      PreviewReply.Subtree.Builder row =
-          reply
-              .addSubtreesBuilder()
-              .setTop(subtree.top())
-              .setObjects(subtree.objects())
-              .setBytes(subtree.bytes())
-              .setDetachedBy(subtree.detachedBy())
-              .setDueInMs(dueInMs(subtree.lastUse(), windowsMs[i], status))
-              .setCounted(subtree.counted());
-      if (subtree.detachment().cause() == Cause.CUT_OFF) {
-        row.setFormerParent(subtree.detachment().parent());
-      }
-    }
-    return reply.build();
-  }
-
-  private static String story(Explanation found, long windowMs, Status status) {
+  private String story(Explanation found, long windowMs) {
     return switch (found.fate()) {
       case ABSENT -> "was never created.";
       case REACHABLE -> found.path().length == 1 ? "is the root." : "is reachable from the root.";
@@ -85,17 +55,17 @@ final class Explanations {
           found.reclaimedAt() == 0
               ? "was reclaimed, longer ago than the history goes back."
               : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
-      case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs, status);
+      case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs);
       case UNDECIDED ->
           "exists. Whether the root reaches it is not known: there was no time to look everywhere."
               + (found.detachedBy() == 0
                   ? ""
                   : " On the way up, %s If that detached it: %s"
-                      .formatted(drop(found.detachment()), keeper(found, windowMs, status)));
+                      .formatted(drop(found.detachment()), keeper(found, windowMs)));
     };
   }
 
-  private static String detachment(Explanation found) {
+  private String detachment(Explanation found) {
     Detachment how = found.detachment();
     return switch (how.cause()) {
       case UNKNOWN ->
@@ -117,7 +87,7 @@ final class Explanations {
     };
   }
 
-  private static String drop(Detachment how) {
+  private String drop(Detachment how) {
     return how.cause() == Cause.NEVER_LINKED
         ? "commit %s created object %d without a link to it."
             .formatted(moment(how.commit()), how.top())
@@ -125,8 +95,8 @@ final class Explanations {
             .formatted(moment(how.commit()), how.parent(), how.top());
   }
 
-  private static String keeper(Explanation found, long windowMs, Status status) {
-    Optional<Status.Hold> hold = longestHold(found.lastUse(), status);
+  private String keeper(Explanation found, long windowMs) {
+    Optional<Status.Hold> hold = longestHold(found.lastUse());
     String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
       return "The hold '%s' keeps it for another %s.%s"
@@ -147,19 +117,21 @@ final class Explanations {
         : "Its window is over, and the next sweep takes it.";
   }
 
-  private static long dueInMs(long lastUse, long windowMs, Status status) {
-    long heldMs = longestHold(lastUse, status).map(Status.Hold::remainingMs).orElse(0L);
+  /** When the window that has so long left, and any hold, ends. */
+  long dueInMs(long lastUse, long windowMs) {
+    long heldMs = longestHold(lastUse).map(Status.Hold::remainingMs).orElse(0L);
     return Math.max(windowMs, heldMs);
   }
 
-  private static Optional<Status.Hold> longestHold(long lastUse, Status status) {
+  private Optional<Status.Hold> longestHold(long lastUse) {
     return status.holds().stream()
-        .filter(hold -> hold.floor() < lastUse)
+        .filter(hold -> !hold.fromTid() || hold.floor() < lastUse)
         .max(Comparator.comparingLong(Status.Hold::remainingMs));
   }
 
-  private static String moment(long tid) {
-    return tid + " (" + Instant.ofEpochSecond(tid / 1_000_000) + ")";
+  /** A TID is no time of day: once a leader's clock has been ahead, TIDs stay ahead. */
+  private String moment(long tid) {
+    return tid + " (about " + span(database.ageMs(tid)) + " ago)";
   }
 
   private static String span(long millis) {

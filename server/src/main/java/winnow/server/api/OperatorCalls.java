@@ -139,7 +139,7 @@ final class OperatorCalls {
     long lastMs = inRange(request.getLastMs(), "lastMs");
     return lanes.run(
         database ->
-            Explanations.preview(
+            Previews.preview(
                 database,
                 lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs)),
                 candidates));

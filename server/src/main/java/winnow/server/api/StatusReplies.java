@@ -60,6 +60,9 @@ final class StatusReplies {
           .setObjects(sweep.objects())
           .setAgeMs(sweep.ageMs())
           .setSealed(sweep.sealed())
+          .setBytes(sweep.bytes())
+          .setDueInMs(sweep.dueInMs())
+          .setTop(sweep.top())
           .setAwaitsApproval(sweep.awaitsApproval());
     }
     judge(status, reply);

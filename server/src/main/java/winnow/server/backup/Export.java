@@ -10,14 +10,20 @@ import java.util.stream.Stream;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Frozen;
 import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
 import winnow.runtime.Loop;
 
 /** Writes one snapshot of a running database to a file. */
 public final class Export {
   private static final int READERS = 16;
 
-  /** {@code objects} includes the orphans that were still inside their window. */
-  public record Result(long tid, long objects) {}
+  /**
+   * What was written.
+   *
+   * @param objects includes the orphans that were still inside their window
+   * @param lost objects whose body is damaged in every copy, and was written as empty
+   */
+  public record Result(long tid, long objects, IdSet lost) {}
 
   private Export() {}
 
@@ -38,7 +44,7 @@ public final class Export {
     Frozen snapshot = cluster.call(Frozen::take);
     file.start(snapshot.tid(), snapshot.nextId());
     AtomicInteger nextPartition = new AtomicInteger();
-    List<CompletableFuture<Boolean>> readers =
+    List<CompletableFuture<IdSet>> readers =
         Stream.generate(
                 () -> cluster.start(courier -> read(courier, snapshot, nextPartition, file)))
             .limit(READERS)
@@ -47,7 +53,7 @@ public final class Export {
         CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
     readers.forEach(
         reader -> {
-          var _ = reader.exceptionally(all::completeExceptionally);
+          var _ = reader.thenApply(_ -> true).exceptionally(all::completeExceptionally);
         });
     var _ =
         cluster.start(
@@ -59,18 +65,23 @@ public final class Export {
               return true;
             });
     Visit.await(all);
-    return new Result(snapshot.tid(), file.objects());
+    IdSet lost = new IdSet();
+    readers.forEach(reader -> lost.addAll(reader.join()));
+    return new Result(snapshot.tid(), file.objects(), lost);
   }
 
-  private static boolean read(
+  private static IdSet read(
       Courier courier, Frozen snapshot, AtomicInteger nextPartition, ExportFile file) {
     Loop loop = courier.loop();
+    IdSet lost = new IdSet();
     for (int p = nextPartition.getAndIncrement();
         p < courier.partitions();
         p = nextPartition.getAndIncrement()) {
-      snapshot.readObjects(courier, p, items -> loop.awaitOffloaded(() -> file.addObjects(items)));
+      lost.addAll(
+          snapshot.readObjects(
+              courier, p, items -> loop.awaitOffloaded(() -> file.addObjects(items))));
       snapshot.readReclaimed(courier, p, ids -> loop.awaitOffloaded(() -> file.addReclaimed(ids)));
     }
-    return true;
+    return lost;
   }
 }

@@ -178,6 +178,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public long ageMs(long tid) {
+    return 0;
+  }
+
+  @Override
   public long positionAgo(long ageMs) {
     return 0;
   }

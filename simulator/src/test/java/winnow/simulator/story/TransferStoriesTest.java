@@ -63,6 +63,32 @@ class TransferStoriesTest {
   }
 
   @Test
+  void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
+    long[] folder = story.folder(12, 3_000);
+    story.world.runFor(30_000);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      var disk = store.machine().disk();
+      disk.files("partitions").forEach(file -> disk.damage(file, 1_000));
+    }
+    Frozen snapshot = call(() -> Frozen.take(courier));
+    IdSet lost = new IdSet();
+    Map<Long, Integer> sizes = new TreeMap<>();
+
+    forEachPartition(
+        partition ->
+            lost.addAll(
+                snapshot.readObjects(
+                    courier,
+                    partition,
+                    batch -> batch.forEach(item -> sizes.put(item.id(), item.body().length)))));
+
+    assertThat(lost.size()).isPositive();
+    for (long id : folder) {
+      assertThat(sizes).containsEntry(id, lost.contains(id) ? 0 : 3_000);
+    }
+  }
+
+  @Test
   void aStoreThatMissedTheImportCopiesItAndNeverServesWithoutIt() {
     Node absent = story.fleet.node("store-1");
     Loading loading = begin();

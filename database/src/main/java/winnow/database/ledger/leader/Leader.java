@@ -65,6 +65,7 @@ public final class Leader {
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, Leader::windows);
+    router.serve(LedgerCalls.GetAge.class, Leader::age);
     router.serve(LedgerCalls.GetMoment.class, Leader::moment);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
@@ -251,6 +252,10 @@ public final class Leader {
 
   private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {
     return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
+  }
+
+  private LedgerCalls.Age age(LedgerCalls.GetAge request) {
+    return new LedgerCalls.Age(state.history().ageMs(request.tid(), state.clockMs()));
   }
 
   private LedgerCalls.Moment moment(LedgerCalls.GetMoment request) {

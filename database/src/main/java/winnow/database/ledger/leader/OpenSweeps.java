@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.state.LedgerState;
 import winnow.gate.GateLog;
+import winnow.gate.OpenSet;
 import winnow.gate.SweepGate;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord;
@@ -108,19 +109,23 @@ final class OpenSweeps implements GateLog {
   }
 
   List<Status.Sweep> describe() {
-    return gate.list().stream()
-        .map(
-            listed ->
-                new Status.Sweep(
-                    listed.set().sweep(),
-                    listed.set().members(),
-                    listed.ageMs(),
-                    listed.sealed(),
-                    false,
-                    listed.bytes(),
-                    dueMs(listed.set().horizon()) - state.clockMs(),
-                    listed.set().close().map(close -> close.handover().tops().next(0)).orElse(0L)))
-        .toList();
+    return gate.list().stream().map(this::describe).toList();
+  }
+
+  private Status.Sweep describe(SweepGate.Listed listed) {
+    OpenSet set = listed.set();
+    IdSet tops = set.close().map(close -> close.handover().tops()).orElseGet(IdSet::new);
+    return new Status.Sweep(
+        set.sweep(),
+        set.members(),
+        listed.ageMs(),
+        listed.sealed(),
+        false,
+        listed.bytes(),
+        set.horizon() <= floor() ? 0 : Math.max(1, dueMs(set.horizon()) - state.clockMs()),
+        set.horizon(),
+        tops.size(),
+        Math.max(0, tops.next(0)));
   }
 
   @Override

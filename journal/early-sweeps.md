@@ -1,0 +1,54 @@
+# Sweeping inside the window, and keeping the result
+
+**Problem.** A detach is known a whole window before it is due, and 0.1.0 began only then. Trials made before this change put 50 million aged objects on 64 machines at
+290 s until reclaimed, while ten minutes went unused before it. Any election, lost copy or dead coordinator also threw the sweep away, so with one collector
+killed each minute a long sweep never ended.
+
+## Which horizon
+
+| option | why not, or why |
+| --- | --- |
+| The greatest `used` among the members, capped at the position | One search covers uses after the detach. But the set may then be due later than some of its candidates, so those need a second sweep that ends the first |
+| **The candidates' own due TID** | Chosen. An early sweep is then exactly the sweep that would run when they fall due, and the search needs no change. A later use is an anchor, as always; it is named in a `Suspect`, and the set is found again from there |
+
+One stamp did need a change. A walk that stops at a reclaimed object left a stamp that was good "through my horizon". With a horizon in the future, that outlives the release which it
+relies on, and two objects could be kept for each other. It is now good only through the present floor. This was found by reading.
+
+## What is swept early
+
+Preparing every orphan would keep millions of sets open. So a probe reads at most 4,096 rows for a batch of commits, halves the batch if there is more, and
+throws its findings away. An early "keep" settles nothing either. The price is that small orphans are searched twice.
+
+## When sets overlap
+
+The first plan was that a due sweep ends an early set that is in its way. On a busy site that is the usual case and not a rare one: a large set shares some asset with a document that was deleted a
+minute before it, the search rightly includes that document, and the large set would be thrown away minutes after it was prepared, again and again until its last second.
+
+Instead the ledger spares the shared ids out of the later set. They still refer to its members, but by the time that it is due they have been reclaimed, and a reclaimed referrer keeps nothing. So the coordinator ignores
+"a spared object refers to a member" until the set is due. `EarlySweepStoriesTest` has the case.
+
+## Who holds what
+
+That needs spares by someone other than the coordinator, which 0.1.0's chain of steps forbade, and it showed that the coordinator need not hold the set at all.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the evidence at the coordinator, and have a successor fetch it | Each partition's referrers are scattered over all ids, so 100 million edges would be merged on one core at each takeover |
+| Witnesses also spare, and flood through the log | Every hop of a rescue then costs a commit and a round of reports, under a seal that should last 40 ms |
+| **Witnesses ask the referrers' owners and keep only what is amiss; the coordinator floods rescues by calls and logs one `Spare`** | Chosen. The safety rule is still one place, over evidence that is normally empty |
+
+A witness asks "was this id ever condemned by the sweep?", and that answer cannot go stale once the set is closed. What a spare breaks is caught from the other side, by reading the spared row. An Execute names the record of its
+evidence, and the ledger refuses it unless that is still the newest. Coordinators choose witnesses in the placement's order, so a successor finds the same ones without asking who they were.
+
+A new leader could have had coordinators condemn again in place of keeping the sets. That would put some 15 MB through the log at each election, and make every store plan again. The ledger now follows the sets with the same class as the copies do.
+
+Sets of 0.1.0 have no horizon, and a `NewLeader` ends exactly those. So the record kept its meaning with no flag.
+
+## Execute in constant time
+
+An Execute rewrote a row for each block on every copy, in one step. Now the set itself counts as reclaimed, and is folded into the rows at the following ticks. Folding by a background task would have been simpler to pace, but the index names its batches of dead rows in
+`Release` records, so all copies must cut them alike. For the same reason an Execute that 0.1.0 wrote is still taken whole on replay.
+
+## What the seeds found
+
+Six of the first 500 seeds hung. A deposed leader had answered a renewal with a record from before the Close; witnesses refuse to report before the Close, and nothing asked the ledger again. A coordinator now never goes below what its own copy has applied.

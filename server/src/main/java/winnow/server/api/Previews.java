@@ -1,0 +1,71 @@
+package winnow.server.api;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import winnow.database.gateway.Database;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.Status;
+import winnow.v1.PreviewReply;
+
+/**
+ * What waits to be reclaimed: the large sets that sweeps have counted, and what the index finds.
+ */
+final class Previews {
+  private Previews() {}
+
+  /** In a fiber. */
+  static PreviewReply preview(Database database, long since, int candidates) {
+    ExplainCalls.Pending pending = database.preview(since, candidates);
+    List<Subtree> all = new ArrayList<>(pending.subtrees());
+    for (Status.Sweep sweep : database.status().sweeps()) {
+      if (sweep.horizon() > since && sweep.tops() > 0 && sweep.dueInMs() > 0) {
+        all.removeIf(subtree -> subtree.top() == sweep.top());
+        all.add(describe(database, sweep));
+      }
+    }
+    all.sort(Comparator.comparingLong(Subtree::objects).reversed());
+    PreviewReply.Builder reply =
+        PreviewReply.newBuilder()
+            .setComplete(pending.complete())
+            .setTotalSubtrees(all.size())
+            .setTotalObjects(all.stream().mapToLong(Subtree::objects).sum())
+            .setTotalBytes(all.stream().mapToLong(Subtree::bytes).sum());
+    List<Subtree> listed = all.stream().limit(ExplainCalls.MOST_SUBTREES).toList();
+    long[] windowsMs =
+        database.windowsLeftMs(listed.stream().mapToLong(Subtree::lastUse).toArray());
+    Explanations explanations = new Explanations(database);
+    for (int i = 0; i < listed.size(); i++) {
+      Subtree subtree = listed.get(i);
+      PreviewReply.Subtree.Builder row =
+          reply
+              .addSubtreesBuilder()
+              .setTop(subtree.top())
+              .setObjects(subtree.objects())
+              .setBytes(subtree.bytes())
+              .setDetachedBy(subtree.detachedBy())
+              .setDueInMs(explanations.dueInMs(subtree.lastUse(), windowsMs[i]))
+              .setCounted(subtree.counted());
+      if (subtree.detachment().cause() == Cause.CUT_OFF) {
+        row.setFormerParent(subtree.detachment().parent());
+      }
+    }
+    return reply.build();
+  }
+
+  /** A former parent is named only if linking the top there would undo the whole detach. */
+  private static Subtree describe(Database database, Status.Sweep sweep) {
+    Detachment how = database.explain(sweep.top()).detachment();
+    boolean dropped = how.cause() == Cause.DROPPED || how.cause() == Cause.CUT_OFF;
+    if (dropped && sweep.tops() > 1) {
+      how = new Detachment(Cause.DROPPED, how.top(), how.parent(), how.commit());
+    } else if (how.cause() == Cause.DROPPED
+        && database.explain(how.parent()).fate() == ExplainCalls.Fate.REACHABLE) {
+      how = how.withReachableParent();
+    }
+    return new Subtree(how, sweep.objects(), sweep.bytes(), sweep.horizon(), true);
+  }
+}
