@@ -134,6 +134,11 @@ final class Tunings {
     StoreTuning standard = StoreTuning.STANDARD;
     return new StoreTuning(
         dice.oneOf(
+            standard.planning(),
+            new StoreTuning.Planning(1, upTo(dice, 4), 64, 1),
+            new StoreTuning.Planning(
+                upTo(dice, 3), upTo(dice, 100), upTo(dice, 3), upTo(dice, 100))),
+        dice.oneOf(
             standard.purging(),
             new StoreTuning.Purging(
                 upTo(dice, 4), upTo(dice, 4), upTo(dice, 2), upTo(dice, 4), upTo(dice, 4))),

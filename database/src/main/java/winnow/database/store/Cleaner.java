@@ -1,53 +1,47 @@
 package winnow.database.store;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import winnow.replica.Replica;
 
 /**
- * Erases dead bytes and gives their space back, some regions at a time. One fiber does it all, so
- * no two visits meet in a segment.
+ * Erases dead bytes and gives their space back. One fiber makes every {@link Visit}, so no two meet
+ * in a segment. It takes executed sets, everyday deaths and the preparing of open sets in turn.
  *
- * <p>Each step of a visit is durable before the next begins: the deaths, which mark their regions;
- * the moved bytes; the regions' new maps; the {@link Wipe}; and only then the removal of the deaths
- * from their backlog. So no crash brings back a map that points into a hole, or dead bytes in a
- * region that is not marked. A visit that a crash cut short is made again, and then wipes all that
- * the map does not name, since that visit may have left bytes anywhere there.
+ * <p>A visit begins only while the files are not pinned. Its deaths are then from before any pin
+ * that comes later, and of no use to whoever holds that.
  */
 final class Cleaner {
-  private static final long POLL_MS = 1_000;
-  private static final long PINNED_POLL_MS = 250;
-  private static final int FREE_SPACE_SHARE = 256;
+  private static final long POLL_MS = 100;
+
+  /** The node shows these from its start. */
+  private static final List<String> COUNTERS =
+      List.of(
+          "store_punches",
+          "store_returned_bytes",
+          "store_rewritten_bytes",
+          "store_set_aside_bytes",
+          "store_zeroed_bytes");
 
   private final Replica replica;
+  private final Contents contents;
   private final StoreTuning.Cleaning tuning;
-  private final Totals totals;
-  private final Segments segments;
-  private final Space space;
   private final Deaths deaths;
-  private final Damage damage;
+  private final Planner planner;
   private final BooleanSupplier pinned;
-  private final LongAdder punches;
-  private final LongAdder returnedBytes;
-  private final LongAdder rewrittenBytes;
-  private final LongAdder zeroedBytes;
 
-  Cleaner(Replica replica, Contents contents, BooleanSupplier pinned) {
+  Cleaner(Replica replica, Contents contents, Planner planner, BooleanSupplier pinned) {
     this.replica = replica;
-    this.tuning = contents.tuning().cleaning();
-    this.totals = contents.totals();
-    this.segments = contents.segments();
-    this.space = contents.space();
-    this.deaths = contents.deaths();
-    this.damage = contents.damage();
+    this.contents = contents;
+    this.planner = planner;
     this.pinned = pinned;
-    punches = replica.counters().get("store_punches");
-    returnedBytes = replica.counters().get("store_returned_bytes");
-    rewrittenBytes = replica.counters().get("store_rewritten_bytes");
-    zeroedBytes = replica.counters().get("store_zeroed_bytes");
+    tuning = contents.tuning().cleaning();
+    deaths = contents.deaths();
+    COUNTERS.forEach(replica.counters()::get);
   }
 
   void start() {
@@ -55,136 +49,89 @@ final class Cleaner {
         .loop()
         .spawn(
             () -> {
-              while (totals.unerasedRegions > 0) {
+              visit(deaths.settledMs(clockMs())).resume();
+              while (contents.totals().unerasedRegions > 0) {
                 eraseOldRegions();
-                turn();
+                freeDeaths();
               }
-              deaths.workOff(this::turn);
+              replica.loop().repeat(0, this::turn);
             });
   }
 
   /** Version 0.1.0 left dead bytes on pages in use, and kept no note of where. */
   private void eraseOldRegions() {
+    Totals totals = contents.totals();
     long from = Math.max(0, totals.unerasedRegions - tuning.maxRegions());
-    Wipe wipe = new Wipe();
-    long dueMs = replica.time().clockMs();
-    for (long region = from; region < totals.unerasedRegions; region++) {
-      replica.paceBriefly(overdueMs(dueMs));
-      wipe.addUnnamed(space.region(region));
-    }
-    carryOut(wipe, dueMs);
+    visit(clockMs()).wipeUnnamed(LongStream.range(from, totals.unerasedRegions).toArray());
     totals.unerasedRegions = from;
     replica.awaitSaved();
   }
 
   private void turn() {
-    List<Deaths.Dead> due = deaths.due();
-    boolean more = deaths.hasUnsorted();
-    // Deaths from before a pin are of no use to whoever holds it, so these may still be applied.
-    int visited = due.isEmpty() || pinned.getAsBoolean() ? 0 : visit(due);
-    if (visited == 0 && deaths.hasUnsaved()) {
-      deaths.awaitSaved();
+    boolean freedPlan = freePlan();
+    boolean freedDeaths = freeDeaths();
+    if (freedPlan || prepare() || freedDeaths) {
+      return;
     }
-    if (visited == 0 || (visited == due.size() && !more)) {
+    if (!deaths.isEmpty()) {
       replica.loop().sleep(POLL_MS);
-    }
-  }
-
-  /** Returns how many of the regions it had room and time for. */
-  private int visit(List<Deaths.Dead> due) {
-    long dueMs = deaths.settledMs(replica.time().clockMs());
-    long room = Math.min(tuning.movedBytesAVisit(), replica.disk().freeBytes() / FREE_SPACE_SHARE);
-    List<Deaths.Dead> visited = new ArrayList<>();
-    Wipe wipe = new Wipe();
-    long returned = 0;
-    long endMs = replica.loop().millis() + tuning.longestMovingMs();
-    int most = Math.min(due.size(), tuning.regionsAVisit());
-    while (visited.size() < most && room >= 0 && replica.loop().millis() < endMs) {
-      replica.paceBriefly(overdueMs(dueMs));
-      Deaths.Dead dead = due.get(visited.size());
-      Region before = space.region(dead.region);
-      room -= remap(before, dead, dueMs);
-      Region after = space.region(dead.region);
-      if (dead.resumed) {
-        wipe.addUnnamed(after);
-      } else {
-        wipe.addChange(before, after);
-      }
-      returned += before.pageBytes() - after.pageBytes();
-      visited.add(dead);
-    }
-    deaths.awaitSaved();
-    segments.awaitOffloaded();
-    carryOut(wipe, dueMs);
-    returnedBytes.add(returned);
-    deaths.done(visited);
-    return visited.size();
-  }
-
-  /** Takes the dead out of the map, and moves what is worth it. Returns the bytes to move. */
-  private int remap(Region before, Deaths.Dead dead, long dueMs) {
-    Ranges ranges = dead.ranges();
-    Region rest = before.without(ranges);
-    if (!dead.resumed && before.liveBytes() - rest.liveBytes() != ranges.bytes()) {
-      throw new IllegalStateException(
-          "partition %d freed a body in region %d twice"
-              .formatted(replica.partition(), dead.region));
-    }
-    Repack repack = new Repack(before, rest, segments.written());
-    if (repack.movedBytes() == 0) {
-      putMap(rest);
+    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
+      contents.cleaner().awaitAtMost(POLL_MS);
     } else {
-      inTurn(dueMs, () -> segments.alone(() -> putMap(move(repack) ? repack.after() : rest)));
-    }
-    return repack.movedBytes();
-  }
-
-  /** Bytes that cannot be read stay where they are, for a repair to find. */
-  private boolean move(Repack repack) {
-    boolean moved = segments.attempt(repack::move);
-    if (moved) {
-      rewrittenBytes.add(repack.movedBytes());
-    } else {
-      damage.checkAll("the cleaner could not read bodies that it was to move");
-    }
-    return moved;
-  }
-
-  private void putMap(Region region) {
-    replica.rows().put(Space.key(region.number()), region.encode());
-  }
-
-  private void carryOut(Wipe wipe, long dueMs) {
-    for (Wipe.Part part : wipe.byFile()) {
-      long segment = SegmentFiles.segmentOf(part.file());
-      if (space.isEmptied(segment)) {
-        inTurn(dueMs, () -> segments.delete(segment));
-      } else if (segments.size(part.file()) > 0) {
-        for (Consumer<SegmentFiles> slice : part.slices(tuning)) {
-          inTurn(dueMs, () -> segments.offload(slice));
-        }
-        punches.add(part.holes().count());
-        zeroedBytes.add(part.zeros().bytes());
-      }
+      contents.cleaner().await();
     }
   }
 
-  private void inTurn(long dueMs, Runnable work) {
-    while (!replica.paceDisk(overdueMs(dueMs), () -> runUnlessPinned(work))) {
-      replica.loop().sleep(PINNED_POLL_MS);
-    }
-  }
-
-  /** A pin that comes after this check is for maps in which these pages are already free. */
-  private boolean runUnlessPinned(Runnable work) {
-    if (pinned.getAsBoolean()) {
+  private boolean freePlan() {
+    Plan plan = planner.plans().stream().filter(Plan::mayFree).findFirst().orElse(null);
+    if (plan == null || pinned.getAsBoolean()) {
       return false;
     }
-    work.run();
+    List<Long> regions = plan.toFree(tuning.regionsAVisit());
+    if (plan.freed(regions.isEmpty() ? 0 : visit(plan.dueMs()).free(regions, plan::dead))) {
+      planner.drop(plan);
+    }
     return true;
   }
 
-  private long overdueMs(long dueMs) {
-    return replica.time().clockMs() - dueMs;
+  private boolean freeDeaths() {
+    List<Deaths.Dead> due = deaths.due(tuning.regionsAVisit());
+    if (due.isEmpty() || pinned.getAsBoolean()) {
+      return false;
+    }
+    Map<Long, Deaths.Dead> byRegion = new LinkedHashMap<>();
+    due.forEach(dead -> byRegion.put(dead.region, dead));
+    int visited =
+        visit(deaths.settledMs(clockMs()))
+            .free(
+                List.copyOf(byRegion.keySet()),
+                region -> Objects.requireNonNull(byRegion.get(region)).ranges());
+    deaths.done(due.subList(0, visited));
+    return true;
+  }
+
+  private boolean prepare() {
+    long nowMs = clockMs();
+    Plan plan =
+        planner.plans().stream()
+            .filter(it -> it.isToPrepare() && it.nextVisitMs() <= nowMs)
+            .findFirst()
+            .orElse(null);
+    if (plan == null || pinned.getAsBoolean()) {
+      return false;
+    }
+    int readyPercent = contents.tuning().planning().readyPercent();
+    List<Long> regions = plan.toPrepare(tuning.regionsAVisit());
+    int visited = visit(plan.readyMs(readyPercent)).prepare(regions, planner::doomed);
+    plan.prepared(regions.subList(0, visited), nowMs, readyPercent);
+    return true;
+  }
+
+  private Visit visit(long dueMs) {
+    return new Visit(replica, contents, pinned, dueMs);
+  }
+
+  private long clockMs() {
+    return replica.time().clockMs();
   }
 }

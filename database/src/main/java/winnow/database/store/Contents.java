@@ -15,12 +15,14 @@ record Contents(
     Segments segments,
     Space space,
     Deaths deaths,
-    Damage damage) {
+    Damage damage,
+    Wakeup cleaner) {
 
   static Contents open(Replica replica, StoreTuning tuning) {
     Totals totals = new Totals(replica.rows(), replica.counters());
     Space space = new Space(replica.rows());
-    Deaths deaths = new Deaths(replica, totals, tuning.cleaning());
+    Wakeup cleaner = new Wakeup();
+    Deaths deaths = new Deaths(replica, totals, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
     return new Contents(
         tuning,
@@ -31,7 +33,8 @@ record Contents(
         new Segments(replica, totals, space, damage, tuning.reading()),
         space,
         deaths,
-        damage);
+        damage,
+        cleaner);
   }
 
   void write(long tid, Write write) {

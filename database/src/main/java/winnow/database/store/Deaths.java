@@ -12,9 +12,9 @@ import winnow.replica.Replica;
  * The addresses that nothing points to any more, until the {@link Cleaner} has erased them and
  * returned their space.
  *
- * <p>A death is only appended to a backlog, with no look-up. The saved ones are sorted by region in
- * memory, where they wait for their neighbours: the longer, the more it would cost to return each
- * byte now. An item leaves the backlog once all its regions are done.
+ * <p>A death is only appended to a backlog, with no look-up. They are sorted by region in memory,
+ * where they wait for their neighbours: the longer, the more it would cost to return each byte now.
+ * An item leaves the backlog once all its regions are done.
  */
 final class Deaths {
   private static final int RANGES_A_TURN = 1_024;
@@ -23,18 +23,14 @@ final class Deaths {
   static final class Dead {
     final long region;
 
-    /** Whether a visit may have begun before the last restart. */
-    final boolean resumed;
-
     private final long firstItem;
     private final long sinceMs;
     private final Ranges.Builder ranges = new Ranges.Builder();
     private int count;
     private long bytes;
 
-    private Dead(long region, boolean resumed, long firstItem, long sinceMs) {
+    private Dead(long region, long firstItem, long sinceMs) {
       this.region = region;
-      this.resumed = resumed;
       this.firstItem = firstItem;
       this.sinceMs = sinceMs;
     }
@@ -45,7 +41,7 @@ final class Deaths {
 
     /** Its age, in waits. It costs a punch for each range, or else writing all the rest. */
     private double ripeness(long nowMs, StoreTuning.Cleaning tuning) {
-      long cost = Math.min((long) count * Repack.PUNCH_BYTES, Region.BYTES - bytes);
+      long cost = Math.min((long) count * PageChoice.PUNCH_BYTES, Region.BYTES - bytes);
       return (double) (nowMs - sinceMs)
           / Math.clamp(
               tuning.leastWaitMs() * cost / bytes, tuning.leastWaitMs(), tuning.longestWaitMs());
@@ -55,6 +51,7 @@ final class Deaths {
   private final Replica replica;
   private final Totals totals;
   private final StoreTuning.Cleaning tuning;
+  private final Wakeup cleaner;
   private final Backlog<Ranges> backlog;
   private final List<LongUnaryOperator> sources = new ArrayList<>();
 
@@ -64,18 +61,15 @@ final class Deaths {
   private int waitingRanges;
 
   // Items are numbered from the oldest that the backlog had when it was opened.
-  private final long inherited;
   private long removed;
   private long sorted;
-  private long saved;
 
-  Deaths(Replica replica, Totals totals, StoreTuning.Cleaning tuning) {
+  Deaths(Replica replica, Totals totals, StoreTuning.Cleaning tuning, Wakeup cleaner) {
+    this.cleaner = cleaner;
     this.tuning = tuning;
     this.replica = replica;
     this.totals = totals;
     backlog = new Backlog<>(replica.rows(), Kinds.TO_CLEAN, Ranges.class);
-    inherited = backlog.size();
-    saved = inherited;
   }
 
   /** Names a stage that adds deaths, by when its oldest unfinished work fell due. */
@@ -96,6 +90,7 @@ final class Deaths {
     if (bodies.count() > 0) {
       backlog.add(sourcesSettledMs(replica.time().clockMs()), bodies);
       totals.liveBytes -= bodies.bytes();
+      cleaner.signal();
     }
   }
 
@@ -109,37 +104,21 @@ final class Deaths {
     return backlog.size() == 0 ? nowMs : backlog.get(backlog.size() - 1).dueMs();
   }
 
-  /** Starts a fiber that takes turns for as long as there are any. */
-  void workOff(Runnable turn) {
-    backlog.workOff(replica.loop(), turn);
-  }
-
-  /** Whether saved deaths wait in the rows, because there was no room for them in memory. */
-  boolean hasUnsorted() {
-    return sorted < saved;
-  }
-
-  boolean hasUnsaved() {
-    return saved < removed + backlog.size();
-  }
-
-  /** In a fiber: waits until every change so far is durable, these deaths among them. */
-  void awaitSaved() {
-    long end = removed + backlog.size();
-    replica.awaitSaved();
-    saved = end;
+  boolean isEmpty() {
+    return backlog.size() == 0;
   }
 
   /**
    * In a fiber: the regions to visit now, ripest first, so that a disk that cannot keep up spends
-   * its time where most comes back. All their deaths are saved.
+   * its time where most comes back.
    */
-  List<Dead> due() {
+  List<Dead> due(int most) {
     sort();
     long nowMs = replica.loop().millis();
     return waiting.values().stream()
         .filter(dead -> isFull() || dead.ripeness(nowMs, tuning) >= 1)
         .sorted(Comparator.comparingDouble(dead -> -dead.ripeness(nowMs, tuning)))
+        .limit(most)
         .toList();
   }
 
@@ -159,7 +138,7 @@ final class Deaths {
   }
 
   private void sort() {
-    for (int rested = waitingRanges; sorted < saved && !isFull(); sorted++) {
+    for (int rested = waitingRanges; sorted < removed + backlog.size() && !isFull(); sorted++) {
       backlog.get(sorted - removed).work().forEachUnit(Region.BYTES, this::note);
       if (waitingRanges - rested >= RANGES_A_TURN) {
         rested = waitingRanges;
@@ -170,8 +149,7 @@ final class Deaths {
 
   private void note(long region, Ranges part) {
     Dead dead =
-        waiting.computeIfAbsent(
-            region, _ -> new Dead(region, sorted < inherited, sorted, replica.loop().millis()));
+        waiting.computeIfAbsent(region, _ -> new Dead(region, sorted, replica.loop().millis()));
     dead.ranges.add(part);
     dead.count += part.count();
     dead.bytes += part.bytes();

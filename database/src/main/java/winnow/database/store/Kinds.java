@@ -23,6 +23,9 @@ final class Kinds {
   /** By number: a {@link Region}. */
   static final char REGIONS = 'm';
 
+  /** One row, during a visit: the numbers of the regions whose files may not match their maps. */
+  static final char MARKED = 'n';
+
   static final char TO_PURGE = 'p';
   static final char TO_PURGE_IN_BULK = 'q';
   static final char TO_PRUNE = 'r';

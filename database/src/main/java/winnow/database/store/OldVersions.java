@@ -20,7 +20,7 @@ import winnow.runtime.Keys;
  * costs its edits, not its width. Versions go oldest first, which never breaks such a chain.
  */
 final class OldVersions {
-  private static final long POLL_MS = 500;
+  private static final long POLL_MS = 200;
 
   /** {@code refs} turns the references of the version that replaced this one into its own. */
   record Row(long version, Body body, Write.Splice refs) {}
@@ -123,6 +123,16 @@ final class OldVersions {
       }
     }
     return found;
+  }
+
+  /** Adds the addresses of all versions of an object that are kept. */
+  void addAddresses(long id, Ranges.Builder addresses) {
+    try (KeyValueReader.Scan scan = rows.scan(key(id, 0), key(id, Long.MAX_VALUE))) {
+      while (scan.next()) {
+        Body body = ROW.decode(scan.value()).body();
+        addresses.add(body.address(), body.end());
+      }
+    }
   }
 
   void flush() {

@@ -7,19 +7,21 @@ import winnow.replica.Replica;
 /**
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
  * nothing here: an object is reclaimed a window after its last write, when those are due for
- * pruning anyway.
+ * pruning anyway. A {@link Plan} may have freed a body already, and freeing it again does nothing.
  */
 final class Purge {
   private static final long GATHER_MS = 250;
 
   private final Replica replica;
   private final Contents contents;
+  private final Planner planner;
   private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> everyday;
   private final Backlog<IdSet> bulk;
   private final LongAdder purged;
 
-  Purge(Replica replica, Contents contents) {
+  Purge(Replica replica, Contents contents, Planner planner) {
+    this.planner = planner;
     this.replica = replica;
     this.contents = contents;
     tuning = contents.tuning().purging();
@@ -32,7 +34,7 @@ final class Purge {
 
   void start() {
     everyday.workOff(replica.loop(), () -> turn(everyday));
-    bulk.workOff(replica.loop(), () -> turn(bulk));
+    bulk.workOff(replica.loop(), this::bulkTurn);
   }
 
   void add(IdSet reclaimed) {
@@ -44,6 +46,15 @@ final class Purge {
 
   boolean isInBurst() {
     return bulk.size() > 0;
+  }
+
+  /** A plan returns the space much sooner, and needs the headers and the loop's time for that. */
+  private void bulkTurn() {
+    if (planner.isFreeing(bulk.settledMs(replica.time().clockMs()))) {
+      replica.loop().sleep(GATHER_MS);
+    } else {
+      turn(bulk);
+    }
   }
 
   /** Small items are done together, because the budget counts slices, however little they hold. */

@@ -11,6 +11,8 @@ import java.util.List;
  * @param bounds ascending: the start of each range, then the address after its last
  */
 record Ranges(long[] bounds) {
+  static final Ranges NONE = new Ranges(new long[0]);
+
   /** Gathers ranges in any order, and joins those that touch. */
   static final class Builder {
     private final LongArrayList starts = new LongArrayList();
@@ -53,6 +55,10 @@ record Ranges(long[] bounds) {
   /** Receives the ranges inside one unit. */
   interface UnitConsumer {
     void accept(long unit, Ranges inside);
+  }
+
+  static Ranges of(long start, long end) {
+    return new Builder().add(start, end).build();
   }
 
   int count() {

@@ -14,18 +14,35 @@ import winnow.runtime.DataFile;
  *
  * <p>A region owns twice its size of sparse file: its home in the segment, where it was first
  * written, and as much in the segment's spare file. No other region uses those pages, so the map
- * alone says which of them are in use, and there is always room to move.
+ * alone says which of them are in use, and there is always room to move. While some of its bodies
+ * are set aside to die, it also has an {@link Area} of the segment's doomed file.
  */
 final class Region {
   private static final int BITS = 20;
   static final int BYTES = 1 << BITS;
   static final int PAGE = DataFile.PAGE_BYTES;
 
-  /** Those of its home, then the spare ones. */
-  static final int PAGES = 2 * BYTES / PAGE;
+  // Its pages are numbered through its home, its spare pages and its area.
+  static final int HOME_PAGES = BYTES / PAGE;
+  static final int OWN_PAGES = 2 * HOME_PAGES;
+  static final int PAGES = 3 * HOME_PAGES;
 
-  private static final int FIELD_BITS = BITS + 1;
-  private static final int FIELD = (1 << FIELD_BITS) - 1;
+  private static final int LENGTH_BITS = BITS + 1;
+  private static final int PLACE_BITS = BITS + 2;
+  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+  private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
+
+  /** Consecutive pages of a doomed file. Areas lie back to back, so that they go in one piece. */
+  record Area(int firstPage, int pages) {
+    static final Area NONE = new Area(0, 0);
+    private static final int ROW_BYTES = 2 * Character.BYTES;
+
+    /** That of the region with this row. */
+    static Area of(byte[] row) {
+      ByteBuffer in = ByteBuffer.wrap(row);
+      return row.length % Long.BYTES == 0 ? NONE : new Area(in.getChar(), in.getChar());
+    }
+  }
 
   /** Receives a piece: its offset among the region's addresses, and among the region's pages. */
   interface Visitor {
@@ -35,34 +52,41 @@ final class Region {
   /** Gathers pieces in the order of their offsets, and joins those that continue each other. */
   static final class Builder {
     private final long number;
+    private final Area area;
     private final LongArrayList pieces = new LongArrayList();
+    private boolean usesArea;
 
-    Builder(long number) {
+    Builder(long number, Area area) {
       this.number = number;
+      this.area = area;
     }
 
     void add(int offset, int place, int length) {
       long last = pieces.isEmpty() ? 0 : pieces.topLong();
       boolean continues =
           offset(last) + length(last) == offset && place(last) + length(last) == place;
-      if (length(last) > 0 && continues && place != BYTES) {
+      if (length(last) > 0 && continues && place % BYTES != 0) {
         pieces.set(pieces.size() - 1, last + length);
       } else if (length > 0) {
         pieces.add(piece(offset, place, length));
+        usesArea |= place >= OWN_PAGES * PAGE;
       }
     }
 
     Region build() {
-      return new Region(number, pieces.toLongArray());
+      return new Region(number, usesArea ? area : Area.NONE, pieces.toLongArray());
     }
   }
 
   private final long number;
 
+  private final Area area;
+
   /** Ascending, and of fixed width, so that a read searches them without decoding. */
   private final long[] pieces;
 
-  private Region(long number, long[] pieces) {
+  private Region(long number, Area area, long[] pieces) {
+    this.area = area;
     this.number = number;
     this.pieces = pieces;
   }
@@ -70,21 +94,41 @@ final class Region {
   /** A region without a row is all at home, the part that is not yet written included. */
   static Region decode(long number, byte @Nullable [] row) {
     if (row == null) {
-      return new Region(number, new long[] {piece(0, 0, BYTES)});
+      return new Region(number, Area.NONE, new long[] {piece(0, 0, BYTES)});
     }
     long[] pieces = new long[row.length / Long.BYTES];
-    ByteBuffer.wrap(row).asLongBuffer().get(pieces);
-    return new Region(number, pieces);
+    ByteBuffer.wrap(row).position(row.length % Long.BYTES).asLongBuffer().get(pieces);
+    if (row.length % Long.BYTES == 0) {
+      Arrays.setAll(pieces, i -> widen(pieces[i]));
+    }
+    return new Region(number, Area.of(row), pieces);
+  }
+
+  /** A row of version 0.1.0 has no area, and one bit less for a place. */
+  private static long widen(long piece) {
+    return piece(piece >> (2 * LENGTH_BITS), (piece >> LENGTH_BITS) & LENGTH_MASK, length(piece));
   }
 
   byte[] encode() {
-    ByteBuffer row = ByteBuffer.allocate(pieces.length * Long.BYTES);
+    if (pieces.length == 0) {
+      return new byte[0];
+    }
+    ByteBuffer row = ByteBuffer.allocate(Area.ROW_BYTES + pieces.length * Long.BYTES);
+    row.putChar((char) area.firstPage()).putChar((char) area.pages());
     row.asLongBuffer().put(pieces);
     return row.array();
   }
 
   long number() {
     return number;
+  }
+
+  long segment() {
+    return start() / SegmentFiles.SEGMENT_BYTES;
+  }
+
+  Area area() {
+    return area;
   }
 
   /** Its first address. */
@@ -94,12 +138,20 @@ final class Region {
 
   /** The position in {@link SegmentFiles} of a place among its pages. */
   long position(int place) {
-    return start() + place % BYTES + (place < BYTES ? 0 : SegmentFiles.SPARE);
+    return place % BYTES
+        + switch (place / BYTES) {
+          case 0 -> start();
+          case 1 -> start() + SegmentFiles.SPARE;
+          default -> SegmentFiles.doomedStart(segment()) + (long) area.firstPage() * PAGE;
+        };
   }
 
-  /** Visits what is live between two offsets. No piece lies in both files. */
+  /** Visits what is live between two offsets. No piece lies in two files. */
   void forEach(int from, int to, Visitor visitor) {
-    int after = -Arrays.binarySearch(pieces, piece(from, FIELD, FIELD)) - 1;
+    if (from >= to) {
+      return;
+    }
+    int after = -Arrays.binarySearch(pieces, piece(from, PLACE_MASK, LENGTH_MASK)) - 1;
     for (int i = Math.max(0, after - 1); i < pieces.length && offset(pieces[i]) < to; i++) {
       long piece = pieces[i];
       int start = Math.max(from, offset(piece));
@@ -110,27 +162,33 @@ final class Region {
     }
   }
 
-  /** Visits all that is live, in pieces that each lie on one page. */
-  void forEachByPage(Visitor visitor) {
-    for (long piece : pieces) {
-      for (int done = 0; done < length(piece); ) {
-        int place = place(piece) + done;
-        int length = Math.min(length(piece) - done, PAGE - place % PAGE);
-        visitor.accept(offset(piece) + done, place, length);
-        done += length;
-      }
+  /** Visits all that is live, in order, and tells what is among these addresses from the rest. */
+  void forEach(Ranges addresses, Visitor among, Visitor rest) {
+    int from = 0;
+    for (int i = 0; i < addresses.count(); i++) {
+      int first = (int) (addresses.start(i) - start());
+      forEach(from, first, rest);
+      from = (int) (addresses.end(i) - start());
+      forEach(first, from, among);
     }
+    forEach(from, BYTES, rest);
+  }
+
+  /** Cuts pieces, so that each that the visitor receives lies on one page. */
+  static Visitor byPage(Visitor visitor) {
+    return (offset, place, length) -> {
+      for (int done = 0; done < length; ) {
+        int part = Math.min(length - done, PAGE - (place + done) % PAGE);
+        visitor.accept(offset + done, place + done, part);
+        done += part;
+      }
+    };
   }
 
   /** The region after these addresses of it have died. Nothing has moved. */
   Region without(Ranges dead) {
-    Builder rest = new Builder(number);
-    int from = 0;
-    for (int i = 0; i < dead.count(); i++) {
-      forEach(from, (int) (dead.start(i) - start()), rest::add);
-      from = (int) (dead.end(i) - start());
-    }
-    forEach(from, BYTES, rest::add);
+    Builder rest = new Builder(number, area);
+    forEach(dead, (_, _, _) -> {}, rest::add);
     return rest.build();
   }
 
@@ -149,8 +207,26 @@ final class Region {
 
   /** The positions of all its pages, used or not. */
   Ranges allPositions() {
-    long spare = position(BYTES);
-    return new Ranges.Builder().add(start(), start() + BYTES).add(spare, spare + BYTES).build();
+    BitSet all = new BitSet();
+    all.set(0, OWN_PAGES + area.pages());
+    return positionsOf(all);
+  }
+
+  /** The positions of its pages on which nothing is live. */
+  Ranges freePositions() {
+    BitSet free = pagesInUse();
+    free.flip(0, OWN_PAGES + area.pages());
+    return positionsOf(free);
+  }
+
+  private Ranges positionsOf(BitSet pages) {
+    Ranges.Builder positions = new Ranges.Builder();
+    for (int from = pages.nextSetBit(0); from >= 0; ) {
+      int to = Math.min(pages.nextClearBit(from), (from / HOME_PAGES + 1) * HOME_PAGES);
+      positions.add(position(from * PAGE), position(from * PAGE) + (long) (to - from) * PAGE);
+      from = pages.nextSetBit(to);
+    }
+    return positions.build();
   }
 
   long pageBytes() {
@@ -166,18 +242,18 @@ final class Region {
   }
 
   private static long piece(long offset, long place, int length) {
-    return (offset << (2 * FIELD_BITS)) | (place << FIELD_BITS) | length;
+    return (offset << (PLACE_BITS + LENGTH_BITS)) | (place << LENGTH_BITS) | length;
   }
 
   private static int offset(long piece) {
-    return (int) (piece >> (2 * FIELD_BITS));
+    return (int) (piece >> (PLACE_BITS + LENGTH_BITS));
   }
 
   private static int place(long piece) {
-    return (int) (piece >> FIELD_BITS) & FIELD;
+    return (int) (piece >> LENGTH_BITS) & PLACE_MASK;
   }
 
   private static int length(long piece) {
-    return (int) piece & FIELD;
+    return (int) piece & LENGTH_MASK;
   }
 }

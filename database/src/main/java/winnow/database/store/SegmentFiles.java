@@ -12,8 +12,8 @@ import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 
 /**
- * Segments and their spare files as one range of positions, with few of them open. For one thread
- * at a time.
+ * Segments, their spare files and their doomed files as one range of positions, with few of them
+ * open. For one thread at a time.
  */
 final class SegmentFiles implements AutoCloseable {
   static final long SEGMENT_BYTES = 64L << 20;
@@ -22,6 +22,9 @@ final class SegmentFiles implements AutoCloseable {
   static final long SPARE = 1L << 60;
 
   private static final long FIRST_SPARE = SPARE / SEGMENT_BYTES;
+
+  /** How the names of a segment's three files end, before the suffix. */
+  private static final List<String> ENDINGS = List.of("", "-spare", "-doomed");
 
   private static final String SUFFIX = ".seg";
   private static final int MAX_OPEN = 16;
@@ -58,7 +61,21 @@ final class SegmentFiles implements AutoCloseable {
     return file % FIRST_SPARE;
   }
 
-  /** The segments, without their spare files. */
+  /** The position at which a segment's doomed file starts. */
+  static long doomedStart(long segment) {
+    return 2 * SPARE + segment * SEGMENT_BYTES;
+  }
+
+  static long doomedFile(long segment) {
+    return doomedStart(segment) / SEGMENT_BYTES;
+  }
+
+  /** A segment's files. Its own comes last, since that is the one by which a start finds strays. */
+  static long[] filesOf(long segment) {
+    return new long[] {doomedFile(segment), segment + FIRST_SPARE, segment};
+  }
+
+  /** The segments, without their other files. */
   long[] list() {
     return disk.list(folder).stream()
         .filter(name -> name.matches("[0-9]{1,18}\\" + SUFFIX))
@@ -202,15 +219,15 @@ final class SegmentFiles implements AutoCloseable {
     return file;
   }
 
-  /** Removes a segment and its spare file. */
-  void delete(long segment) {
-    close(segment);
-    disk.delete(path(segment + FIRST_SPARE));
-    disk.delete(path(segment));
+  void delete(long[] numbers) {
+    close(numbers);
+    for (long number : numbers) {
+      disk.delete(path(number));
+    }
   }
 
-  void close(long segment) {
-    for (long number : new long[] {segment, segment + FIRST_SPARE}) {
+  void close(long[] numbers) {
+    for (long number : numbers) {
       DataFile file = open.remove(number);
       if (file != null) {
         file.close();
@@ -232,6 +249,6 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   String path(long number) {
-    return folder + "/" + segmentOf(number) + (number < FIRST_SPARE ? "" : "-spare") + SUFFIX;
+    return folder + "/" + segmentOf(number) + ENDINGS.get((int) (number / FIRST_SPARE)) + SUFFIX;
   }
 }

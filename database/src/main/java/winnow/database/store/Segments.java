@@ -72,7 +72,7 @@ final class Segments {
     for (long segment : files.list()) {
       long saved = totals.end - segment * SegmentFiles.SEGMENT_BYTES;
       if (saved <= 0) {
-        files.delete(segment);
+        files.delete(SegmentFiles.filesOf(segment));
       } else if (saved < SegmentFiles.SEGMENT_BYTES && files.size(segment) > saved) {
         files.truncate(segment, saved);
       }
@@ -161,7 +161,7 @@ final class Segments {
     }
   }
 
-  /** The length of a segment or a spare file; 0 if it is missing. */
+  /** The length of a file; 0 if it is missing. */
   long size(long file) {
     return files.size(file);
   }
@@ -200,10 +200,10 @@ final class Segments {
     Promise.awaitAll(List.copyOf(running));
   }
 
-  /** In a fiber: removes a segment in which nothing is live. */
-  void delete(long segment) {
-    files.close(segment);
-    offload(own -> own.delete(segment));
+  /** In a fiber: removes files in which nothing is live. */
+  void delete(long... numbers) {
+    files.close(numbers);
+    offload(own -> own.delete(numbers));
   }
 
   void close() {

@@ -65,7 +65,7 @@ final class Space {
   }
 
   /** Whether the segment is full and all of it is dead. */
-  boolean isEmptied(long segment) {
+  private boolean isEmptied(long segment) {
     long first = segment * REGIONS_A_SEGMENT;
     int empty = 0;
     try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
@@ -76,6 +76,33 @@ final class Space {
     return empty == REGIONS_A_SEGMENT;
   }
 
+  /** The positions in a segment's doomed file that are in no region's area. */
+  Ranges outsideAreas(long segment) {
+    long start = SegmentFiles.doomedStart(segment);
+    long first = segment * REGIONS_A_SEGMENT;
+    Ranges.Builder areas = new Ranges.Builder();
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
+      while (scan.next()) {
+        Region.Area area = Region.Area.of(scan.value());
+        long from = start + (long) area.firstPage() * Region.PAGE;
+        areas.add(from, from + (long) area.pages() * Region.PAGE);
+      }
+    }
+    return Ranges.of(start, start + SegmentFiles.SEGMENT_BYTES).without(areas.build());
+  }
+
+  /** The files to delete, if nothing is live in this one. */
+  long[] unusedWith(long file) {
+    long segment = SegmentFiles.segmentOf(file);
+    if (isEmptied(segment)) {
+      return SegmentFiles.filesOf(segment);
+    }
+    boolean unused =
+        file == SegmentFiles.doomedFile(segment)
+            && outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES;
+    return unused ? new long[] {file} : new long[0];
+  }
+
   private static void locate(Body body, byte[] bytes, Region region, List<Span> spans) {
     int start = (int) (body.address() - region.start());
     region.forEach(
@@ -83,6 +110,10 @@ final class Space {
         Math.min(Region.BYTES, start + body.size()),
         (offset, place, length) ->
             spans.add(new Span(region.position(place), bytes, offset - start, length)));
+  }
+
+  static long segmentOf(long region) {
+    return region / REGIONS_A_SEGMENT;
   }
 
   static byte[] key(long region) {

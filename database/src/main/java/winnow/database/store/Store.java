@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -14,11 +15,13 @@ import winnow.runtime.Network;
  *
  * <p>Space comes back in stages, each with a durable {@link Backlog}: {@link Purge} and {@link
  * OldVersions} add bodies to the {@link Deaths}, and the {@link Cleaner} erases them and returns
- * their space.
+ * their space. A large set takes a shorter way: the {@link Planner} finds its bodies, and the
+ * cleaner sets them aside, before it is due.
  */
 final class Store implements PartitionState<StoreKind.Writes> {
   private final Replica replica;
   private final Contents contents;
+  private final Planner planner;
   private final Purge purge;
   private final Intake intake;
   private final Bodies bodies;
@@ -30,7 +33,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
     StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
     this.replica = replica;
     contents = Contents.open(replica, tuning);
-    purge = new Purge(replica, contents);
+    planner = new Planner(replica, contents);
+    purge = new Purge(replica, contents, planner);
     intake = new Intake(replica, contents);
     bodies = new Bodies(replica, contents);
     outlet = new Outlet(replica, bodies, tuning.reading());
@@ -50,9 +54,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
     files.start();
+    planner.start();
     purge.start();
     contents.oldVersions().start();
-    new Cleaner(replica, contents, this::isPinned).start();
+    new Cleaner(replica, contents, planner, this::isPinned).start();
     compaction.start();
     new Scrub(replica, contents, bodies).start();
   }
@@ -76,6 +81,16 @@ final class Store implements PartitionState<StoreKind.Writes> {
   @Override
   public boolean fallsShortOf(Notice notice) {
     return notice instanceof Notice.Base base && !intake.holdsAll(base);
+  }
+
+  @Override
+  public void closed(OpenSet set) {
+    planner.consider(set);
+  }
+
+  @Override
+  public void ended(OpenSet set) {
+    planner.ended(set);
   }
 
   @Override

@@ -1,13 +1,25 @@
 package winnow.database.store;
 
 /** The values at which a store cuts its work, pages it, or stops waiting. None is on disk. */
-public record StoreTuning(Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
+public record StoreTuning(
+    Planning planning, Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
   public static final StoreTuning STANDARD =
       new StoreTuning(
+          new Planning(1_024, 4_096, 64, 70),
           new Purging(32_768, 1_024, 512, 256, 32),
-          new Cleaning(2_000, 15_000, 65_536, 4_096, 256, 4 << 20, 5_000, 8, 256),
+          new Cleaning(250, 2_000, 65_536, 4_096, 1_024, 16 << 20, 1_000, 8, 256),
           new Reading(256 << 10, 256, 256 << 10, 4_096, 2 << 20),
           new Checking(5_000, 512, 1 << 20, 64, 2_000));
+
+  /**
+   * Preparing for the death of a large set.
+   *
+   * @param leastIds a smaller share of a set gets no plan
+   * @param idsAStep that are taken from the set at once
+   * @param longRunPages so many doomed pages in a row are punched where they lie, not set aside
+   * @param readyPercent the part of the time that is left over which the moves are spread
+   */
+  public record Planning(int leastIds, int idsAStep, int longRunPages, int readyPercent) {}
 
   /**
    * Removing the headers of reclaimed objects, and expired versions.

@@ -1,10 +1,7 @@
 package winnow.database.store;
 
-import static winnow.database.store.Region.PAGE;
-import static winnow.database.store.Region.PAGES;
-
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -32,14 +29,14 @@ final class Wipe {
     }
   }
 
-  private static final Ranges NONE = new Ranges(new long[0]);
-
   private final Ranges.Builder holes = new Ranges.Builder();
   private final Ranges.Builder zeros = new Ranges.Builder();
 
   /** Adds what has died in a region, and what the survivors that moved have left behind. */
   void addChange(Region before, Region after) {
-    add(before.positions(), after);
+    Ranges givenUp = before.allPositions().without(after.allPositions());
+    holes.add(givenUp);
+    add(before.positions().without(givenUp), after);
   }
 
   /** Adds all that the map does not name, for a region that may have bytes anywhere. */
@@ -47,10 +44,18 @@ final class Wipe {
     add(region.allPositions(), region);
   }
 
+  /** Adds whole pages that belong to no region. */
+  void addUnowned(Ranges pages) {
+    holes.add(pages);
+  }
+
+  /** The files that give most back come first. */
   List<Part> byFile() {
     NavigableMap<Long, Part> parts = new TreeMap<>();
     long unit = SegmentFiles.SEGMENT_BYTES;
-    holes.build().forEachUnit(unit, (file, some) -> parts.put(file, new Part(file, some, NONE)));
+    holes
+        .build()
+        .forEachUnit(unit, (file, some) -> parts.put(file, new Part(file, some, Ranges.NONE)));
     zeros
         .build()
         .forEachUnit(
@@ -58,29 +63,22 @@ final class Wipe {
             (file, some) ->
                 parts.merge(
                     file,
-                    new Part(file, NONE, some),
+                    new Part(file, Ranges.NONE, some),
                     (part, _) -> new Part(file, part.holes(), some)));
-    return List.copyOf(parts.values());
+    return parts.values().stream()
+        .sorted(Comparator.comparingLong(part -> -part.holes().bytes()))
+        .toList();
   }
 
   /** Each hole takes in the holes beside it, so that neighbours join in one punch. */
   private void add(Ranges written, Region after) {
     Ranges vacated = written.without(after.positions());
-    Ranges free = freePages(after);
+    Ranges free = after.freePositions();
     for (int i = 0; i < free.count(); i++) {
       if (vacated.overlaps(free.start(i), free.end(i))) {
         holes.add(free.start(i), free.end(i));
       }
     }
     zeros.add(vacated.without(free));
-  }
-
-  private static Ranges freePages(Region region) {
-    BitSet used = region.pagesInUse();
-    Ranges.Builder free = new Ranges.Builder();
-    for (int page = used.nextClearBit(0); page < PAGES; page = used.nextClearBit(page + 1)) {
-      free.add(region.position(page * PAGE), region.position(page * PAGE) + PAGE);
-    }
-    return free.build();
   }
 }

@@ -3,6 +3,7 @@ package winnow.database.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import winnow.runtime.DataFile;
 
-/** Random writes, reclaims and power cuts, with every read compared with the log. */
+/** Random writes, sweeps, reclaims and power cuts, with every read compared with the log. */
 class RandomHistoryTest {
   private static final int IDS = 1_500;
 
@@ -24,7 +25,14 @@ class RandomHistoryTest {
 
   private static void runOrExplain(long seed) {
     try {
-      run(new Stores(seed, "a"));
+      StoreTuning usual = StoreTuning.STANDARD;
+      var planning = new StoreTuning.Planning(1, 16, seed % 2 == 0 ? 64 : 3, 50);
+      run(
+          new Stores(
+              seed,
+              new StoreTuning(
+                  planning, usual.purging(), usual.cleaning(), usual.reading(), usual.checking()),
+              "a"));
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "replay with: mvn -pl database -am test -Dtest=RandomHistoryTest -Dseed=" + seed, e);
@@ -38,18 +46,21 @@ class RandomHistoryTest {
     for (int step = 0; step < 400; step++) {
       long from = random.nextInt(IDS - 50);
       long[] run = LongStream.range(from, from + 1 + random.nextInt(50)).toArray();
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(25)) {
         case 0 -> cutPowerSoon(stores);
         case 1, 2 -> log.reclaim(LongStream.of(run));
         case 3, 4, 5, 6, 7 ->
             stores.assertReads(random.nextLong(log.oldestSnapshot(), log.position() + 1), run);
         case 8, 9, 10, 11, 12 -> write(stores, random.longs(3, 0, 8).distinct().toArray());
+        case 13, 14, 15, 16, 17 -> stepOfASweep(stores, run);
         default -> write(stores, run);
       }
       stores.world.runFor(random.nextInt(300));
     }
     stores.settle();
     stores.assertReadsAllBelow(IDS);
+    assertThat(stores.counter("store_damaged_reads")).isZero();
+    assertThat(stores.holdsPartOf(log.deadBodies(32))).as("dead bytes").isFalse();
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
     assertThat(stores.fileBytes() - stores.counter("store_file_bytes"))
@@ -61,6 +72,25 @@ class RandomHistoryTest {
     stores.assertReadsAllBelow(IDS);
     assertThat(stores.fileBytes()).isLessThanOrEqualTo(DataFile.PAGE_BYTES);
     assertThat(stores.replica().rowKinds()).as("only the last region's map").isIn("m", "");
+  }
+
+  private static void stepOfASweep(Stores stores, long[] run) {
+    RandomGenerator random = stores.random;
+    List<Long> open = stores.log.openSets();
+    if (open.size() <= random.nextInt(3)) {
+      long first = random.nextInt(IDS);
+      int stride = 1 + random.nextInt(8);
+      stores.log.condemn(
+          LongStream.range(first, first + 300).filter(id -> id / stride % 3 == 0),
+          random.nextInt(3_000));
+      return;
+    }
+    long sweep = open.get(random.nextInt(open.size()));
+    switch (random.nextInt(8)) {
+      case 0 -> stores.log.abandon(sweep);
+      case 1, 2 -> stores.log.execute(sweep);
+      default -> stores.log.spare(sweep, LongStream.of(run));
+    }
   }
 
   private static void cutPowerSoon(Stores stores) {

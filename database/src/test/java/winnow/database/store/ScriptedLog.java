@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 
@@ -18,14 +19,16 @@ final class ScriptedLog {
   /** One state of an object. */
   record Version(long tid, long[] refs, byte[] body) {}
 
-  /** Exactly one of the last three is set. */
-  record Step(long tid, StoreKind.Writes writes, Notice.Tick tick, IdSet reclaims) {}
+  /** Exactly one of the last four is set. */
+  record Step(
+      long tid, StoreKind.Writes writes, Notice.Tick tick, IdSet reclaims, SweepRecord sweep) {}
 
   final List<Step> steps = new ArrayList<>();
   final NavigableMap<Long, NavigableMap<Long, Version>> objects = new TreeMap<>();
   final IdSet reclaimed = new IdSet();
   private final NavigableMap<Long, Long> lastCommitByClock = new TreeMap<>(Map.of(0L, 0L));
   private final List<Write> writes = new ArrayList<>();
+  private final Map<Long, IdSet> sets = new TreeMap<>();
   private Notice.Tick time = Notice.Tick.START;
   private long lastCommit;
   private boolean held;
@@ -51,7 +54,7 @@ final class ScriptedLog {
 
   long commit() {
     lastCommit = position() + 1;
-    steps.add(new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes)), null, null));
+    steps.add(new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes)), null, null, null));
     writes.clear();
     return lastCommit;
   }
@@ -65,7 +68,7 @@ final class ScriptedLog {
     long floor = lastCommitByClock.floorEntry(Math.max(0, clockMs - GRACE_MS)).getValue();
     floor = held ? time.floor() : floor;
     time = new Notice.Tick(clockMs, floor, floor, 0);
-    steps.add(new Step(position() + 1, null, time, null));
+    steps.add(new Step(position() + 1, null, time, null, null));
   }
 
   /** Reclaims those of the ids that exist and were not written inside the window. */
@@ -76,11 +79,75 @@ final class ScriptedLog {
                 .toArray());
     dying.forEach(objects::remove);
     reclaimed.addAll(dying);
-    steps.add(new Step(position() + 1, null, null, dying));
+    steps.add(new Step(position() + 1, null, null, dying, null));
+  }
+
+  /** Condemns those of the ids that exist and are in no other set. Returns the closed set. */
+  long condemn(LongStream ids, long dueInMs) {
+    long sweep = position() + 1;
+    IdSet members = IdSet.of(ids.filter(objects::containsKey).toArray());
+    sets.values().forEach(members::removeAll);
+    sets.put(sweep, members);
+    add(new SweepRecord.Condemn(sweep, members.copy(), sweep));
+    add(
+        new SweepRecord.Close(
+            sweep,
+            sweep,
+            members.size(),
+            time.clockMs() + dueInMs,
+            new int[] {0},
+            SweepRecord.Handover.NONE));
+    return sweep;
+  }
+
+  List<Long> openSets() {
+    return List.copyOf(sets.keySet());
+  }
+
+  void spare(long sweep, LongStream ids) {
+    IdSet spared = IdSet.of(ids.toArray());
+    sets.get(sweep).removeAll(spared);
+    add(new SweepRecord.Spare(sweep, spared));
+  }
+
+  void abandon(long sweep) {
+    sets.remove(sweep);
+    add(new SweepRecord.End(sweep, new int[] {0}));
+  }
+
+  /** It first spares the members that were written inside the window, or are gone. */
+  void execute(long sweep) {
+    spare(
+        sweep,
+        LongStream.of(sets.get(sweep).toArray())
+            .filter(id -> !objects.containsKey(id) || newest(id).tid() > time.floor()));
+    IdSet dying = sets.remove(sweep);
+    dying.forEach(objects::remove);
+    reclaimed.addAll(dying);
+    var execute = new SweepRecord.Execute(sweep, dying.size(), 0, new int[] {0});
+    steps.add(new Step(position() + 1, null, null, dying, execute));
+  }
+
+  private void add(SweepRecord record) {
+    steps.add(new Step(position() + 1, null, null, null, record));
   }
 
   Version newest(long id) {
     return objects.get(id).lastEntry().getValue();
+  }
+
+  /** Those of at least this size that no object has as its newest. */
+  List<byte[]> deadBodies(int leastBytes) {
+    return steps.stream()
+        .filter(step -> step.writes() != null)
+        .flatMap(
+            step ->
+                step.writes().writes().stream()
+                    .filter(
+                        it -> !objects.containsKey(it.id()) || newest(it.id()).tid() != step.tid()))
+        .map(Write::body)
+        .filter(body -> body.length >= leastBytes)
+        .toList();
   }
 
   long liveBytes() {

@@ -12,10 +12,12 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.replica.PartitionState;
@@ -54,6 +56,8 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   private final KeyValues table;
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final IdSet reclaimed = new IdSet();
+  private final OpenSets sets = new OpenSets();
+  private Optional<OpenSet> lastSet = Optional.empty();
   private List<KeyValues.Change> unsaved = new ArrayList<>();
   private Promise<Boolean> nextSave = new Promise<>();
   private Notice.Tick time = Notice.Tick.START;
@@ -87,6 +91,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
     } else if (step.reclaims() != null) {
       reclaimed.addAll(step.reclaims());
     }
+    lastSet = Optional.ofNullable(step.sweep()).flatMap(record -> sets.apply(step.tid(), record));
     return step;
   }
 
@@ -97,8 +102,14 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
         store.apply(step.tid(), step.writes());
       } else if (step.tick() != null) {
         store.notice(step.tid(), step.tick());
-      } else {
+      } else if (step.reclaims() != null) {
         store.reclaim(step.tid(), 1, step.reclaims());
+      }
+      if (step.sweep() instanceof SweepRecord.Close) {
+        store.closed(lastSet.orElseThrow());
+      } else if (step.sweep() instanceof SweepRecord.Execute
+          || step.sweep() instanceof SweepRecord.End) {
+        store.ended(lastSet.orElseThrow());
       }
     }
   }
@@ -245,12 +256,12 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   @Override
   public Optional<OpenSet> openSet(long sweep) {
-    return Optional.empty();
+    return sets.find(sweep);
   }
 
   @Override
   public Collection<OpenSet> openSets() {
-    return List.of();
+    return sets.all();
   }
 
   @Override

@@ -38,7 +38,12 @@ final class Stores {
   private final Network network;
 
   Stores(long seed, String... addresses) {
+    this(seed, StoreTuning.STANDARD, addresses);
+  }
+
+  Stores(long seed, StoreTuning tuning, String... addresses) {
     world = new World(seed);
+    world.tune(tuning);
     random = world.random();
     List<Topology.Node> nodes =
         Stream.of(addresses)

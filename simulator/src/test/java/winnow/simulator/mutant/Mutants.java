@@ -8,7 +8,8 @@ final class Mutants {
   /** The story must fail with a message that holds {@code symptom}, and not in some other way. */
   record Told(Mutant mutant, String stories, String story, String symptom) {}
 
-  private static final String CLEANER = "database/store/Cleaner";
+  private static final String VISIT = "database/store/Visit";
+  private static final String PLANNER = "database/store/Planner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
@@ -262,13 +263,32 @@ final class Mutants {
                   "database/store/Wipe",
                   "zeros.add(vacated.without(free));",
                   "zeros.add(written.without(free));")),
-          new Mutant("resumed_visit", never("database/store/Deaths", "sorted < inherited")),
+          new Mutant("resumed_visit", drop(VISIT, "wipeUnnamed(MARK.decode(mark));")),
+          new Mutant("mark_before_move", never(VISIT, "!markSaved")),
+          new Mutant("wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")),
+          new Mutant(
+              "one_owner_of_an_area",
+              drop(
+                  VISIT,
+                  "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")),
+          new Mutant(
+              "spares_before_freeing",
+              swap("database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")),
+          new Mutant(
+              "spare_old_versions",
+              drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")),
+          new Mutant(
+              "doomed_file_in_use",
+              swap(
+                  "database/store/Space",
+                  "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
+                  "")),
           new Mutant(
               "move_to_free_pages",
               swap(
                   "database/store/Repack",
                   "if (!usedBefore.get(page)) { pages[found++] = page; }",
-                  "pages[found++] = (page + PAGES / 2) % PAGES;")),
+                  "pages[found++] = (page + HOME_PAGES) % OWN_PAGES;")),
           new Mutant(
               "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
@@ -380,8 +400,8 @@ final class Mutants {
               new Mutant(
                   "save_before_punch",
                   swap(
-                      CLEANER,
-                      "deaths.awaitSaved(); segments.awaitOffloaded();",
+                      VISIT,
+                      "replica.awaitSaved(); segments.awaitOffloaded();",
                       "segments.awaitOffloaded();")),
               "PunchStoriesTest",
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",

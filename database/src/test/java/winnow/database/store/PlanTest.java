@@ -1,0 +1,140 @@
+package winnow.database.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PlanTest {
+  private static final int IDS = 24_000;
+  private static final int SIZE = 200;
+  private static final long WINDOW_MS = 30_000;
+
+  private final Stores stores = new Stores(1, "a");
+  private final ScriptedLog log = stores.log;
+
+  /** One in four, in runs of six. */
+  private static LongStream scattered(int share) {
+    return LongStream.range(0, IDS).filter(id -> id / 6 % 4 == share);
+  }
+
+  private long prepare() {
+    stores.fill(IDS, SIZE);
+    long sweep = log.condemn(scattered(0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    return sweep;
+  }
+
+  private long work() {
+    return LongStream.of(
+            stores.counter("store_rewritten_bytes"),
+            stores.counter("store_set_aside_bytes"),
+            stores.counter("store_punches"))
+        .sum();
+  }
+
+  @Test
+  void aPreparedSetGoesWithOneFileAndBeforeItsHeaders() {
+    long sweep = prepare();
+    assertThat(stores.fileBytes()).isLessThan(IDS * SIZE * 101L / 100);
+    stores.assertReadsAllBelow(IDS);
+    long before = work();
+
+    log.execute(sweep);
+    stores.world.runUntil(
+        () -> !stores.disk().files(ScriptedReplica.FILES).contains("files/0-doomed.seg"));
+
+    assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 101 / 100);
+    assertThat(work()).isEqualTo(before);
+    assertThat(stores.counter("store_purged_objects")).isZero();
+    stores.settle();
+    assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
+    assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void longRunsOfDoomedPagesStayWhereTheyAre() {
+    stores.fill(IDS, 512);
+    long sweep = log.condemn(LongStream.range(0, IDS).filter(id -> id / 1_024 % 2 == 0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(stores.counter("store_set_aside_bytes")).isZero();
+    assertThat(stores.fileBytes()).isEqualTo(log.liveBytes());
+  }
+
+  @Test
+  void anAbandonedSetLeavesTheFilesNoLargerAndMovesNothingWhenItComesAgain() {
+    log.abandon(prepare());
+    stores.settle();
+    assertThat(stores.fileBytes()).isLessThan(IDS * SIZE * 101L / 100);
+    long before = work();
+
+    log.condemn(scattered(0), WINDOW_MS);
+    stores.settle();
+
+    assertThat(work()).isEqualTo(before);
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void twoSetsShareARegionAndTheFirstTakesOnlyItsOwn() {
+    long first = prepare();
+    long second = log.condemn(scattered(2), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+
+    for (long sweep : List.of(first, second)) {
+      log.execute(sweep);
+      stores.settle();
+      assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
+      stores.assertReadsAllBelow(IDS);
+    }
+  }
+
+  @Test
+  void aMemberThatIsRewrittenAndSparedKeepsItsOldVersion() {
+    long sweep = prepare();
+    long before = log.position();
+    log.holdFloor();
+    log.write(0, stores.body(SIZE)).commit();
+    log.execute(sweep);
+    stores.settle();
+
+    stores.assertReads(before, 0);
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void aRestartInsideTheWindowPlansAgain() {
+    long sweep = prepare();
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.settle();
+    log.execute(sweep);
+    stores.world.runUntil(() -> stores.fileBytes() < log.liveBytes() * 101 / 100);
+
+    assertThat(stores.counter("store_purged_objects")).isZero();
+    assertThat(work()).isZero();
+  }
+
+  @Test
+  void aPowerCutAtAnyStepLeavesEverySurvivorAndNoDeadByte() {
+    for (int step = 0; step < 60; step++) {
+      Stores cut = new Stores(step, "a");
+      cut.fill(4_800, SIZE);
+      long sweep = cut.log.condemn(scattered(0), 2_000);
+      cut.world.after(3_000, () -> cut.log.execute(sweep));
+      cut.disk().crashAfter(step);
+      cut.world.runUntil(() -> !cut.world.machine("a").isUp());
+      cut.start("a");
+      cut.settle();
+
+      assertThat(cut.holdsPartOf(cut.log.deadBodies(SIZE))).as("dead bytes").isFalse();
+      assertThat(cut.fileBytes()).isLessThan(cut.log.liveBytes() * 102 / 100);
+      cut.assertReadsAllBelow(4_800);
+    }
+  }
+}
