@@ -67,7 +67,17 @@ final class Tunings {
         either(
             dice,
             standard.early(),
-            new Limits.Early(upTo(dice, 3), upTo(dice, 4), dice.oneOf(50L, 120_000L))));
+            new Limits.Early(upTo(dice, 3), upTo(dice, 4), dice.oneOf(50L, 120_000L))),
+        either(
+            dice,
+            standard.spreading(),
+            new Limits.Spreading(
+                dice.below(5),
+                upTo(dice, 4),
+                upTo(dice, 8),
+                upTo(dice, 4),
+                upTo(dice, 3),
+                dice.oneOf(2_000L, 120_000L))));
   }
 
   static ReplicaTuning replica(Dice dice) {

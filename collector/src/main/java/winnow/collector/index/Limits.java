@@ -28,7 +28,8 @@ public record Limits(
     Paging paging,
     Searching searching,
     Sweeping sweeping,
-    Early early) {
+    Early early,
+    Spreading spreading) {
   public static final Limits STANDARD =
       new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20);
 
@@ -56,7 +57,13 @@ public record Limits(
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
         new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
         new Sweeping(4, 2_048, 40, 2_000, 64),
-        new Early(4_096, 4, 120_000));
+        new Early(4_096, 4, 120_000),
+        new Spreading(65_536, 512, 64, 131_072, 256, 120_000));
+  }
+
+  /** How many referents with several referrers a search holds at once. */
+  public long mostShared() {
+    return 512L * sweepCandidates;
   }
 
   /**
@@ -123,4 +130,17 @@ public record Limits(
    *     before it starts no more. That debt falls by a tenth of the time that passes
    */
   public record Early(int objects, int sets, long wasteMs) {}
+
+  /**
+   * When and how a flood moves from its coordinator to workers on all collectors.
+   *
+   * @param rows it does once it has read more rows than this
+   * @param roundTrips or once it has made more round trips than this, one after another
+   * @param workers about how many it has, unless there are more collectors than that
+   * @param batchIds ids of each kind in one message between them
+   * @param orderedIds a request with so many ids follows no edge to another block by itself
+   * @param marksMs how long workers go on, and keep their marks, without a coordinator
+   */
+  public record Spreading(
+      int rows, int roundTrips, int workers, int batchIds, int orderedIds, long marksMs) {}
 }

@@ -29,13 +29,14 @@ import winnow.runtime.Unavailable;
  * requests can be long and a copy keeps soft state between them.
  */
 public final class Copies {
-  private static final long BACKGROUND_TIMEOUT_MS = 30_000;
+  public static final long BACKGROUND_TIMEOUT_MS = 30_000;
   private static final long SHUN_MS = 10_000;
 
   /** A copy that is further behind, on the log's clock, does not count as serving. */
   private static final long WITNESS_MAY_LAG_MS = 10_000;
 
   private final Replica replica;
+  private final long run;
   private final long quickTimeoutMs;
   private final Map<String, Long> shunnedUntil;
 
@@ -43,18 +44,42 @@ public final class Copies {
   private final Map<Integer, Set<String>> chosen = new TreeMap<>();
 
   public Copies(Replica replica, Limits limits) {
-    this(replica, limits.sweeping().quickTimeoutMs(), new HashMap<>());
+    this(
+        replica,
+        replica.loop().random().nextLong(),
+        limits.sweeping().quickTimeoutMs(),
+        new HashMap<>());
   }
 
-  private Copies(Replica replica, long quickTimeoutMs, Map<String, Long> shunnedUntil) {
+  private Copies(Replica replica, long run, long quickTimeoutMs, Map<String, Long> shunnedUntil) {
     this.replica = replica;
+    this.run = run;
     this.quickTimeoutMs = quickTimeoutMs;
     this.shunnedUntil = shunnedUntil;
   }
 
   /** A way that has asked no copy yet, and that knows of the same failures. */
   public Copies forOneSweep() {
-    return new Copies(replica, quickTimeoutMs, shunnedUntil);
+    return new Copies(replica, run, quickTimeoutMs, shunnedUntil);
+  }
+
+  /** Differs for each copy that coordinates, and each time that it starts. */
+  public long run() {
+    return run;
+  }
+
+  /** Notes that the search relies on rows of this copy. */
+  public void noteAsked(int partition, String address) {
+    chosen.computeIfAbsent(partition, _ -> new TreeSet<>()).add(address);
+  }
+
+  /** Prefers other copies for a while. */
+  public void shun(String address) {
+    shunnedUntil.put(address, replica.loop().millis() + SHUN_MS);
+  }
+
+  public boolean isUp(int partition, String address) {
+    return up(partition).anyMatch(address::equals);
   }
 
   /** The copies that have been asked so far. */
@@ -93,7 +118,7 @@ public final class Copies {
 
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
     String address = choose(request.partition());
-    chosen.computeIfAbsent(request.partition(), _ -> new TreeSet<>()).add(address);
+    noteAsked(request.partition(), address);
     return ask(address, request, view);
   }
 
@@ -103,7 +128,7 @@ public final class Copies {
     reply.whenDone(
         () -> {
           if (!reply.succeeded()) {
-            shunnedUntil.put(address, replica.loop().millis() + SHUN_MS);
+            shun(address);
           }
         });
     return reply;
@@ -126,7 +151,8 @@ public final class Copies {
     }
   }
 
-  private String choose(int partition) {
+  /** The address of the copy to ask. */
+  public String choose(int partition) {
     return up(partition)
         .min(Comparator.comparingLong(this::shunnedForMs))
         .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));

@@ -14,6 +14,10 @@ public record Viewpoint(long position, long horizon, boolean background, long du
     return new Viewpoint(laterPosition, horizon, background, dueMs);
   }
 
+  public Viewpoint withHorizon(long other) {
+    return new Viewpoint(position, other, background, dueMs);
+  }
+
   public Viewpoint inBackground(boolean paced) {
     return new Viewpoint(position, horizon, paced, dueMs);
   }

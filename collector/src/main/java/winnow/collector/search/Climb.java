@@ -53,8 +53,8 @@ final class Climb {
 
   /** All that this flood visits is one path, so it can be stamped. */
   private boolean hintsRunOut(long id) {
-    Flood flood = new Flood(scout, SearchCalls.Along.HINTS);
-    boolean ranOut = run(flood, id, this::onward);
+    Flood flood = new Flood(scout, SearchCalls.Along.HINTS, findings);
+    boolean ranOut = flood.run(IdSet.of(id), this::onward);
     if (!reliedOn.isNone()) {
       stamp(flood.visited());
     }
@@ -63,13 +63,13 @@ final class Climb {
 
   private void overReferrers(long id) {
     IdSet referents = new IdSet();
-    Flood flood = new Flood(scout, SearchCalls.Along.REFERRERS);
+    Flood flood = new Flood(scout, SearchCalls.Along.REFERRERS, findings);
     Flood.Course course =
         reply -> {
           referents.addAll(reply.aside());
           return onward(reply);
         };
-    if (run(flood, id, course)) {
+    if (flood.run(IdSet.of(id), course)) {
       findings.members.addAll(flood.visited());
       findings.edge.addAll(referents);
     } else if (!reliedOn.isNone()) {
@@ -87,14 +87,6 @@ final class Climb {
     scout.suspect(suspects);
     scout.stamp(keeper, reliedOn);
     scout.stamp(kept, reliedOn);
-  }
-
-  private boolean run(Flood flood, long from, Flood.Course course) {
-    try {
-      return flood.run(IdSet.of(from), course);
-    } finally {
-      findings.claimedIn.addAll(flood.claimedIn());
-    }
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

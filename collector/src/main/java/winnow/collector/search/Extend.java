@@ -17,9 +17,6 @@ import winnow.runtime.Unavailable;
 final class Extend {
   static final long UNBOUNDED = Long.MAX_VALUE;
 
-  /** Shared referents held at once, as a multiple of a sweep's candidates. */
-  private static final int SHARED_BATCHES = 512;
-
   /**
    * This many shared referents that Confirm cannot decide are taken for a large component, and this
    * many climbs in a row that find nothing dead, for a sign that there is none.
@@ -44,7 +41,7 @@ final class Extend {
     this.scout = scout;
     this.findings = findings;
     this.mostRows = mostRows;
-    flood = new Flood(scout, SearchCalls.Along.ORPHANS);
+    flood = new Flood(scout, SearchCalls.Along.ORPHANS, findings);
     confirmAt = 2 * scout.limits().sweepCandidates();
   }
 
@@ -54,16 +51,12 @@ final class Extend {
    */
   static boolean run(Scout scout, Findings findings, long mostRows) {
     Extend extend = new Extend(scout, findings, mostRows);
-    try {
-      while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
-        if (!extend.descend() || !extend.confirmShared()) {
-          return false;
-        }
+    while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
+      if (!extend.descend() || !extend.confirmShared()) {
+        return false;
       }
-      return true;
-    } finally {
-      findings.claimedIn.addAll(extend.flood.claimedIn());
     }
+    return true;
   }
 
   private boolean descend() {
@@ -81,7 +74,7 @@ final class Extend {
       throw new Unavailable("another sweep has reclaimed and released part of this set");
     }
     findings.members.addAll(reply.visited());
-    if (shared.size() < 2L * SHARED_BATCHES * scout.limits().sweepCandidates()) {
+    if (shared.size() < 2 * scout.limits().mostShared()) {
       shared.addElements(shared.size(), reply.shared());
     }
     if (mostRows == UNBOUNDED && shared.size() >= confirmAt) {

@@ -1,7 +1,10 @@
 package winnow.collector.search;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
 
 /** What a search has found so far. Every referrer of a member is a member. */
@@ -13,6 +16,9 @@ final class Findings {
 
   /** The partitions where long climbs have left claims. */
   final Set<Integer> claimedIn = new TreeSet<>();
+
+  /** The floods whose marks workers hold. */
+  final List<SpreadFlood> spread = new ArrayList<>();
 
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();

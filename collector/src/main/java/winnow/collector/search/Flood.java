@@ -1,67 +1,64 @@
 package winnow.collector.search;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Limits;
+import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
 import winnow.runtime.Promise;
 
 /**
- * Spreads over the graph along one kind of edge, holding bitmaps only.
+ * Goes over the graph along one kind of edge, holding bitmaps only.
  *
  * <p>Partitions follow their own edges and return those that leave. Each has one request in flight,
- * and none waits for another. Requests start small and grow with the flood, so that one that could
- * end early does not run far past its end.
+ * and none waits for another. A search for the dead that turns out long is begun again as a {@link
+ * SpreadFlood}, from the same ids, so that it is the same flood whoever coordinates it.
  */
 final class Flood {
-  private static final int LEAST_BUDGET = 256;
-
-  /** The requests in flight visit about this fraction of what is visited already. */
-  private static final int GROWTH_DIVISOR = 4;
-
   /** Decides where a flood goes on from a reply. */
   interface Course {
     /** Returns the ids to visit next, or null to end the flood. */
     @Nullable IdSet onward(SearchCalls.Followed reply);
   }
 
-  private static final class Lane {
-    IdSet fence = new IdSet();
-    final IdSet leads = new IdSet();
-    final IdSet pending = new IdSet();
-    long trail;
-    boolean busy;
-  }
-
   private record Arrival(int partition, long depth, Promise<SearchCalls.Followed> reply) {}
 
   private final Scout scout;
   private final SearchCalls.Along along;
-  private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final Findings findings;
+  private final Map<Integer, Inbox> inboxes = new TreeMap<>();
   private final TreeSet<Integer> woken = new TreeSet<>();
+  private final Set<Integer> busy = new HashSet<>();
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final IdSet visited = new IdSet();
 
-  /** Visited, or waiting in a lane. */
+  /** Has been put in an inbox. */
   private final IdSet seen = new IdSet();
 
   private Promise<Boolean> arrived = new Promise<>();
-  private int inFlight;
   private long rowsVisited;
   private long depth;
 
+  /** For a flood that leaves no claims and finds nothing dead. */
   Flood(Scout scout, SearchCalls.Along along) {
+    this(scout, along, new Findings());
+  }
+
+  Flood(Scout scout, SearchCalls.Along along, Findings findings) {
     this.scout = scout;
     this.along = along;
+    this.findings = findings;
   }
 
   /** Before it runs: lets each partition follow its own edges among these ids. */
   void fence(IdSet ids) {
-    byPartition(ids).forEach((partition, share) -> lane(partition).fence = share);
+    byPartition(ids).forEach((partition, share) -> inbox(partition).fence(share));
   }
 
   /** What the partitions have accepted, as opposed to merely looked at. */
@@ -78,23 +75,59 @@ final class Flood {
     return depth;
   }
 
-  /** The partitions where this flood may have left claims. */
-  Set<Integer> claimedIn() {
-    return claims() ? lanes.keySet() : Set.of();
-  }
-
-  private boolean claims() {
-    return along.isContested()
-        && scout.view().background()
-        && rowsVisited > scout.limits().confirmRows();
-  }
-
   /** In a fiber. Returns whether the flood ran out by itself, after which it may be run again. */
   boolean run(IdSet from, Course course) {
-    enqueue(from);
+    IdSet seeds = from;
+    if (!isLong(seeds.size(), 0)) {
+      enqueue(seeds);
+      if (!runWhileShort(course)) {
+        return false;
+      }
+      if (inboxes.values().stream().allMatch(Inbox::isEmpty)) {
+        return true;
+      }
+    }
+    while (!seeds.isEmpty()) {
+      if (!spread(seeds, course)) {
+        return false;
+      }
+      // The short walk may have known more of the dead than the workers did, and so gone further.
+      skip(seeds);
+      skip(visited);
+      if (!runWhileShort(course)) {
+        return false;
+      }
+      seeds = new IdSet();
+      for (Inbox inbox : inboxes.values()) {
+        seeds.addAll(inbox.drain());
+      }
+    }
+    return true;
+  }
+
+  /** Leaves out those of the ids that are waiting to be visited. */
+  void skip(IdSet ids) {
+    inboxes.values().forEach(inbox -> inbox.skip(ids));
+  }
+
+  private boolean isLong(long rows, long roundTrips) {
+    Limits.Spreading limits = scout.limits().spreading();
+    return along.findsTheDead()
+        && scout.view().background()
+        && (rows > limits.rows() || roundTrips > limits.roundTrips());
+  }
+
+  /** Returns false if the course ended the flood. No request is in flight afterwards. */
+  private boolean runWhileShort(Course course) {
+    long depthBefore = depth;
+    long asked = 0;
+    woken.addAll(inboxes.keySet());
     while (true) {
-      dispatch();
-      if (inFlight == 0) {
+      scout.checkStillWanted();
+      if (!isLong(asked, depth - depthBefore)) {
+        dispatch();
+      }
+      if (busy.isEmpty()) {
         return true;
       }
       if (arrivals.isEmpty()) {
@@ -102,21 +135,31 @@ final class Flood {
       } else {
         scout.replica().loop().giveWay();
       }
-      if (!absorb(arrivals.remove(), course)) {
+      Arrival arrival = arrivals.remove();
+      SearchCalls.Followed reply = arrival.reply().await();
+      busy.remove(arrival.partition());
+      inbox(arrival.partition()).answered(reply);
+      depth = Math.max(depth, arrival.depth());
+      asked += reply.visited().size() + reply.shared().length / 2;
+      if (!absorb(reply, course)) {
         awaitStragglers();
         return false;
       }
     }
   }
 
-  /** Leaves out those of the ids that are waiting to be visited. */
-  void skip(IdSet ids) {
-    lanes.values().forEach(lane -> lane.pending.removeAll(ids));
+  private boolean spread(IdSet seeds, Course course) {
+    SpreadFlood flood = new SpreadFlood(scout, along, seeds, findings.members);
+    findings.spread.add(flood);
+    IntStream.range(0, scout.replica().partitions()).forEach(findings.claimedIn::add);
+    SearchCalls.Followed all = flood.run();
+    depth += flood.depth();
+    return absorb(all, course);
   }
 
   /** Otherwise floods that end early could send requests faster than they are answered. */
   private void awaitStragglers() {
-    while (arrivals.size() < inFlight) {
+    while (arrivals.size() < busy.size()) {
       awaitArrival();
     }
   }
@@ -126,32 +169,25 @@ final class Flood {
     arrived.await();
   }
 
-  private boolean absorb(Arrival arrival, Course course) {
-    SearchCalls.Followed reply = arrival.reply().await();
-    Lane lane = lane(arrival.partition());
-    inFlight--;
-    depth = Math.max(depth, arrival.depth());
-    lane.busy = false;
-    lane.trail = reply.trail();
+  private boolean absorb(SearchCalls.Followed reply, Course course) {
     visited.addAll(reply.visited());
-    seen.addAll(reply.visited());
     rowsVisited += reply.visited().size();
     IdSet onward = course.onward(reply);
     if (onward == null) {
       return false;
     }
     byPartition(reply.leads().and(onward).without(visited))
-        .forEach((partition, leads) -> lane(partition).leads.addAll(leads));
+        .forEach((partition, leads) -> inbox(partition).addLeads(leads));
     enqueue(onward);
     return true;
   }
 
   private void enqueue(IdSet ids) {
-    IdSet fresh = ids.without(seen);
+    IdSet fresh = ids.without(seen).without(visited);
     seen.addAll(fresh);
     while (!fresh.isEmpty()) {
       byPartition(fresh.take(scout.limits().condemnIds()))
-          .forEach((partition, share) -> lane(partition).pending.addAll(share));
+          .forEach((partition, share) -> inbox(partition).add(share));
       if (!fresh.isEmpty()) {
         scout.replica().loop().giveWay();
       }
@@ -159,29 +195,26 @@ final class Flood {
   }
 
   private void dispatch() {
-    scout.checkStillWanted();
     for (int partition : woken) {
-      Lane lane = Objects.requireNonNull(lanes.get(partition));
-      if (!lane.busy && !(lane.leads.isEmpty() && lane.pending.isEmpty())) {
-        send(partition, lane);
+      Inbox inbox = inboxes.get(partition);
+      if (inbox != null && !inbox.isEmpty() && busy.add(partition)) {
+        send(partition, inbox);
       }
     }
     woken.clear();
   }
 
-  private void send(int partition, Lane lane) {
-    long share = rowsVisited / GROWTH_DIVISOR / (inFlight + 1);
-    int budget = (int) Math.min(Math.max(share, LEAST_BUDGET), scout.limits().followRows());
-    IdSet leads = lane.leads.take(budget);
-    IdSet ids = lane.pending.take(budget);
-    var walker = scout.walker(claims());
-    var request =
-        new SearchCalls.Follow(
-            partition, scout.view(), walker, along, lane.trail, lane.fence, leads, ids, budget);
-    lane.fence = new IdSet();
+  private void send(int partition, Inbox inbox) {
+    boolean claims =
+        along.isContested()
+            && scout.view().background()
+            && rowsVisited > scout.limits().confirmRows();
+    if (claims) {
+      findings.claimedIn.add(partition);
+    }
+    int budget = Inbox.budget(rowsVisited, busy.size(), scout.limits());
+    var request = inbox.take(scout.view(), scout.walker(claims), along, budget);
     Promise<SearchCalls.Followed> reply = scout.copies().ask(request, scout.view());
-    lane.busy = true;
-    inFlight++;
     long deeper = depth + 1;
     reply.whenDone(
         () -> {
@@ -190,10 +223,10 @@ final class Flood {
         });
   }
 
-  /** The partition's lane, which the next dispatch will look at. */
-  private Lane lane(int partition) {
+  /** The partition's inbox, which the next dispatch will look at. */
+  private Inbox inbox(int partition) {
     woken.add(partition);
-    return lanes.computeIfAbsent(partition, _ -> new Lane());
+    return inboxes.computeIfAbsent(partition, Inbox::new);
   }
 
   private Map<Integer, IdSet> byPartition(IdSet ids) {

@@ -30,6 +30,9 @@ final class LocalWalk {
   /** Rows with several referrers, not all of them known to be dead so far. */
   private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** Whether edges to other blocks are reported too, so that they come back sorted. */
+  private final boolean inOrder;
+
   private Halt halt = Halt.NONE;
   private long keeper;
   private Stamp stamp = Stamp.NONE;
@@ -40,13 +43,15 @@ final class LocalWalk {
       Reading reading,
       Stamps stamps,
       SearchCalls.Follow request,
-      Trails.Open trail) {
+      Trails.Open trail,
+      int orderedIds) {
     this.replica = replica;
     this.reading = reading;
     this.stamps = stamps;
     this.request = request;
     this.trail = trail;
     budget = request.budget();
+    inOrder = request.along().findsTheDead() && request.ids().size() >= orderedIds;
   }
 
   SearchCalls.Followed run(Trails trails) {
@@ -63,15 +68,18 @@ final class LocalWalk {
       pairs.add(row.lead());
     }
     IdBits known = trail.visited();
+    IdSet onward = next.without(known);
     return new SearchCalls.Followed(
         trail.name(),
         halt,
         keeper,
         stamp,
         visited.toSet(),
-        next.without(known),
+        onward,
         leads.without(known),
-        aside.without(known),
+        request.along() == Along.REFERRERS
+            ? aside.without(known).without(onward)
+            : aside.without(known),
         suspects,
         pairs.toLongArray());
   }
@@ -80,7 +88,7 @@ final class LocalWalk {
     visit(start);
     while (!stack.isEmpty()) {
       long id = stack.popLong();
-      if (budget == 0) {
+      if (budget == 0 || (inOrder && Ids.block(id) != Ids.block(start))) {
         next.add(id);
       } else if (visit(id)) {
         budget--;

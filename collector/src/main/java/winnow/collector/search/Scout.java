@@ -44,9 +44,10 @@ public record Scout(
    * A claim goes to the sweep that began first, so one that is tried again displaces nobody. Early
    * sweeps come after all that are due, in the order in which they will be.
    */
-  SearchCalls.Walker walker(boolean claims) {
+  public SearchCalls.Walker walker(boolean claims) {
     long age = isEarly() ? Long.MAX_VALUE / 2 + view.horizon() : view.position();
-    return new SearchCalls.Walker(sweep, age, view.horizon(), queuedAt, claims);
+    return new SearchCalls.Walker(
+        sweep, replica.partition(), copies.run(), age, view.horizon(), queuedAt, claims);
   }
 
   /** Ends long work whose result could not be used. */

@@ -1,6 +1,7 @@
 package winnow.collector.search;
 
 import winnow.collector.index.Limits;
+import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
 import winnow.runtime.Unavailable;
 
@@ -79,8 +80,26 @@ public final class Search {
     return Extend.run(scout, findings, mostRows);
   }
 
-  /** Lets younger sweeps walk where this one did. Claims that this misses run out by themselves. */
-  public void dropClaims() {
+  /**
+   * The view under which the members must be condemned. Marks that were taken over from an earlier
+   * sweep know nothing of later commits, so whatever those used must count as in use.
+   */
+  public Scout scoutForMembers() {
+    long horizon = scout.view().horizon();
+    for (SpreadFlood flood : findings.spread) {
+      horizon = Math.min(horizon, flood.since());
+    }
+    return scout.with(scout.view().withHorizon(horizon));
+  }
+
+  /**
+   * Lets younger sweeps walk where this one did. Claims that this misses run out by themselves.
+   *
+   * @param interrupted whether the next attempt should go on from this one's marks
+   */
+  public void end(boolean interrupted) {
+    boolean keepMarks = interrupted && scout.wanted().getAsBoolean();
+    findings.spread.forEach(flood -> flood.dismiss(keepMarks));
     for (int partition : findings.claimedIn) {
       scout.copies().tellAll(new SearchCalls.Forget(partition, scout.sweep()));
     }

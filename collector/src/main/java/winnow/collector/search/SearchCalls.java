@@ -6,7 +6,7 @@ import winnow.model.IdSet;
 import winnow.model.message.Request;
 
 /** What a search asks the index partitions. */
-final class SearchCalls {
+public final class SearchCalls {
   private SearchCalls() {}
 
   /** Reads single rows, for {@link Confirm}. */
@@ -36,7 +36,7 @@ final class SearchCalls {
   record Vouch(int partition, IdSet ids, Stamp stamp) implements Request<Request.Done> {}
 
   /** Which edges a flood follows. */
-  enum Along {
+  public enum Along {
     /** Each row's lead, until an anchor. */
     HINTS,
     /** All referrers, until an anchor. */
@@ -52,16 +52,34 @@ final class SearchCalls {
     boolean isContested() {
       return this != REFERENTS && this != MEMBERS;
     }
+
+    /** Whether a flood that runs out has visited only dead objects. */
+    boolean findsTheDead() {
+      return this == REFERRERS || this == ORPHANS;
+    }
   }
 
   /**
    * The sweep that asks. The lower {@code (startedAt, sweep)} is the older.
    *
+   * @param owner the partition whose candidates it sweeps
+   * @param run tells that partition's coordinators apart
    * @param queuedAt the oldest stamp that it can rely on
    * @param claims whether it has come so far that younger walks should leave its trail to it
    */
-  record Walker(long sweep, long startedAt, long horizon, long queuedAt, boolean claims) {
-    boolean olderThan(Walker other) {
+  public record Walker(
+      long sweep,
+      int owner,
+      long run,
+      long startedAt,
+      long horizon,
+      long queuedAt,
+      boolean claims) {
+    /** A coordinator does not wait for the one that it has taken over from. */
+    boolean goesBefore(Walker other) {
+      if (owner == other.owner && run != other.run) {
+        return false;
+      }
       return startedAt != other.startedAt ? startedAt < other.startedAt : sweep < other.sweep;
     }
   }
@@ -72,7 +90,7 @@ final class SearchCalls {
    * @param trail from this partition's last reply to the flood, or 0
    * @param fence this partition's share of it, in the first request only
    */
-  record Follow(
+  public record Follow(
       int partition,
       Viewpoint view,
       Walker walker,
@@ -85,7 +103,7 @@ final class SearchCalls {
       implements Request<Followed> {}
 
   /** Why a flood ended early. */
-  enum Halt {
+  public enum Halt {
     NONE,
     ROOT,
     /** Any other anchor, or a stamp. */
@@ -103,11 +121,11 @@ final class SearchCalls {
    * @param stamp what holds for all that the keeper reaches
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
-   * @param aside toward the root: the referents of {@code visited}. Along orphans: the referrers
-   *     that the partition took to be dead without knowing it
+   * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
+   *     referrers that the partition took to be dead without knowing it
    * @param shared along orphans: pairs of an object with several referrers, and its lead
    */
-  record Followed(
+  public record Followed(
       long trail,
       Halt halt,
       long keeper,
@@ -117,7 +135,37 @@ final class SearchCalls {
       IdSet leads,
       IdSet aside,
       IdSet suspects,
-      long[] shared) {}
+      long[] shared) {
+    /** A reply that names no reason to end early. */
+    public static Followed ranOut(IdSet visited, IdSet aside, long[] shared) {
+      return new Followed(
+          0,
+          Halt.NONE,
+          0,
+          Stamp.NONE,
+          visited,
+          new IdSet(),
+          new IdSet(),
+          aside,
+          new IdSet(),
+          shared);
+    }
+
+    /** The same reason to end early, for a flood that has visited these. */
+    public Followed haltedAfter(IdSet ids) {
+      return new Followed(
+          0,
+          halt,
+          keeper,
+          stamp,
+          ids,
+          new IdSet(),
+          new IdSet(),
+          new IdSet(),
+          suspects,
+          new long[0]);
+    }
+  }
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
   record Forget(int partition, long sweep) implements Request<Request.Done> {}

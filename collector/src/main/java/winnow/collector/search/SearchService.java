@@ -11,6 +11,7 @@ import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.spread.Workers;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
@@ -45,6 +46,7 @@ public final class SearchService {
     network.serve(SearchCalls.RepairHints.class, partition, service::repair);
     network.serve(SearchCalls.Vouch.class, partition, service::vouch);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
+    Workers.serve(replica, index.limits());
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
   }
 
@@ -97,7 +99,9 @@ public final class SearchService {
 
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
-    return new LocalWalk(replica, reading, stamps, request, trails.open(request)).run(trails);
+    int orderedIds = index.limits().spreading().orderedIds();
+    return new LocalWalk(replica, reading, stamps, request, trails.open(request), orderedIds)
+        .run(trails);
   }
 
   private Request.Done repair(SearchCalls.RepairHints request) {

@@ -8,14 +8,14 @@ import winnow.collector.reading.Viewpoint;
  *
  * @param until the horizon at which that anchor gets its own turn
  */
-record Stamp(long at, long until) {
+public record Stamp(long at, long until) {
   static final Stamp NONE = new Stamp(0, 0);
 
   static Stamp ofTheRoot(Viewpoint view) {
     return new Stamp(view.position(), Long.MAX_VALUE);
   }
 
-  boolean isNone() {
+  public boolean isNone() {
     return at == 0;
   }
 

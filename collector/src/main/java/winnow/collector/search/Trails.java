@@ -77,7 +77,7 @@ final class Trails {
   IdSet claimed(SearchCalls.Walker walker, IdBits ids) {
     IdSet claimed = new IdSet();
     for (Trail trail : claims) {
-      if (trail.walker.olderThan(walker)) {
+      if (trail.walker.goesBefore(walker)) {
         claimed.addAll(ids.and(trail.visited));
       }
     }

@@ -47,6 +47,7 @@ final class Sweep {
 
   /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
   List<Job> run() {
+    boolean interrupted = false;
     try {
       Terms terms = approvals.terms(scout.view().horizon());
       List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
@@ -59,9 +60,10 @@ final class Sweep {
     } catch (Unavailable e) {
       LOG.debug("sweep {} will be tried again: {}", scout.sweep(), e.getMessage());
       count("sweeps_retried", 1);
+      interrupted = true;
       return List.of(job.later(job.candidates()));
     } finally {
-      search.dropClaims();
+      search.end(interrupted);
     }
   }
 
@@ -167,7 +169,7 @@ final class Sweep {
     IdSet members = search.members();
     scout.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
-      if (!reclamations.run(scout, members, candidates, approval, elapsedMs())) {
+      if (!reclamations.run(search.scoutForMembers(), members, candidates, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         return false;
       }

@@ -1,0 +1,32 @@
+package winnow.collector.search.spread;
+
+import java.util.List;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.SearchCalls.Along;
+import winnow.collector.search.SearchCalls.Walker;
+
+/**
+ * Who takes part in a flood, and for which sweep.
+ *
+ * @param since no row was read before this position, for this sweep or an earlier one
+ * @param version rises when a worker is replaced, and when another sweep takes the flood over
+ * @param workers each partition has exactly one
+ */
+record Plan(
+    Name name, long since, long version, Viewpoint view, Walker walker, List<Contact> workers) {
+
+  /** What the next sweep of the same candidates will call the flood too. */
+  record Name(int owner, Along along, long firstSeed, long seeds) {}
+
+  /** How to reach a worker. It draws its own id, so one that has lost its marks never has it. */
+  record Contact(long id, String address, int[] partitions) {
+    /** The partition whose copy holds the worker. */
+    int host() {
+      return partitions[0];
+    }
+  }
+
+  Plan next(Viewpoint newView, Walker newWalker, List<Contact> newWorkers) {
+    return new Plan(name, since, version + 1, newView, newWalker, newWorkers);
+  }
+}

@@ -1,0 +1,102 @@
+package winnow.collector.search.spread;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import winnow.collector.search.Scout;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** Finds, enlists and calls the workers of a flood. Every call is made in a fiber. */
+final class Roster {
+  private final Scout scout;
+
+  Roster(Scout scout) {
+    this.scout = scout;
+  }
+
+  List<Integer> allPartitions() {
+    return IntStream.range(0, scout.replica().partitions()).boxed().toList();
+  }
+
+  /** The newest plan of a flood of this name that an earlier sweep has left. */
+  Optional<Plan> find(Plan.Name name) {
+    List<Promise<SpreadCalls.Found>> replies = new ArrayList<>();
+    for (int partition : allPartitions()) {
+      var request = new SpreadCalls.Find(partition, name, scout.copies().run());
+      replies.add(callOnce(scout.copies().choose(partition), request));
+    }
+    return replies.stream()
+        .flatMap(reply -> answer(reply).stream())
+        .flatMap(found -> found.plans().stream())
+        .max(Comparator.comparingLong(Plan::since).thenComparingLong(Plan::version));
+  }
+
+  /** New workers for the partitions. A node gets several only where the nodes are few. */
+  List<Plan.Contact> enlist(List<Integer> partitions, IdSet dead) {
+    Map<String, List<Integer>> byNode = new TreeMap<>();
+    for (int partition : partitions) {
+      byNode
+          .computeIfAbsent(scout.copies().choose(partition), _ -> new ArrayList<>())
+          .add(partition);
+    }
+    int all = scout.replica().partitions();
+    int each = Math.ceilDiv(all, scout.limits().spreading().workers());
+    Map<Integer, IdSet> deadShares = dead.byPartition(all);
+    List<Promise<Plan.Contact>> workers = new ArrayList<>();
+    byNode.forEach(
+        (address, own) -> {
+          int count = Math.max(1, own.size() / each);
+          for (List<Integer> group : Lists.partition(own, Math.ceilDiv(own.size(), count))) {
+            workers.add(fork(() -> enlist(address, group, deadShares)));
+          }
+        });
+    return Promise.awaitAll(workers);
+  }
+
+  /** Tries a few times, because giving a worker up costs all its marks. */
+  <R> R call(String address, Request<R> request) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return callOnce(address, request).await();
+      } catch (Unavailable e) {
+        if (attempt == SpreadCalls.ATTEMPTS || !scout.copies().isUp(request.partition(), address)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Does not wait. */
+  <R> Promise<R> callOnce(String address, Request<R> request) {
+    return scout.copies().ask(address, request, scout.view().inBackground(false));
+  }
+
+  <T> Promise<T> fork(Supplier<T> body) {
+    return scout.replica().loop().fork(body);
+  }
+
+  static <T> Optional<T> answer(Promise<T> reply) {
+    try {
+      return Optional.of(reply.await());
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
+  }
+
+  private Plan.Contact enlist(String address, List<Integer> group, Map<Integer, IdSet> deadShares) {
+    IdSet dead = new IdSet();
+    group.forEach(partition -> dead.addAll(deadShares.getOrDefault(partition, new IdSet())));
+    long id = call(address, new SpreadCalls.Enlist(group.getFirst(), dead)).worker();
+    return new Plan.Contact(id, address, Ints.toArray(group));
+  }
+}

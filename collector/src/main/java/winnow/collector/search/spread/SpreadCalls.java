@@ -1,0 +1,66 @@
+package winnow.collector.search.spread;
+
+import java.util.List;
+import winnow.collector.search.SearchCalls.Followed;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+
+/** What a flood's coordinator and workers ask a worker. Each may safely arrive twice. */
+final class SpreadCalls {
+  /** A worker counts as lost once so many calls to it have failed in a row. */
+  static final int ATTEMPTS = 3;
+
+  private SpreadCalls() {}
+
+  /** Looks for floods that an earlier sweep has left. {@code run} is the asker's. */
+  record Find(int partition, Plan.Name name, long run) implements Request<Found> {}
+
+  record Found(List<Plan> plans) {}
+
+  /** Makes a worker, which will not visit the objects that are known to be {@code dead}. */
+  record Enlist(int partition, IdSet dead) implements Request<Enlisted> {}
+
+  record Enlisted(long worker) {}
+
+  /** Keeps the worker going. It carries the plan until the worker has confirmed that. */
+  record Poll(int partition, long worker, List<Plan> plan) implements Request<Report> {}
+
+  /**
+   * How a worker is doing, under the plan of this sweep and version.
+   *
+   * @param changes rises whenever it is given more to do
+   * @param idle it has nothing to visit, and all that it sent has been acknowledged
+   * @param unreachable the workers that it cannot deliver to
+   * @param halted empty, or one reply that says why the flood must end early
+   */
+  record Report(
+      long sweep,
+      long version,
+      long changes,
+      boolean idle,
+      long depth,
+      long[] unreachable,
+      List<Followed> halted) {}
+
+  /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
+  record Deliver(int partition, long worker, long depth, IdSet leads, IdSet ids, IdSet aside)
+      implements Request<Request.Done> {}
+
+  /** The sets that a worker ends with. */
+  enum Part {
+    VISITED,
+    ASIDE,
+    /** What it took to be dead without visiting it. */
+    PRESUMED
+  }
+
+  /** Reads one of the sets from an id on. */
+  record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {}
+
+  /** Only the first page of what was visited has the {@code shared} pairs. */
+  record Page(long changes, IdSet ids, boolean last, long[] shared) {}
+
+  /** Rests the worker if it still serves this sweep, and drops it unless it may be of use. */
+  record Dismiss(int partition, long worker, long sweep, boolean keepMarks)
+      implements Request<Request.Done> {}
+}

@@ -1,0 +1,210 @@
+package winnow.collector.search.spread;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Limits;
+import winnow.collector.reading.Copies;
+import winnow.collector.search.Inbox;
+import winnow.collector.search.SearchCalls;
+import winnow.collector.search.SearchCalls.Followed;
+import winnow.model.IdSet;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Walks some partitions of one node for one flood, and keeps their marks. It needs the coordinator
+ * only to be told that the flood is still wanted.
+ */
+final class Worker {
+  private final Replica replica;
+  private final Limits limits;
+  private final long id;
+  private final IdSet dead;
+  private final Outbox outbox;
+  private final Map<Integer, Inbox> inboxes = new TreeMap<>();
+
+  /** Visited, looked at, or waiting in an inbox. */
+  private final IdSet seen = new IdSet();
+
+  private final IdSet visited = new IdSet();
+  private final IdSet aside = new IdSet();
+  private final IdSet presumed = new IdSet();
+  private final LongArrayList shared = new LongArrayList();
+  private List<Followed> halted = List.of();
+  private @Nullable Plan plan;
+  private String address = "";
+  private long polledAtMs;
+  private long changes;
+  private long depth;
+  private boolean resting = true;
+  private boolean walking;
+  private boolean broken;
+
+  Worker(Replica replica, Limits limits, long id, IdSet dead) {
+    this.replica = replica;
+    this.limits = limits;
+    this.id = id;
+    this.dead = dead;
+    outbox = new Outbox(replica, limits, this::isActive);
+    polledAtMs = replica.loop().millis();
+  }
+
+  /** Whether a walk has failed, or nobody has asked for its marks for too long. */
+  boolean isOver() {
+    return broken || replica.loop().millis() - polledAtMs > limits.spreading().marksMs();
+  }
+
+  /** Its plan, if that has this name and no other sweep of the asking run is using it. */
+  Optional<Plan> offer(Plan.Name name, long run) {
+    return Optional.ofNullable(plan)
+        .filter(own -> own.name().equals(name) && halted.isEmpty())
+        .filter(own -> own.walker().run() != run || resting);
+  }
+
+  SpreadCalls.Report poll(List<Plan> offered) {
+    offered.stream()
+        .filter(newer -> plan == null || newer.version() > plan.version())
+        .forEach(this::obey);
+    Plan current = Objects.requireNonNull(plan);
+    polledAtMs = replica.loop().millis();
+    resting = false;
+    outbox.flush(depth);
+    wake();
+    return new SpreadCalls.Report(
+        current.walker().sweep(),
+        current.version(),
+        changes,
+        !walking && !hasWork() && outbox.isIdle(),
+        depth,
+        outbox.unreachable(),
+        halted);
+  }
+
+  void receive(SpreadCalls.Deliver batch) {
+    aside.addAll(batch.aside());
+    IdSet leads = unlessDead(batch.leads().without(visited));
+    IdSet ids = unlessDead(batch.ids().without(seen));
+    if (leads.isEmpty() && ids.isEmpty()) {
+      return;
+    }
+    seen.addAll(leads);
+    seen.addAll(ids);
+    leads.byPartition(replica.partitions()).forEach((to, share) -> inbox(to).addLeads(share));
+    ids.byPartition(replica.partitions()).forEach((to, share) -> inbox(to).add(share));
+    depth = Math.max(depth, batch.depth() + 1);
+    changes++;
+    wake();
+  }
+
+  SpreadCalls.Page fetch(SpreadCalls.Fetch request) {
+    polledAtMs = replica.loop().millis();
+    if (request.part() == SpreadCalls.Part.ASIDE && request.from() == 0) {
+      aside.removeAll(visited);
+    }
+    IdSet whole =
+        switch (request.part()) {
+          case VISITED -> visited;
+          case ASIDE -> aside;
+          case PRESUMED -> presumed;
+        };
+    IdSet page = whole.slice(request.from(), limits.spreading().batchIds(), Integer.MAX_VALUE);
+    boolean first = request.part() == SpreadCalls.Part.VISITED && request.from() == 0;
+    long[] pairs = first ? shared.toLongArray() : new long[0];
+    return new SpreadCalls.Page(
+        changes, page, page.isEmpty() || page.last() == whole.last(), pairs);
+  }
+
+  boolean serves(long sweep) {
+    return plan == null || plan.walker().sweep() == sweep;
+  }
+
+  void rest() {
+    resting = true;
+  }
+
+  private void obey(Plan newer) {
+    plan = newer;
+    newer.workers().stream()
+        .filter(worker -> worker.id() == id)
+        .forEach(worker -> address = worker.address());
+    outbox.follow(newer);
+    changes++;
+  }
+
+  private IdSet unlessDead(IdSet ids) {
+    presumed.addAll(ids.and(dead));
+    return ids.without(dead);
+  }
+
+  private Inbox inbox(int partition) {
+    return inboxes.computeIfAbsent(partition, _ -> new Inbox(partition));
+  }
+
+  private boolean hasWork() {
+    return inboxes.values().stream().anyMatch(inbox -> !inbox.isEmpty());
+  }
+
+  private boolean isActive() {
+    return !resting && halted.isEmpty() && !isOver();
+  }
+
+  private void wake() {
+    if (!walking && isActive() && hasWork()) {
+      walking = true;
+      replica.loop().spawn(this::walk);
+    }
+  }
+
+  private void walk() {
+    try {
+      while (isActive() && hasWork()) {
+        step(Objects.requireNonNull(plan));
+        int messages = outbox.flush(depth);
+        long waiting = inboxes.values().stream().mapToLong(Inbox::size).sum();
+        if (messages > 2 && waiting < limits.followRows()) {
+          // Otherwise each small batch that arrives would cause a smaller one to every worker.
+          replica.loop().sleep(messages / 2);
+        }
+      }
+    } catch (Unavailable e) {
+      broken = true;
+    }
+    walking = false;
+  }
+
+  private void step(Plan current) {
+    int budget = Inbox.budget(visited.size(), inboxes.size(), limits);
+    List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
+    List<Promise<Followed>> replies = new ArrayList<>();
+    for (Inbox inbox : asked) {
+      var request = inbox.take(current.view(), current.walker(), current.name().along(), budget);
+      replies.add(replica.network().call(address, request, Copies.BACKGROUND_TIMEOUT_MS));
+    }
+    for (int i = 0; i < asked.size(); i++) {
+      Followed reply = replies.get(i).await();
+      asked.get(i).answered(reply);
+      absorb(reply, current);
+      replica.loop().giveWay();
+    }
+  }
+
+  private void absorb(Followed reply, Plan current) {
+    visited.addAll(reply.visited());
+    seen.addAll(reply.visited());
+    if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
+      shared.addElements(shared.size(), reply.shared());
+    }
+    if (reply.halt() == SearchCalls.Halt.NONE) {
+      outbox.add(reply.leads(), reply.next(), reply.aside());
+    } else {
+      halted = List.of(reply.haltedAfter(new IdSet()));
+    }
+  }
+}
