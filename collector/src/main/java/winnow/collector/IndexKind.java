@@ -13,6 +13,7 @@ import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
+import winnow.runtime.DataFile;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {
@@ -56,7 +57,7 @@ public final class IndexKind implements ReplicaKind<Share> {
   }
 
   @Override
-  public Builder builder(Rows rows, long marker) {
-    return new IndexBuilder(rows, marker, limits);
+  public Builder builder(Rows rows, DataFile scratch, long marker) {
+    return new IndexBuilder(rows, scratch, marker, limits);
   }
 }

@@ -9,6 +9,7 @@ import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
+import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
 
 /** A kind of replica with more services on each copy, from modules that the kind may not know. */
@@ -46,7 +47,7 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
-  public Builder builder(Rows rows, long marker) {
-    return kind.builder(rows, marker);
+  public Builder builder(Rows rows, DataFile scratch, long marker) {
+    return kind.builder(rows, scratch, marker);
   }
 }

@@ -26,11 +26,15 @@ public final class RefillCalls {
    * @param through the last id of the slice
    */
   public record Add(int partition, long session, int source, long through, byte[] part)
-      implements Request<Request.Done> {}
+      implements Request<Progress> {}
 
   /**
-   * Answered once the copy is durable. It then follows the log from the marker. A copy whose {@link
+   * Done once the copy is durable. It then follows the log from the marker. A copy whose {@link
    * ReplicaKind.Builder#sum} is another is thrown away instead.
    */
-  public record Finish(int partition, long session, long sum) implements Request<Request.Done> {}
+  public record Finish(int partition, long marker, long session, long sum)
+      implements Request<Progress> {}
+
+  /** A copy that is not done with a request is busy, and must be asked again. */
+  public record Progress(boolean done) {}
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Unavailable;
 
@@ -44,16 +45,21 @@ public interface ReplicaKind<S> {
   }
 
   /** Builds a copy as of {@code marker} on empty rows, for a kind that can be outdated. */
-  default Builder builder(Rows rows, long marker) {
+  default Builder builder(Rows rows, DataFile scratch, long marker) {
     throw new Unavailable("a " + role().word() + " cannot be built from parts");
   }
 
-  /** Takes the parts of {@link RefillCalls.Add}. No call may wait. */
+  /** Takes the parts of {@link RefillCalls.Add}. Calls come one at a time, and may block. */
   interface Builder {
     /** Takes what the part says of its source's ids above {@code takenThrough}. */
     void add(byte[] part, long takenThrough);
 
-    /** A sum of hashes over all that was taken, however it was sliced. */
+    /**
+     * After the last part: writes a few milliseconds' worth of rows. False once all are written.
+     */
+    boolean writeSome();
+
+    /** A sum of hashes over all that was written, however it was sliced. */
     long sum();
 
     /** Puts all that is cached into the rows. */

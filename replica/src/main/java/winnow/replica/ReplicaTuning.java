@@ -7,7 +7,7 @@ package winnow.replica;
 public record ReplicaTuning(Scans scans, Hedging hedging, Following following, Folding folding) {
   public static final ReplicaTuning STANDARD =
       new ReplicaTuning(
-          new Scans(8_192, 8, 4_000, 1_024, 32 << 10),
+          new Scans(8_192, 8, 4_000, 1_024, 256 << 10),
           new Hedging(10, 20, 3, 0.1),
           new Following(1 << 20, 5_000, 2_000),
           new Folding(16_384, 256));
@@ -17,7 +17,8 @@ public record ReplicaTuning(Scans scans, Hedging hedging, Following following, F
    *
    * @param stepRows about the work that the pacer charges a step for
    * @param sliceSteps enough that round trips cost little, and few enough for a prompt reply
-   * @param sliceMs ends a slice early, because a busy lane makes each step wait its turn
+   * @param sliceMs ends a slice early, because a busy lane makes each step wait its turn. A part
+   *     waits as long for room at a copy that is being built
    * @param reclaimedBlocks blocks of reclaimed ids in one reply to a copy that is being built
    * @param pacedBytes bytes of parts that such a copy takes in one turn of the pacer
    */

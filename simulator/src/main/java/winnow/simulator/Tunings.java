@@ -77,7 +77,16 @@ final class Tunings {
                 upTo(dice, 8),
                 upTo(dice, 4),
                 upTo(dice, 3),
-                dice.oneOf(2_000L, 120_000L))));
+                dice.oneOf(2_000L, 120_000L))),
+        either(
+            dice,
+            standard.storage(),
+            new Limits.Storage(
+                dice.oneOf(1, 3, 8, 40),
+                upTo(dice, 3),
+                upTo(dice, 8),
+                upTo(dice, 3),
+                upTo(dice, 8))));
   }
 
   static ReplicaTuning replica(Dice dice) {

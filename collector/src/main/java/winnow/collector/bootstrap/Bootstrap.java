@@ -86,6 +86,7 @@ public final class Bootstrap {
     LOG.info("building the index from the stores, as of TID {}", marker);
     try {
       build();
+      LOG.info("the new copies are written, and will be audited once they have caught up");
       if (!seedOnceCaughtUp(seed)) {
         throw new Unavailable("its audit found that it differs from the stores");
       }
@@ -110,6 +111,7 @@ public final class Bootstrap {
                   node -> begin(partition, node.member().address())));
       requireEveryPartition();
       fanout.forAllAtOnce(partitions(), this::sendAll);
+      LOG.info("the stores have sent their objects, and the new copies are writing their rows");
       fanout.forAllAtOnce(List.copyOf(receivers), this::finish);
       requireEveryPartition();
     } finally {
@@ -155,13 +157,10 @@ public final class Bootstrap {
 
   private void finish(Receiver receiver) {
     try {
-      network
-          .call(
-              receiver.address(),
-              new RefillCalls.Finish(
-                  receiver.partition(), receiver.session(), sums[receiver.partition()]),
-              CALL_TIMEOUT_MS)
-          .await();
+      fanout.askUntilDone(
+          receiver.address(),
+          new RefillCalls.Finish(
+              receiver.partition(), marker, receiver.session(), sums[receiver.partition()]));
     } catch (Unavailable e) {
       receivers.remove(receiver);
     }

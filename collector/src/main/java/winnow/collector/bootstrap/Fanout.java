@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.message.Request;
+import winnow.replica.RefillCalls;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -31,6 +32,13 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
   /** In a fiber. The request must be harmless to repeat. */
   <R> R ask(String address, Request<R> request) {
     return RETRIES.ask(network, address, request);
+  }
+
+  /** In a fiber: asks for as long as the copy answers that it is busy. */
+  void askUntilDone(String address, Request<RefillCalls.Progress> request) {
+    for (boolean done = false; !done; ) {
+      done = ask(address, request).done();
+    }
   }
 
   private <T> void forEach(List<T> items, int atOnce, Consumer<T> work) {

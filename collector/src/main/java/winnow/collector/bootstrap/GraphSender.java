@@ -1,7 +1,8 @@
 package winnow.collector.bootstrap;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,10 +48,7 @@ public final class GraphSender {
     }
 
     IndexBuilder.Part toPart() {
-      long[] to = targets.toLongArray();
-      long[] from = referrers.toLongArray();
-      LongArrays.radixSort(to, from);
-      return new IndexBuilder.Part(objects, to, from);
+      return new IndexBuilder.Part(objects, targets.toLongArray(), referrers.toLongArray());
     }
   }
 
@@ -74,9 +72,9 @@ public final class GraphSender {
 
   private Sent send(Send request) {
     int partitions = replica.partitions();
-    Map<Integer, Gathered> shares = new HashMap<>();
+    Int2ObjectMap<Gathered> shares = new Int2ObjectOpenHashMap<>();
     LongFunction<Gathered> shareOf =
-        id -> shares.computeIfAbsent(Ids.partition(id, partitions), _ -> new Gathered());
+        id -> shares.computeIfAbsent(Ids.partition(id, partitions), (int _) -> new Gathered());
     long next =
         slices.scan(
             request.marker(),
@@ -120,7 +118,7 @@ public final class GraphSender {
         wanted,
         receiver -> {
           try {
-            fanout.ask(
+            fanout.askUntilDone(
                 receiver.address(),
                 new RefillCalls.Add(
                     receiver.partition(),

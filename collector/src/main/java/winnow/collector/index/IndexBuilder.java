@@ -1,16 +1,20 @@
 package winnow.collector.index;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import winnow.collector.index.sort.EdgeSorter;
+import winnow.collector.index.sort.Spool;
 import winnow.model.codec.Codec;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
+import winnow.runtime.DataFile;
 
 /**
- * Builds an index partition from the stores' graph at a marker. Parts come in any order.
+ * Builds an index partition from the stores' graph at a marker. References come in any order, and
+ * wait in a scratch file until all are there. Each row is then written once, in the order of ids.
+ * The partition's own objects come from one source, and so ascend already.
  *
  * <p>Nothing is known of earlier uses, so every object counts as used at the marker, and its window
  * starts again. Its hint is its lowest referrer, which is usually the oldest; walks repair the
@@ -19,77 +23,82 @@ import winnow.replica.Rows;
 public final class IndexBuilder implements ReplicaKind.Builder {
   public static final Codec<Part> PARTS = Codec.of(Part.class);
 
+  private static final long[] NO_IDS = {};
+
   /** One of the partition's objects, with its referents in ascending order. */
   public record Own(long id, int size, long[] referents) {}
 
-  /**
-   * Some objects, and some references into the partition, ascending by target and then referrer.
-   */
+  /** Some of the partition's objects, ascending, and some references into it. */
   public record Part(List<Own> objects, long[] targets, long[] referrers) {
     /** A sum of hashes, so that equal graphs give equal totals however they are sliced. */
     public long sum() {
       long sum = 0;
       for (Own object : objects) {
-        sum +=
-            Arrays.stream(object.referents()).reduce(hash(~object.id(), object.size()), Part::hash);
+        sum += hash(object);
       }
       for (int i = 0; i < targets.length; i++) {
-        sum += hash(hash(0, targets[i]), referrers[i]);
+        sum += edgeHash(targets[i], referrers[i]);
       }
       return sum;
-    }
-
-    /** The objects above this id, and their references. */
-    Part above(long id) {
-      int[] kept = IntStream.range(0, targets.length).filter(i -> referrers[i] > id).toArray();
-      return new Part(
-          objects.stream().filter(object -> object.id() > id).toList(),
-          Arrays.stream(kept).mapToLong(i -> targets[i]).toArray(),
-          Arrays.stream(kept).mapToLong(i -> referrers[i]).toArray());
-    }
-
-    private static long hash(long hash, long value) {
-      return HashCommon.murmurHash3(HashCommon.mix(hash) + value + 1);
     }
   }
 
   private final long marker;
+  private final Limits limits;
   private final Census census;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
+  private final EdgeSorter edges;
+  private final Spool spooledObjects;
+  private final ArrayDeque<Own> objects = new ArrayDeque<>();
+  private final LongArrayList gathered = new LongArrayList();
+
+  /** A row with many referrers is written in several goes. */
+  private Row last = Row.empty(-1);
+
   private long sum;
 
-  public IndexBuilder(Rows stored, long marker, Limits limits) {
+  public IndexBuilder(Rows stored, DataFile scratch, long marker, Limits limits) {
     this.marker = marker;
+    this.limits = limits;
     census = new Census(stored);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
+    edges = new EdgeSorter(scratch, limits.storage().runEdges(), limits.storage().frameEdges());
+    spooledObjects = new Spool(scratch);
   }
 
   @Override
   public void add(byte[] bytes, long takenThrough) {
-    Part part = PARTS.decode(bytes).above(takenThrough);
-    sum += part.sum();
-    long[] targets = part.targets();
-    int edge = 0;
-    int own = 0;
-    // One pass over both lists, so that an object's row is written once if its referrers are near.
-    while (own < part.objects().size() || edge < targets.length) {
-      Own object = own < part.objects().size() ? part.objects().get(own) : null;
-      long id =
-          object == null
-              ? targets[edge]
-              : edge == targets.length ? object.id() : Math.min(object.id(), targets[edge]);
-      int first = edge;
-      while (edge < targets.length && targets[edge] == id) {
-        edge++;
+    Part part = PARTS.decode(bytes);
+    for (int i = 0; i < part.targets().length; i++) {
+      if (part.referrers()[i] > takenThrough) {
+        edges.add(part.targets()[i], part.referrers()[i]);
       }
-      boolean isOwn = object != null && object.id() == id;
-      own += isOwn ? 1 : 0;
-      update(id, isOwn ? object : null, Arrays.copyOfRange(part.referrers(), first, edge));
     }
+    List<Own> fresh = part.objects().stream().filter(own -> own.id() > takenThrough).toList();
+    int each = limits.storage().frameEdges();
+    for (int from = 0; from < fresh.size(); from += each) {
+      List<Own> some = fresh.subList(from, Math.min(from + each, fresh.size()));
+      spooledObjects.add(PARTS.encode(new Part(some, NO_IDS, NO_IDS)));
+    }
+  }
+
+  @Override
+  public boolean writeSome() {
+    edges.endRun();
+    for (long work = 0; work < limits.storage().buildStepLinks(); ) {
+      if (objects.isEmpty() && !spooledObjects.isEmpty()) {
+        objects.addAll(PARTS.decode(spooledObjects.remove()).objects());
+      }
+      if (objects.isEmpty() && edges.isEmpty()) {
+        return false;
+      }
+      work += writeNext();
+    }
+    return true;
   }
 
   @Override
@@ -103,28 +112,64 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     census.flush();
   }
 
-  private void update(long id, @Nullable Own object, long[] newReferrers) {
-    Row row = rows.get(id);
-    if (row == null) {
-      row = Row.empty(id);
+  /** Writes the lowest row, with some of its referrers. Returns a measure of the work. */
+  private int writeNext() {
+    boolean own =
+        !objects.isEmpty() && (edges.isEmpty() || objects.getFirst().id() <= edges.target());
+    long id = own ? objects.getFirst().id() : edges.target();
+    if (id != last.id()) {
       census.rowAdded();
     }
-    long hint = row.hint();
-    if (newReferrers.length > 0 && (hint == Row.NO_HINT || newReferrers[0] < hint)) {
-      hint = newReferrers[0];
+    Row row = id == last.id() ? last : Row.empty(id);
+    int size = row.size();
+    long[] out = NO_IDS;
+    if (own) {
+      Own object = objects.remove();
+      sum += hash(object);
+      size = object.size();
+      out = object.referents();
     }
-    rows.put(
+    long[] in = takeReferrers(id);
+    last =
         new Row(
             id,
-            object == null ? row.size() : object.size(),
+            size,
             marker,
             0,
-            object == null
-                ? row.referents()
-                : referents.add(id, row.referents(), object.referents()),
-            referrers.add(id, row.referrers(), newReferrers),
-            hint,
+            referents.add(id, row.referents(), out),
+            referrers.add(id, row.referrers(), in),
+            row.hint() == Row.NO_HINT && in.length > 0 ? in[0] : row.hint(),
             Row.NO_HINT,
-            LastDrop.NONE));
+            LastDrop.NONE);
+    rows.put(last);
+    return 1 + in.length + out.length;
+  }
+
+  private long[] takeReferrers(long id) {
+    gathered.clear();
+    while (!edges.isEmpty()
+        && edges.target() == id
+        && gathered.size() < limits.paging().linkIds()) {
+      long referrer = edges.remove();
+      sum += edgeHash(id, referrer);
+      gathered.add(referrer);
+    }
+    return gathered.toLongArray();
+  }
+
+  private static long hash(Own object) {
+    long hash = hash(~object.id(), object.size());
+    for (long referent : object.referents()) {
+      hash = hash(hash, referent);
+    }
+    return hash;
+  }
+
+  private static long edgeHash(long target, long referrer) {
+    return hash(hash(0, target), referrer);
+  }
+
+  private static long hash(long hash, long value) {
+    return HashCommon.murmurHash3(HashCommon.mix(hash) + value + 1);
   }
 }

@@ -29,7 +29,8 @@ public record Limits(
     Searching searching,
     Sweeping sweeping,
     Early early,
-    Spreading spreading) {
+    Spreading spreading,
+    Storage storage) {
   public static final Limits STANDARD =
       new Limits(64, 256, 2_048, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20);
 
@@ -58,7 +59,8 @@ public record Limits(
         new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
         new Sweeping(4, 2_048, 40, 2_000, 64),
         new Early(4_096, 4, 120_000),
-        new Spreading(65_536, 512, 64, 131_072, 256, 120_000));
+        new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
+        new Storage(512, 8, 131_072, 2_048, 65_536));
   }
 
   /** How many referents with several referrers a search holds at once. */
@@ -143,4 +145,16 @@ public record Limits(
    */
   public record Spreading(
       int rows, int roundTrips, int workers, int batchIds, int orderedIds, long marksMs) {}
+
+  /**
+   * How rows are packed, and sorted for a build.
+   *
+   * @param blockRows a block with more rows is split
+   * @param deltaShare a block is rewritten once its changes come to one part in this many
+   * @param runEdges references that a build sorts in memory at once
+   * @param frameEdges references, or objects, that it reads back at once
+   * @param buildStepLinks rows and references that it writes in one turn of the pacer
+   */
+  public record Storage(
+      int blockRows, int deltaShare, int runEdges, int frameEdges, int buildStepLinks) {}
 }

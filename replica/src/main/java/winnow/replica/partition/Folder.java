@@ -71,6 +71,11 @@ record Folder(Disk disk, int partition, long generation) {
     return path() + "/rows";
   }
 
+  /** A file for use while the generation is being built. */
+  String scratch() {
+    return path() + "/scratch";
+  }
+
   KeyValues openTable() {
     return disk.openKeyValues(rows());
   }

@@ -60,12 +60,15 @@ final class Keeper<S> {
         () -> {
           Network.Binding refills =
               lane.network().serve(RefillCalls.Begin.class, partition, keeper::beginRefill);
+          Network.Binding finishes =
+              lane.network().serve(RefillCalls.Finish.class, partition, keeper::finishRefill);
           Network.Binding locations =
               lane.network().serve(RoutingCalls.Locate.class, partition, _ -> keeper.locate());
           keeper.run();
           locations.close();
           keeper.abandonRefill();
           refills.close();
+          finishes.close();
           onDeleted.run();
         });
     return keeper;
@@ -256,6 +259,17 @@ final class Keeper<S> {
     Refill wanted = refill;
     stopForRefill();
     return wanted.awaitSession();
+  }
+
+  /** The answer outlasts the attempt, so a reply that is lost costs no copy its build. */
+  private RefillCalls.Progress finishRefill(RefillCalls.Finish request) {
+    if (refill != null) {
+      return new RefillCalls.Progress(refill.finish(request));
+    }
+    if ((replica == null ? position : replica.position()) < request.marker()) {
+      throw new Unavailable("this node has lost that rebuild of partition " + partition);
+    }
+    return new RefillCalls.Progress(true);
   }
 
   private void stopForRefill() {

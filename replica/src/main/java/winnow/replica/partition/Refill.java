@@ -1,8 +1,8 @@
 package winnow.replica.partition;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +14,9 @@ import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.ReplicaTuning;
+import winnow.replica.refill.PartInbox;
 import winnow.runtime.Damaged;
+import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -28,6 +30,11 @@ final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
   private static final long WATCH_MS = 500;
 
+  /** The build waits for a slow copy, so one whose disk has stopped must leave it. */
+  private static final long STUCK_MS = 60_000;
+
+  private static final long NOT_WORKING = Long.MAX_VALUE;
+
   record GetStart(int partition, long marker, long from) implements Request<Start> {}
 
   /** The checkpoint's bookmark, and some of its reclaimed ids; none once they are all sent. */
@@ -39,12 +46,12 @@ final class Refill {
   private final long session;
   private final Scope scope;
   private final Promise<RefillCalls.Session> opened = new Promise<>();
+  private final Promise<Long> expectedSum = new Promise<>();
   private final Promise<Boolean> whole = new Promise<>();
-  private final Promise<Request.Done> finished = new Promise<>();
-  private final Map<Integer, Long> takenThrough = new HashMap<>();
-  private Promise<Boolean> writing = Promise.of(true);
+  private final Promise<Boolean> finished = new Promise<>();
+  private final PartInbox inbox;
   private long heardAtMs;
-  private long unpacedBytes;
+  private long stuckAtMs = NOT_WORKING;
 
   Refill(Lane<?> lane, int partition, long marker) {
     this.lane = lane;
@@ -52,6 +59,7 @@ final class Refill {
     this.marker = marker;
     session = lane.loop().random().nextLong();
     scope = new Scope(lane.loop(), lane.network(), _ -> abandon());
+    inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
     heardAtMs = lane.loop().millis();
   }
 
@@ -86,6 +94,14 @@ final class Refill {
     return opened.await();
   }
 
+  /** In a fiber: takes no more parts, and says whether the copy became durable within a moment. */
+  boolean finish(RefillCalls.Finish request) {
+    hear(request.session());
+    expectedSum.complete(request.sum());
+    inbox.close();
+    return finished.doneWithin(WATCH_MS) && finished.await();
+  }
+
   void abandon() {
     Unavailable abandoned =
         new Unavailable("the rebuild of partition " + partition + " was given up on this node");
@@ -99,25 +115,34 @@ final class Refill {
     Loop loop = lane.loop();
     Folder folder = loop.offload(() -> Folder.fresh(lane.host().disk(), partition)).await();
     KeyValues table = loop.offload(folder::openTable).await();
+    DataFile scratch = loop.offload(() -> folder.disk().openFile(folder.scratch())).await();
     try {
-      Promise<Bookmark> start = scope.fork(() -> fill(table));
+      Promise<Bookmark> start = scope.fork(() -> fill(table, scratch));
       start.whenDone(
           () -> {
-            if (!start.succeeded()) {
+            if (start.succeeded()) {
+              whole.complete(true);
+            } else {
               abandon();
             }
           });
       while (!whole.doneWithin(WATCH_MS)) {
-        if (loop.millis() - heardAtMs > RefillCalls.LEASE_MS) {
+        boolean forgotten =
+            !expectedSum.isDone() && loop.millis() - heardAtMs > RefillCalls.LEASE_MS;
+        if (forgotten || loop.millis() > stuckAtMs) {
           abandon();
         }
       }
       whole.await();
       Bookmark bookmark =
           new Bookmark(marker, start.await().time(), start.await().paused(), placedAt);
+      loop.awaitOffloaded(
+          () -> {
+            scratch.close();
+            folder.disk().delete(folder.scratch());
+          });
       Folder.Opened generation = loop.offload(() -> folder.finish(table, bookmark)).await();
-      finished.complete(new Request.Done());
-      loop.sleep(1); // The reply leaves before the scope closes.
+      finished.complete(true);
       LOG.info("Partition {} has been rebuilt as of TID {}", partition, marker);
       return generation;
     } catch (Unavailable | Damaged e) {
@@ -125,70 +150,83 @@ final class Refill {
       abandon();
       scope.close();
       scope.awaitQuiet();
-      loop.awaitOffloaded(() -> folder.abandon(table));
+      loop.awaitOffloaded(
+          () -> {
+            scratch.close();
+            folder.abandon(table);
+          });
       return null;
     } finally {
       scope.close();
     }
   }
 
-  private Bookmark fill(KeyValues table) {
+  /** The rows are not the loop's alone here: it hands them to one step at a time, and waits. */
+  private Bookmark fill(KeyValues table, DataFile scratch) {
     Overlay rows = new Overlay(scope, table, () -> 0);
-    ReclaimedIds reclaimed = new ReclaimedIds(rows);
-    ReplicaKind.Builder builder = lane.kind().builder(rows, marker);
-    Runnable write =
-        () -> {
-          builder.flush();
-          Overlay.Layer layer = rows.freeze();
-          writing = scope.startOffloaded(() -> table.write(layer.changes()));
-          writing.whenDone(rows::dropOldest);
-          writing.await();
-        };
-    Start start = askStore(0);
-    while (!start.reclaimed().isEmpty()) {
-      reclaimed.add(start.reclaimed(), rows);
-      write.run();
-      long[] last = {0};
-      start.reclaimed().forEachBlock(id -> last[0] = id);
-      long next = Ids.nextBlock(last[0]);
-      start = next < 0 ? new Start(start.bookmark(), new IdSet()) : askStore(next);
-    }
-
+    Bookmark start = fetchReclaimed(rows, table);
+    ReplicaKind.Builder builder = lane.kind().builder(rows, scratch, marker);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,
         partition,
         add -> {
           hear(add.session());
-          paceFor(add.part().length);
-          awaitWritten();
-          long taken = takenThrough.getOrDefault(add.source(), -1L);
-          if (add.through() > taken && !whole.isDone()) {
-            takenThrough.put(add.source(), add.through());
-            builder.add(add.part(), taken);
-            if (rows.freshBytes() > lane.unsavedLimit()) {
-              write.run();
-            }
-          }
-          return new Request.Done();
-        });
-    scope.serve(
-        RefillCalls.Finish.class,
-        partition,
-        finish -> {
-          hear(finish.session());
-          awaitWritten();
-          write.run();
-          if (builder.sum() == finish.sum()) {
-            whole.complete(true);
-          } else {
-            rejectAsInexact();
-          }
-          return finished.await();
+          return new RefillCalls.Progress(inbox.offer(add));
         });
     scope.startServing();
     opened.complete(new RefillCalls.Session(session));
+
+    while (inbox.awaitPart()) {
+      lane.pacer().pace(0);
+      List<PartInbox.Part> parts = inbox.take();
+      step(
+          () -> {
+            parts.forEach(part -> builder.add(part.bytes(), part.takenThrough()));
+            return true;
+          });
+    }
+    long unsavedLimit = lane.unsavedLimit();
+    do {
+      lane.pacer().pace(0);
+    } while (step(
+        () -> {
+          boolean more = builder.writeSome();
+          if (!more || rows.freshBytes() > unsavedLimit) {
+            builder.flush();
+            save(rows, table);
+          }
+          return more;
+        }));
+    if (builder.sum() != expectedSum.await()) {
+      rejectAsInexact();
+    }
+    return start;
+  }
+
+  private Bookmark fetchReclaimed(Overlay rows, KeyValues table) {
+    ReclaimedIds reclaimed = new ReclaimedIds(rows);
+    Start start = askStore(0);
+    while (!start.reclaimed().isEmpty()) {
+      reclaimed.add(start.reclaimed(), rows);
+      scope.awaitOffloaded(() -> save(rows, table));
+      long next = Ids.nextBlock(start.reclaimed().last());
+      start = next < 0 ? new Start(start.bookmark(), new IdSet()) : askStore(next);
+    }
     return start.bookmark();
+  }
+
+  private static void save(Overlay rows, KeyValues table) {
+    table.write(rows.freeze().changes());
+    rows.dropOldest();
+  }
+
+  /** In a fiber: does blocking work on another thread. */
+  private boolean step(BooleanSupplier work) {
+    stuckAtMs = scope.millis() + STUCK_MS;
+    boolean result = scope.offload(work::getAsBoolean).await();
+    stuckAtMs = NOT_WORKING;
+    return result;
   }
 
   private void rejectAsInexact() {
@@ -202,21 +240,6 @@ final class Refill {
     Start start = lane.cluster().askCopy(Role.STORE, new GetStart(partition, marker, from));
     heardAtMs = scope.millis();
     return start;
-  }
-
-  /** Every source may send a few references, so small parts share a turn. */
-  private void paceFor(int bytes) {
-    unpacedBytes += bytes;
-    if (unpacedBytes >= lane.host().tuning(ReplicaTuning.STANDARD).scans().pacedBytes()) {
-      unpacedBytes = 0;
-      lane.pacer().pace(0);
-    }
-  }
-
-  private void awaitWritten() {
-    while (!writing.succeeded()) {
-      writing.await();
-    }
   }
 
   private Request.Done hear(long of) {

@@ -337,14 +337,13 @@ final class Mutants {
               "anotherCommitsCandidateTakesNoPartOfWhatWaits",
               "reclaimed unasked"),
           new Told(
-              new Mutant(
-                  "slice_overlap",
-                  swap(REFILL, "builder.add(add.part(), taken);", "builder.add(add.part(), -1);")),
+              new Mutant("slice_overlap", swap(REFILL, "part.takenThrough()", "-1")),
               WRONG_INDEX,
               "aBuildIsExactWhenCopiesCutTheSameSliceDifferently",
               "inexact copies"),
           new Told(
-              new Mutant("build_sum", swap(REFILL, "builder.sum() == finish.sum()", "true")),
+              new Mutant(
+                  "build_sum", swap(REFILL, "builder.sum() != expectedSum.await()", "false")),
               WRONG_INDEX,
               "aCopyThatTookOtherPartsThanWereSentIsThrownAway",
               "inexact copies"),

@@ -31,7 +31,8 @@ class EarlySweepStoriesTest {
           Limits.STANDARD.searching(),
           Limits.STANDARD.sweeping(),
           new Limits.Early(LARGE, 4, 120_000),
-          Limits.STANDARD.spreading());
+          Limits.STANDARD.spreading(),
+          Limits.STANDARD.storage());
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, LIMITS));

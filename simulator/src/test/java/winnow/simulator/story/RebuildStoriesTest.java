@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.SweepStep;
 import winnow.replica.RefillCalls;
+import winnow.replica.ReplicaTuning;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
@@ -170,6 +173,58 @@ class RebuildStoriesTest {
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
 
     assertThat(story.world.millis()).isGreaterThan(lostUntil);
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void slowCopiesMakeTheStoresWaitAndStayInTheBuild() {
+    ReplicaTuning standard = ReplicaTuning.STANDARD;
+    story.world.tune(
+        new ReplicaTuning(
+            new ReplicaTuning.Scans(1, 1, 1_000, 1, 1),
+            standard.hedging(),
+            standard.following(),
+            standard.folding()));
+    story.restart(story.fleet.nodes(Role.STORE));
+    List<Long> attempts = watchAttempts();
+    int[] refused = {0};
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof RefillCalls.Add) {
+                refused[0] += new RefillCalls.Progress(false).equals(message.reply()) ? 1 : 0;
+                collectors.forEach(node -> node.machine().setSlowestOffload(25_000));
+              } else if (message.request() instanceof RefillCalls.Finish) {
+                collectors.forEach(node -> node.machine().setSlowestOffload(1));
+              }
+            });
+
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(refused[0]).isPositive();
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone() {
+    List<Long> attempts = watchAttempts();
+    Set<Object> lost = new HashSet<>();
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.request() instanceof RefillCalls.Finish
+                    && message.reply() != null
+                    && lost.add(message.request()));
+
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(lost).isNotEmpty();
     assertThat(attempts).hasSize(1);
   }
 
