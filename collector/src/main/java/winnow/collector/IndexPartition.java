@@ -1,6 +1,7 @@
 package winnow.collector;
 
 import winnow.collector.analyser.Share;
+import winnow.collector.bootstrap.HintSetter;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.Index;
@@ -36,6 +37,7 @@ final class IndexPartition implements PartitionState<Share> {
     index = new Index(replica, limits, witness::beforeUse, history);
 
     ReclaimedLookup.serve(replica);
+    HintSetter.serve(replica, index);
     Causes.serve(replica, index);
     Stamps stamps = new Stamps(limits.searching());
     SearchService.serve(replica, index, stamps);

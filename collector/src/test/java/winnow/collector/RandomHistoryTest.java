@@ -85,7 +85,7 @@ class RandomHistoryTest {
           Limits.STANDARD.sweeping(),
           new Limits.Early(upTo(4), upTo(4), 120_000),
           new Limits.Spreading(upTo(6) - 1, upTo(4), upTo(4), upTo(4), upTo(3), 120_000),
-          new Limits.Storage(upTo(40), upTo(3), 1, 1, 1));
+          new Limits.Storage(upTo(40), upTo(3), 1, 1, 1, Limits.STANDARD.storage().hinting()));
     }
 
     /** A tree with some parent pointers, cross links and missing edges. */

@@ -86,7 +86,8 @@ final class Tunings {
                 upTo(dice, 3),
                 upTo(dice, 8),
                 upTo(dice, 3),
-                upTo(dice, 8))));
+                upTo(dice, 8),
+                new Limits.Hinting(dice.oneOf(2, 64), upTo(dice, 4), upTo(dice, 8)))));
   }
 
   static ReplicaTuning replica(Dice dice) {

@@ -44,6 +44,7 @@ public final class Bootstrap {
   private final Network network;
   private final Cluster cluster;
   private final Fanout fanout;
+  private final HintFlood hints;
   private final long marker;
   private final List<Receiver> receivers = new ArrayList<>();
 
@@ -79,6 +80,7 @@ public final class Bootstrap {
     this.cluster = cluster;
     this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
     this.marker = marker;
+    hints = new HintFlood(fanout, marker, limits);
     sums = new long[cluster.topology().partitions()];
   }
 
@@ -90,6 +92,7 @@ public final class Bootstrap {
       if (!seedOnceCaughtUp(seed)) {
         throw new Unavailable("its audit found that it differs from the stores");
       }
+      hints.run(cluster.topology());
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
     } catch (Unavailable e) {

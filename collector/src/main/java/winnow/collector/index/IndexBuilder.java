@@ -17,8 +17,7 @@ import winnow.runtime.DataFile;
  * The partition's own objects come from one source, and so ascend already.
  *
  * <p>Nothing is known of earlier uses, so every object counts as used at the marker, and its window
- * starts again. Its hint is its lowest referrer, which is usually the oldest; walks repair the
- * rest.
+ * starts again. Its hint is its lowest referrer, until a flood from the root finds a better.
  */
 public final class IndexBuilder implements ReplicaKind.Builder {
   public static final Codec<Part> PARTS = Codec.of(Part.class);

@@ -60,7 +60,7 @@ public record Limits(
         new Sweeping(4, 2_048, 40, 2_000, 64),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
-        new Storage(512, 8, 131_072, 2_048, 65_536));
+        new Storage(512, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
   }
 
   /** How many referents with several referrers a search holds at once. */
@@ -156,5 +156,19 @@ public record Limits(
    * @param buildStepLinks rows and references that it writes in one turn of the pacer
    */
   public record Storage(
-      int blockRows, int deltaShare, int runEdges, int frameEdges, int buildStepLinks) {}
+      int blockRows,
+      int deltaShare,
+      int runEdges,
+      int frameEdges,
+      int buildStepLinks,
+      Hinting hinting) {}
+
+  /**
+   * How far the flood goes that sets the hints of a new index.
+   *
+   * @param levelIds ids of one level that a partition keeps; it leaves the others out
+   * @param stepIds ids that it reads for one request, or gathers before it sends them on
+   * @param narrowLevels the flood ends after so many levels of few objects
+   */
+  public record Hinting(int levelIds, int stepIds, int narrowLevels) {}
 }

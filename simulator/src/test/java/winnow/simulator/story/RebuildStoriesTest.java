@@ -3,7 +3,9 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.bootstrap.GraphSender;
+import winnow.model.IdSet;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
@@ -174,6 +177,34 @@ class RebuildStoriesTest {
 
     assertThat(story.world.millis()).isGreaterThan(lostUntil);
     assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents() {
+    long[] tree = story.newIds(1 + 4 + 16 + 64 + 256);
+    Arrays.sort(tree);
+    LongArrays.reverse(tree);
+    story.commit(
+        draft -> {
+          draft.create(tree).link(ROOT, tree[0]);
+          for (int i = 1; i < tree.length; i++) {
+            draft.link(tree[(i - 1) / 4], tree[i]).link(tree[i], tree[(i - 1) / 4]);
+          }
+        });
+    long leaf = tree[tree.length - 1];
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.settle();
+    long before = rowsRead();
+
+    story.forge(new LedgerCalls.Submit(new CollectorRecord.Suspect(IdSet.of(leaf))));
+    story.world.runFor(Story.GRACE_MS + 5_000);
+
+    assertThat(rowsRead() - before).as("rows from a leaf to the top").isEqualTo(5);
+  }
+
+  private long rowsRead() {
+    return collectors.stream().mapToLong(node -> node.counter("index_rows_read")).sum();
   }
 
   @Test

@@ -1,0 +1,99 @@
+package winnow.collector.bootstrap;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.index.Limits;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.runtime.Unavailable;
+
+/**
+ * Points the hints of a new index toward the root. A build can only guess them, and where children
+ * refer back to their parents and ids carry no order, most guesses lead down.
+ *
+ * <p>It goes down from the root a level at a time, and each object's hint becomes the referrer that
+ * reached it first. The {@link HintSetter copies} send the ids to each other; this only starts each
+ * level. Only speed depends on hints, so it may leave objects out, and ends at a failure.
+ */
+final class HintFlood {
+  private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);
+
+  /** A level of fewer objects is not worth its round trips for long: it is part of a chain. */
+  private static final int NARROW_IDS = 1_024;
+
+  private final Fanout fanout;
+  private final long marker;
+  private final int narrowLevels;
+
+  /** For each partition, its copies that are up. The first walks, and the others are told. */
+  private final List<List<String>> copies = new ArrayList<>();
+
+  private final List<String> walkers = new ArrayList<>();
+  private final SortedSet<Integer> reached = new TreeSet<>();
+  private long levelIds;
+
+  HintFlood(Fanout fanout, long marker, Limits limits) {
+    this.fanout = fanout;
+    this.marker = marker;
+    narrowLevels = limits.storage().hinting().narrowLevels();
+  }
+
+  /** In a fiber. */
+  void run(Topology topology) {
+    try {
+      chooseWalkers(topology);
+      int top = Ids.partition(Ids.ROOT, walkers.size());
+      long[] root = {Ids.ROOT};
+      HintSetter.ask(fanout.network(), walkers.get(top), new HintSetter.Reach(top, 0, root, root));
+      reached.add(top);
+      for (int level = 0, narrow = 0; !reached.isEmpty() && narrow < narrowLevels; level++) {
+        walk(level);
+        narrow += levelIds < NARROW_IDS ? 1 : 0;
+      }
+    } catch (Unavailable e) {
+      LOG.warn("some hints of the new index are left for sweeps to repair: {}", e.getMessage());
+    }
+  }
+
+  private void chooseWalkers(Topology topology) {
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      List<String> up = new ArrayList<>();
+      topology.copies(Role.COLLECTOR, partition).stream()
+          .filter(Topology.Node::up)
+          .forEach(node -> up.add(node.member().address()));
+      if (up.isEmpty()) {
+        throw new Unavailable("no copy of partition " + partition + " is up");
+      }
+      up.sort(
+          (one, other) ->
+              Collections.frequency(walkers, one) - Collections.frequency(walkers, other));
+      copies.add(up);
+      walkers.add(up.getFirst());
+    }
+  }
+
+  private void walk(int level) {
+    List<Integer> partitions = List.copyOf(reached);
+    reached.clear();
+    levelIds = 0;
+    fanout.forAllAtOnce(partitions, partition -> walk(level, partition));
+  }
+
+  private void walk(int level, int partition) {
+    List<String> own = copies.get(partition);
+    var step = new HintSetter.Step(partition, marker, level, walkers, own.subList(1, own.size()));
+    HintSetter.Stepped reply;
+    do {
+      reply = HintSetter.ask(fanout.network(), own.getFirst(), step);
+      levelIds += reply.ids();
+      Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
+    } while (reply.more());
+  }
+}
