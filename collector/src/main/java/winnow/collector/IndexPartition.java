@@ -8,6 +8,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.limit.Causes;
+import winnow.collector.limit.CommitPartitions;
 import winnow.collector.purge.Purger;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.ReclaimedLookup;
@@ -27,6 +28,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final Replica replica;
   private final Witness witness;
   private final Index index;
+  private final CommitPartitions commits;
   private final Sweeper sweeper;
   private final Purger purger;
 
@@ -38,7 +40,8 @@ final class IndexPartition implements PartitionState<Share> {
 
     ReclaimedLookup.serve(replica);
     HintSetter.serve(replica, index);
-    Causes.serve(replica, index);
+    commits = new CommitPartitions(limits.sweeping().commitPartitions());
+    Causes.serve(replica, index, commits);
     Stamps stamps = new Stamps(limits.searching());
     SearchService.serve(replica, index, stamps);
     ExplainService.serve(replica, index, history);
@@ -52,6 +55,9 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void apply(long tid, Share share) {
     index.apply(tid, share);
+    if (share instanceof Share.Uses commit) {
+      commits.add(tid, commit.partitions());
+    }
   }
 
   @Override

@@ -63,7 +63,8 @@ final class Tunings {
                 dice.oneOf(2, 16),
                 dice.oneOf(1L, 5L),
                 dice.oneOf(100L, 2_000L),
-                upTo(dice, 3))),
+                upTo(dice, 3),
+                dice.oneOf(4, 1_000))),
         either(
             dice,
             standard.early(),

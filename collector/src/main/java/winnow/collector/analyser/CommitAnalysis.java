@@ -1,5 +1,6 @@
 package winnow.collector.analyser;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +14,11 @@ import winnow.replica.ReplicaKind;
 
 /** Turns one commit's writes into a {@link Use} for each object that it touched. */
 final class CommitAnalysis {
+  /** Listing a commit's partitions in each of its shares costs the square of their number. */
+  private static final int MOST_LISTED = 64;
+
+  private static final int[] NONE = {};
+
   private final int partitions;
   private final List<Written> writes;
   private final Long2ObjectOpenHashMap<Written> created = new Long2ObjectOpenHashMap<>();
@@ -33,9 +39,15 @@ final class CommitAnalysis {
     CommitAnalysis analysis = new CommitAnalysis(commit, partitions);
     analysis.noteTouches();
     analysis.findParents();
+    int[] touched =
+        analysis.byPartition.size() > MOST_LISTED
+            ? NONE
+            : Ints.toArray(analysis.byPartition.keySet());
     while (!analysis.byPartition.isEmpty()) {
       Map.Entry<Integer, Touches> share = analysis.byPartition.pollFirstEntry();
-      shares.add(share.getKey(), new Share.Uses(share.getValue().uses()));
+      List<Use> uses = share.getValue().uses();
+      boolean candidates = uses.stream().anyMatch(Use::makesCandidate);
+      shares.add(share.getKey(), new Share.Uses(uses, candidates ? touched : NONE));
     }
   }
 

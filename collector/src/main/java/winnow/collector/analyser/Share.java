@@ -7,9 +7,14 @@ import winnow.model.log.CollectorRecord;
 
 /** What one record means for one index partition. */
 public sealed interface Share {
-  /** The objects that a commit used. */
+  /**
+   * The objects that a commit used.
+   *
+   * @param partitions all in which it used any. It is empty if they are many, or if it left no
+   *     candidate in this one
+   */
   @Tag(0)
-  record Uses(List<Use> uses) implements Share {}
+  record Uses(List<Use> uses, int[] partitions) implements Share {}
 
   @Tag(1)
   record Suspects(IdSet ids) implements Share {}

@@ -30,6 +30,11 @@ public record Use(
     REFERRED
   }
 
+  /** Whether the commit may have orphaned the object. */
+  public boolean makesCandidate() {
+    return referrers.dropped().length > 0 || kind == Kind.CREATED_ADRIFT;
+  }
+
   public boolean creates() {
     return kind == Kind.CREATED || kind == Kind.CREATED_ADRIFT;
   }

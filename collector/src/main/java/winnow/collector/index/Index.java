@@ -158,7 +158,7 @@ public final class Index {
                 + " dropped, or had one that it added");
       }
       boolean dropped = use.referrers().dropped().length > 0;
-      if ((dropped || use.kind() == Use.Kind.CREATED_ADRIFT) && mayBeQueued(use.id())) {
+      if (use.makesCandidate() && mayBeQueued(use.id())) {
         queued.add(use.id());
         long parent = dropped ? use.referrers().dropped()[0] : LastDrop.NO_PARENT;
         row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, parent));

@@ -57,10 +57,29 @@ public record Limits(
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
         new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
-        new Sweeping(4, 2_048, 40, 2_000, 64),
+        new Sweeping(4, 2_048, 40, 2_000, 64, 131_072),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
         new Storage(512, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
+  }
+
+  public Limits with(Spreading other) {
+    return new Limits(
+        inlineLinks,
+        chunkLinks,
+        sweepCandidates,
+        confirmRows,
+        quickRows,
+        followRows,
+        condemnIds,
+        purgeIds,
+        cacheBytes,
+        paging,
+        searching,
+        sweeping,
+        early,
+        other,
+        storage);
   }
 
   /** How many referents with several referrers a search holds at once. */
@@ -119,9 +138,15 @@ public record Limits(
    * @param sealedRepairMs how long commits may at first be kept waiting while a set is repaired
    * @param quickTimeoutMs for a quick sweep's calls to the partitions
    * @param buildCalls calls to index copies that each node makes at once during a build
+   * @param commitPartitions pairs of a commit and a partition that it touched, which a copy keeps
    */
   public record Sweeping(
-      int laneSweeps, int mostJobs, long sealedRepairMs, long quickTimeoutMs, int buildCalls) {}
+      int laneSweeps,
+      int mostJobs,
+      long sealedRepairMs,
+      long quickTimeoutMs,
+      int buildCalls,
+      int commitPartitions) {}
 
   /**
    * What is swept inside its window.

@@ -1,13 +1,13 @@
 package winnow.collector.limit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import winnow.collector.index.DueGroups.Group;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -22,22 +22,30 @@ import winnow.runtime.Promise;
  * The commits that made some objects into candidates.
  *
  * @param byCommit those of the objects that are due candidates of a commit
+ * @param partitions where each of those commits may have candidates, as far as that is known
  * @param lastUse the newest use of any of the objects
  */
-public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
+public record Causes(
+    NavigableMap<Long, IdSet> byCommit, Map<Long, int[]> partitions, long lastUse) {
   record Classify(int partition, Viewpoint view, IdSet ids) implements Request<Classified> {}
 
-  record Classified(List<Group> groups, long lastUse) {}
+  record Classified(List<Cause> causes, long lastUse) {}
+
+  /** {@code partitions} is empty if the copy does not know them. */
+  record Cause(long commit, IdSet ids, int[] partitions) {}
 
   record GetCandidates(int partition, long position, IdSet commits)
       implements Request<Candidates> {}
 
   record Candidates(IdSet ids) {}
 
-  public static void serve(Replica replica, Index index) {
+  public static void serve(Replica replica, Index index, CommitPartitions commits) {
     replica
         .network()
-        .serve(Classify.class, replica.partition(), request -> classify(replica, index, request));
+        .serve(
+            Classify.class,
+            replica.partition(),
+            request -> classify(replica, index, commits, request));
     replica
         .network()
         .serve(
@@ -54,6 +62,7 @@ public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
   /** In a fiber. */
   public static Causes of(IdSet ids, Scout scout) {
     NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
+    Map<Long, int[]> partitions = new TreeMap<>();
     long lastUse = 0;
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       IdSet chunk = rest.take(scout.limits().condemnIds());
@@ -61,33 +70,41 @@ public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
           scout
               .copies()
               .askEach(chunk, scout.view(), (to, share) -> new Classify(to, scout.view(), share))) {
-        reply
-            .groups()
-            .forEach(
-                group ->
-                    byCommit.computeIfAbsent(group.commit(), _ -> new IdSet()).addAll(group.ids()));
+        for (Cause cause : reply.causes()) {
+          byCommit.computeIfAbsent(cause.commit(), _ -> new IdSet()).addAll(cause.ids());
+          if (cause.partitions().length > 0) {
+            partitions.put(cause.commit(), cause.partitions());
+          }
+        }
         lastUse = Math.max(lastUse, reply.lastUse());
       }
     }
-    return new Causes(byCommit, lastUse);
+    return new Causes(byCommit, partitions, lastUse);
   }
 
-  /** In a fiber: the due candidates of these commits, from every partition. */
-  public static IdSet candidatesOf(IdSet commits, Scout scout) {
-    IdSet ids = new IdSet();
-    if (!commits.isEmpty()) {
-      Promise.awaitAll(
-              IntStream.range(0, scout.replica().partitions())
-                  .mapToObj(
-                      to ->
-                          scout
-                              .copies()
-                              .ask(
-                                  new GetCandidates(to, scout.view().position(), commits),
-                                  scout.view()))
-                  .toList())
-          .forEach(reply -> ids.addAll(reply.ids()));
+  /** In a fiber: the due candidates of some of the commits, wherever they are. */
+  public IdSet candidatesOf(IdSet commits, Scout scout) {
+    Map<Integer, IdSet> questions = new TreeMap<>();
+    IdSet unplaced = commits.copy();
+    partitions.forEach(
+        (commit, touched) -> {
+          if (unplaced.remove(commit)) {
+            Arrays.stream(touched)
+                .forEach(to -> questions.computeIfAbsent(to, _ -> new IdSet()).add(commit));
+          }
+        });
+    if (!unplaced.isEmpty()) {
+      scout.replica().counters().get("counts_of_all_partitions").increment();
+      IntStream.range(0, scout.replica().partitions())
+          .forEach(to -> questions.computeIfAbsent(to, _ -> new IdSet()).addAll(unplaced));
     }
+    List<Promise<Candidates>> replies = new ArrayList<>();
+    Viewpoint view = scout.view();
+    questions.forEach(
+        (to, asked) ->
+            replies.add(scout.copies().ask(new GetCandidates(to, view.position(), asked), view)));
+    IdSet ids = new IdSet();
+    Promise.awaitAll(replies).forEach(reply -> ids.addAll(reply.ids()));
     return ids;
   }
 
@@ -117,7 +134,8 @@ public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
         .orElse(lastUse);
   }
 
-  private static Classified classify(Replica replica, Index index, Classify request) {
+  private static Classified classify(
+      Replica replica, Index index, CommitPartitions known, Classify request) {
     Reading reading = new Reading(replica, index, request.view());
     Map<Long, IdSet> byLost = new TreeMap<>();
     IdSet commits = new IdSet();
@@ -132,13 +150,17 @@ public record Causes(NavigableMap<Long, IdSet> byCommit, long lastUse) {
         }
       }
     }
-    List<Group> groups = new ArrayList<>();
+    List<Cause> groups = new ArrayList<>();
     index
         .queue()
         .dueFor(commits)
         .forEach(
             (commit, due) ->
-                groups.add(new Group(commit, due.and(byLost.getOrDefault(commit, new IdSet())))));
+                groups.add(
+                    new Cause(
+                        commit,
+                        due.and(byLost.getOrDefault(commit, new IdSet())),
+                        known.of(commit))));
     groups.removeIf(group -> group.ids().isEmpty());
     return new Classified(groups, lastUse);
   }

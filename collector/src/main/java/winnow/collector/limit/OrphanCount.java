@@ -13,21 +13,23 @@ public final class OrphanCount {
   private OrphanCount() {}
 
   /**
-   * In a fiber: searches from the candidates and all others of their commits, and so on for the
-   * commits of what that finds. Returns the causes of the search's members, or nothing if a quick
+   * In a fiber: searches from the candidates, then from all others of the commits whose candidates
+   * it found dead, and so on. Returns the causes of the search's members, or nothing if a quick
    * search would take too long or a thorough one must wait.
    */
-  public static Optional<Causes> run(Scout scout, Search search, IdSet candidates, Causes own) {
-    IdSet commits = own.commits();
-    IdSet next = Causes.candidatesOf(commits, scout);
-    next.addAll(candidates);
+  public static Optional<Causes> run(Scout scout, Search search, IdSet candidates, long limit) {
+    search.beginCounting();
+    IdSet commits = new IdSet();
+    IdSet next = candidates;
     while (search.decide(next)) {
-      Causes found = Causes.of(search.members(), scout);
+      Causes found = Causes.of(search.queuedMembers(), scout);
       IdSet more = found.commits().without(commits);
       commits.addAll(more);
-      next = Causes.candidatesOf(more, scout).without(search.members());
+      next = found.candidatesOf(more, scout).without(search.members()).without(candidates);
       if (next.isEmpty()) {
-        return Optional.of(found);
+        // A set that needs an approval and has no commit goes by the last use of any member.
+        boolean nameless = found.byCommit().isEmpty() && search.members().size() > limit;
+        return Optional.of(nameless ? Causes.of(search.members(), scout) : found);
       }
     }
     return Optional.empty();

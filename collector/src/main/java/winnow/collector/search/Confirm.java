@@ -210,6 +210,9 @@ final class Confirm {
     for (Node dead : upFrom(starts.stream().filter(node -> !node.kept && !node.inDoubt).toList())) {
       SearchCalls.Sketch row = Objects.requireNonNull(dead.row);
       findings.members.add(dead.id);
+      if (row.queued()) {
+        findings.queued.add(dead.id);
+      }
       Arrays.stream(row.referents()).forEach(findings.edge::add);
       if (!row.allReferents()) {
         findings.wide.add(dead.id);

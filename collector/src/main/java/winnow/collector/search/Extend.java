@@ -35,6 +35,7 @@ final class Extend {
   private int confirmAt;
 
   private long rowsConfirmed;
+  private long vainlyConfirmed;
   private int vainClimbs;
 
   private Extend(Scout scout, Findings findings, long mostRows) {
@@ -108,7 +109,8 @@ final class Extend {
       }
     }
     shared = others;
-    while (!likelyDead.isEmpty()) {
+    while (!likelyDead.isEmpty() && isWorthConfirming()) {
+      long before = findings.members.size();
       IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
       rowsConfirmed += batch.size();
       if (isOverBudget(0)) {
@@ -119,6 +121,7 @@ final class Extend {
       if (mostRows == UNBOUNDED) {
         undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
+        vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();
       } else if (undecided.size() >= PATIENCE) {
         return false;
       } else {
@@ -126,6 +129,16 @@ final class Extend {
       }
     }
     return true;
+  }
+
+  /**
+   * A set that is due does not wait for one coordinator to confirm referents that keep turning out
+   * alive. Their release will queue them, and then every partition confirms its own.
+   */
+  private boolean isWorthConfirming() {
+    return vainlyConfirmed < scout.limits().sweepCandidates()
+        || findings.counted
+        || scout.isEarly();
   }
 
   /** Released one by one, the members of a component would each start a search of all of it. */

@@ -11,6 +11,9 @@ import winnow.model.IdSet;
 final class Findings {
   final IdSet members = new IdSet();
 
+  /** Includes every member that has ever been a commit's candidate. */
+  final IdSet queued = new IdSet();
+
   /** Objects that a walk stopped at because they were used after the horizon. */
   final IdSet suspects = new IdSet();
 
@@ -22,6 +25,9 @@ final class Findings {
 
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
+
+  /** Whether the members are counted against the sweep limit, so that none should be missed. */
+  boolean counted;
 
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();

@@ -171,6 +171,7 @@ final class Flood {
 
   private boolean absorb(SearchCalls.Followed reply, Course course) {
     visited.addAll(reply.visited());
+    findings.queued.addAll(reply.queued());
     rowsVisited += reply.visited().size();
     IdSet onward = course.onward(reply);
     if (onward == null) {

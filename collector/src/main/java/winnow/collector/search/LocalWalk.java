@@ -25,6 +25,7 @@ final class LocalWalk {
   private final IdBits next = new IdBits();
   private final IdBits leads = new IdBits();
   private final IdBits aside = new IdBits();
+  private final IdSet queued = new IdSet();
   private final IdSet suspects = new IdSet();
 
   /** Rows with several referrers, not all of them known to be dead so far. */
@@ -75,6 +76,7 @@ final class LocalWalk {
         keeper,
         stamp,
         visited.toSet(),
+        queued,
         onward,
         leads.without(known),
         request.along() == Along.REFERRERS
@@ -132,7 +134,7 @@ final class LocalWalk {
       }
       return;
     }
-    mark(id);
+    markAsDead(row);
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
       reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
@@ -185,7 +187,7 @@ final class LocalWalk {
       return;
     }
     shared.remove(id);
-    mark(id);
+    markAsDead(row);
     reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
   }
 
@@ -234,6 +236,14 @@ final class LocalWalk {
       }
     }
     return true;
+  }
+
+  /** It is dead unless the flood comes to an anchor. */
+  private void markAsDead(Row row) {
+    mark(row.id());
+    if (row.lost() != 0) {
+      queued.add(row.id());
+    }
   }
 
   private void mark(long id) {

@@ -25,6 +25,16 @@ public final class Search {
     return findings.members;
   }
 
+  /** The members that have ever been a commit's candidate. */
+  public IdSet queuedMembers() {
+    return findings.queued.and(findings.members);
+  }
+
+  /** From now on it does not leave to a later sweep what it could find with more work. */
+  public void beginCounting() {
+    findings.counted = true;
+  }
+
   /** Recently used objects that candidates were kept for. Each must be named in a Suspect. */
   public IdSet suspects() {
     return findings.suspects;

@@ -19,11 +19,13 @@ public final class SearchCalls {
    * As much of a row as is cheap to send. An anchor has no references; nor has an object that an
    * older sweep has claimed or whose row is missing, which leaves all below it undecided.
    *
+   * @param queued whether it has ever been a commit's candidate
    * @param referrers the likeliest to lead to the root first
    */
   record Sketch(
       long id,
       Anchor anchor,
+      boolean queued,
       long[] referrers,
       boolean allReferrers,
       long[] referents,
@@ -119,6 +121,7 @@ public final class SearchCalls {
    *
    * @param keeper if it came to an anchor or a stamp: that object
    * @param stamp what holds for all that the keeper reaches
+   * @param queued those of {@code visited} that have ever been a commit's candidate
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
@@ -131,19 +134,21 @@ public final class SearchCalls {
       long keeper,
       Stamp stamp,
       IdSet visited,
+      IdSet queued,
       IdSet next,
       IdSet leads,
       IdSet aside,
       IdSet suspects,
       long[] shared) {
     /** A reply that names no reason to end early. */
-    public static Followed ranOut(IdSet visited, IdSet aside, long[] shared) {
+    public static Followed ranOut(IdSet visited, IdSet queued, IdSet aside, long[] shared) {
       return new Followed(
           0,
           Halt.NONE,
           0,
           Stamp.NONE,
           visited,
+          queued,
           new IdSet(),
           new IdSet(),
           aside,
@@ -159,6 +164,7 @@ public final class SearchCalls {
           keeper,
           stamp,
           ids,
+          new IdSet(),
           new IdSet(),
           new IdSet(),
           new IdSet(),

@@ -72,12 +72,18 @@ public final class SearchService {
     Links referents = row.referents();
     boolean allReferrers = row.referrers().isWhole();
     return new SearchCalls.Sketch(
-        id, anchor, likeliestReferrers(row), allReferrers, referents.inline(), referents.isWhole());
+        id,
+        anchor,
+        row.lost() != 0,
+        likeliestReferrers(row),
+        allReferrers,
+        referents.inline(),
+        referents.isWhole());
   }
 
   private static SearchCalls.Sketch bare(long id, Anchor anchor) {
     return new SearchCalls.Sketch(
-        id, anchor, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
+        id, anchor, false, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
   }
 
   private long[] likeliestReferrers(Row row) {

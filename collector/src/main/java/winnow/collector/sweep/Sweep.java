@@ -110,7 +110,7 @@ final class Sweep {
 
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
   private List<Job> counted(Terms terms, Causes causes) {
-    Optional<Causes> found = OrphanCount.run(scout, search, candidates, causes);
+    Optional<Causes> found = OrphanCount.run(scout, search, candidates, terms.limit());
     long objects = search.members().size();
     List<IdSet> groups = causes.divide(candidates);
     if (groups.size() > 1 && (found.isEmpty() || objects > terms.limit())) {

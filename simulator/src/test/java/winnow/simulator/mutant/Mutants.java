@@ -21,7 +21,9 @@ final class Mutants {
   private static final String ORDERS = "database/ledger/leader/Orders";
   private static final String REFILL = "replica/partition/Refill";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
-  private static final String ORPHAN_COUNT = "collector/limit/OrphanCount";
+  private static final String CAUSES = "collector/limit/Causes";
+  private static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
+  private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
@@ -118,7 +120,9 @@ final class Mutants {
           usedOnlyIf(
               "used_on_drop",
               "use.kind() != Use.Kind.REFERRED || use.referrers().added().length > 0"),
-          new Mutant("queue_created", never(INDEX, "use.kind() == Use.Kind.CREATED_ADRIFT")),
+          new Mutant(
+              "queue_created",
+              swap("collector/analyser/Use", "> 0 || kind == Kind.CREATED_ADRIFT", "> 0")),
           new Mutant(
               "tops_of_cycles",
               drop(
@@ -209,6 +213,16 @@ final class Mutants {
                   "collector/explain/Explainer",
                   "ascent.found()).fate() == Fate.REACHABLE",
                   "ascent.found()).fate() != null")),
+          new Mutant(
+              "spread_unchanged",
+              swap(SPREAD_FLOOD, "idle && changes.equals(before)", "idle"),
+              never(
+                  "collector/search/spread/Gathering",
+                  "changes.orElse(page.changes()) != page.changes()")),
+          new Mutant(
+              "spread_acknowledged",
+              swap(
+                  "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
           new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
@@ -320,22 +334,64 @@ final class Mutants {
               "whatHangsFromAHubThatDiesWithTheRestIsCountedToo",
               "reclaimed unasked"),
           new Told(
-              new Mutant(
-                  "count_together",
-                  swap(
-                      ORPHAN_COUNT,
-                      "IdSet next = Causes.candidatesOf(commits, scout);",
-                      "IdSet next = new IdSet();")),
+              new Mutant("count_together", never(CAUSES, "!unplaced.isEmpty()")),
               SWEEP_LIMIT,
               "whatWaitsStillCountsTogetherInANewIndex",
               "reclaimed unasked"),
           new Told(
               new Mutant(
                   "count_met_commits",
-                  swap(ORPHAN_COUNT, "Causes.candidatesOf(more, scout)", "new IdSet()")),
+                  swap(
+                      "collector/limit/OrphanCount",
+                      "found.commits().without(commits)",
+                      "Causes.of(candidates, scout).commits().without(commits)")),
               SWEEP_LIMIT,
               "anotherCommitsCandidateTakesNoPartOfWhatWaits",
               "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_touched",
+                  swap(
+                      CAUSES,
+                      "Arrays.stream(touched)",
+                      "IntStream.of(scout.replica().partition())")),
+              SWEEP_LIMIT,
+              "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "spread_resend",
+                  drop(
+                      "collector/search/spread/Outbox",
+                      "replaced.forEach(route -> add(new IdSet(), route.ids.all, route.aside.all));")),
+              SPREAD_SEARCH,
+              "aLostCollectorCostsOnlyItsShare",
+              "alarm"),
+          new Told(
+              new Mutant(
+                  "spread_resume",
+                  swap(
+                      SPREAD_FLOOD,
+                      "!scout.isEarly() || old.since() >= scout.view().horizon()",
+                      "false")),
+              SPREAD_SEARCH,
+              "theNextCoordinatorGoesOnFromTheMarks",
+              "rows read"),
+          new Told(
+              new Mutant(
+                  "spread_horizon",
+                  drop("collector/search/Search", "horizon = Math.min(horizon, flood.since());")),
+              SPREAD_SEARCH,
+              "aLinkThatTheMarksDoNotKnowOfRaisesNoAlarm",
+              "alarm"),
+          new Told(
+              new Mutant(
+                  "spread_copies",
+                  swap(
+                      SPREAD_FLOOD, "scout.copies().noteAsked(partition, worker.address())", "{}")),
+              SPREAD_SEARCH,
+              "theSetNamesEveryCopyThatAWorkerRead",
+              "copies named"),
           new Told(
               new Mutant("slice_overlap", swap(REFILL, "part.takenThrough()", "-1")),
               WRONG_INDEX,

@@ -6,8 +6,12 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.limit.Causes;
+import winnow.model.Ids;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
@@ -137,6 +141,45 @@ class SweepLimitStoriesTest {
 
     assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
     assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(24L);
+  }
+
+  @Test
+  void anOrdinarySweepAsksOnlyThePartitionsThatItsCommitTouched() {
+    story.order(new Order.SetSweepLimit(5));
+    story.folder(8, 1);
+    long orphan = story.child(ROOT);
+    Set<Integer> asked = new TreeSet<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request().getClass().getEnclosingClass() == Causes.class) {
+                asked.add(message.request().partition());
+              }
+            });
+    story.unlink(ROOT, orphan);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(orphan)).isEmpty();
+    assertThat(asked)
+        .containsOnly(
+            Ids.partition(ROOT, Story.PARTITIONS), Ids.partition(orphan, Story.PARTITIONS));
+  }
+
+  @Test
+  void countingReadsNoMemberAgain() {
+    story.order(new Order.SetSweepLimit(600));
+    story.folder(500, 1);
+    long[] folder = story.folder(500, 1);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).isEmpty();
+    // The early probe, the search and the witnesses read each member once.
+    assertThat(
+            story.fleet.nodes().stream().mapToLong(node -> node.counter("index_rows_read")).sum())
+        .isLessThan(3 * folder.length + 50);
   }
 
   private long empty(long[] folder) {

@@ -49,6 +49,7 @@ final class SpreadCalls {
   /** The sets that a worker ends with. */
   enum Part {
     VISITED,
+    QUEUED,
     ASIDE,
     /** What it took to be dead without visiting it. */
     PRESUMED

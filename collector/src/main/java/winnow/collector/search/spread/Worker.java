@@ -34,6 +34,7 @@ final class Worker {
   private final IdSet seen = new IdSet();
 
   private final IdSet visited = new IdSet();
+  private final IdSet queued = new IdSet();
   private final IdSet aside = new IdSet();
   private final IdSet presumed = new IdSet();
   private final LongArrayList shared = new LongArrayList();
@@ -111,6 +112,7 @@ final class Worker {
     IdSet whole =
         switch (request.part()) {
           case VISITED -> visited;
+          case QUEUED -> queued;
           case ASIDE -> aside;
           case PRESUMED -> presumed;
         };
@@ -198,6 +200,7 @@ final class Worker {
   private void absorb(Followed reply, Plan current) {
     visited.addAll(reply.visited());
     seen.addAll(reply.visited());
+    queued.addAll(reply.queued());
     if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
       shared.addElements(shared.size(), reply.shared());
     }
