@@ -1,5 +1,7 @@
 package winnow.collector;
 
+import winnow.collector.index.PageUpgrade;
+import winnow.runtime.KeyValues;
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
 import winnow.collector.index.FrozenIndex;
@@ -49,6 +51,11 @@ public final class IndexKind implements ReplicaKind<Share> {
   @Override
   public PartitionState<Share> open(Replica replica) {
     return new IndexPartition(replica, limits);
+  }
+
+  @Override
+  public void upgrade(KeyValues table) {
+    PageUpgrade.run(table, limits);
   }
 
   @Override

@@ -37,6 +37,11 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
+  public void upgrade(KeyValues table) {
+    kind.upgrade(table);
+  }
+
+  @Override
   public List<KeyValues.Change> marksOfANewCopy() {
     return kind.marksOfANewCopy();
   }

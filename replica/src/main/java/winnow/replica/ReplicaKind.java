@@ -34,6 +34,9 @@ public interface ReplicaKind<S> {
    */
   PartitionState<S> open(Replica replica);
 
+  /** Brings a table that an earlier release wrote to the present format. It blocks. */
+  default void upgrade(KeyValues table) {}
+
   /** Rows that are added to those taken from a peer, before the new copy is first opened. */
   default List<KeyValues.Change> marksOfANewCopy() {
     return List.of();

@@ -1,5 +1,7 @@
 package winnow.collector.index;
 
+import winnow.runtime.KeyValues;
+import java.util.List;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -7,7 +9,8 @@ import winnow.runtime.Keys;
 
 /** The index's format, and how many rows it has and has lost since it was last compacted. */
 final class Census {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int OLDEST_FORMAT = 2;
   private static final byte[] KEY = Keys.of('f');
 
   private final Rows stored;
@@ -23,6 +26,21 @@ final class Census {
       rows = in.number();
       removed = in.number();
     }
+  }
+
+  /** Marks an older table as of this format, so that no older release opens it half converted. */
+  static void raiseFormat(KeyValues table) {
+    byte[] saved = table.get(KEY);
+    if (saved != null) {
+      Decoder in = new Decoder(saved);
+      if (in.format(OLDEST_FORMAT, FORMAT, "the index") < FORMAT) {
+        table.write(List.of(new KeyValues.Change(KEY, encode(in.number(), in.number()))));
+      }
+    }
+  }
+
+  private static byte[] encode(long rows, long removed) {
+    return new Encoder().number(FORMAT).number(rows).number(removed).toArray();
   }
 
   long rows() {
@@ -51,7 +69,7 @@ final class Census {
 
   void flush() {
     if (changed) {
-      stored.put(KEY, new Encoder().number(FORMAT).number(rows).number(removed).toArray());
+      stored.put(KEY, encode(rows, removed));
       changed = false;
     }
   }

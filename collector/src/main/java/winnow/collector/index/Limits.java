@@ -13,7 +13,7 @@ package winnow.collector.index;
  * @param followRows rows that a partition visits for one request
  * @param condemnIds ids in one Condemn or Spare record
  * @param purgeIds dead rows that are released and removed together
- * @param cacheBytes memory for the pages of rows that were used last
+ * @param cacheBytes memory for the blocks of rows that were used last
  */
 public record Limits(
     int inlineLinks,
@@ -60,7 +60,7 @@ public record Limits(
         new Sweeping(4, 2_048, 40, 2_000, 64, 131_072),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
-        new Storage(512, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
+        new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
   }
 
   public Limits with(Spreading other) {

@@ -89,6 +89,12 @@ public final class LinkChunks {
     }
   }
 
+  /** The chunk with this bound, which is empty if it is not stored. */
+  Chunk named(long owner, long bound) {
+    byte[] value = stored.get(key(owner, bound));
+    return new Chunk(bound, value == null ? new long[0] : decode(value));
+  }
+
   byte[] key(long owner, long bound) {
     return Keys.of(kind, owner, bound);
   }

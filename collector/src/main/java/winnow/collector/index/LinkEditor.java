@@ -1,5 +1,9 @@
 package winnow.collector.index;
 
+import java.util.Map;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +17,17 @@ import winnow.runtime.KeyValueReader;
  * most links to a hub touch no chunk, and none touches more than its own.
  */
 final class LinkEditor {
+  private static final int MOST_RANGES = 4_096;
+
+  private record ChunkName(long owner, long bound) {}
+
   private final Rows stored;
   private final LinkChunks chunks;
   private final Limits limits;
+
+  /** For chunks that were edited lately, the lowest id that each is known to cover. */
+  private final NavigableMap<ChunkName, Long> ranges =
+      new TreeMap<>(Comparator.comparingLong(ChunkName::owner).thenComparingLong(ChunkName::bound));
 
   LinkEditor(Rows stored, char kind, Limits limits) {
     this.stored = stored;
@@ -62,13 +74,14 @@ final class LinkEditor {
       }
     }
     keys.forEach(stored::delete);
+    ranges.subMap(new ChunkName(owner, 0), true, new ChunkName(owner, LinkChunks.UNBOUNDED), true).clear();
   }
 
   /** Combines each chunk with its share of the ids, and returns by how many ids they grew. */
   private long edit(long owner, long[] ids, BinaryOperator<long[]> combine) {
     long growth = 0;
     for (int from = 0; from < ids.length; ) {
-      LinkChunks.Chunk chunk = chunks.covering(owner, ids[from]);
+      LinkChunks.Chunk chunk = covering(owner, ids[from]);
       int to = SortedIds.countThrough(ids, chunk.bound());
       long[] after = combine.apply(chunk.ids(), Arrays.copyOfRange(ids, from, to));
       if (after.length != chunk.ids().length) {
@@ -80,7 +93,25 @@ final class LinkEditor {
     return growth;
   }
 
+  /** A chunk whose range is known takes a lookup, which costs much less than a seek. */
+  private LinkChunks.Chunk covering(long owner, long id) {
+    Map.Entry<ChunkName, Long> known = ranges.ceilingEntry(new ChunkName(owner, id));
+    if (known != null && known.getKey().owner() == owner && known.getValue() <= id) {
+      return chunks.named(owner, known.getKey().bound());
+    }
+    LinkChunks.Chunk chunk = chunks.covering(owner, id);
+    if (ranges.size() == MOST_RANGES) {
+      ranges.clear();
+    }
+    long lowest = chunk.ids().length == 0 ? id : Math.min(id, chunk.ids()[0]);
+    ranges.put(new ChunkName(owner, chunk.bound()), lowest);
+    return chunk;
+  }
+
   private void write(long owner, long bound, long[] ids) {
+    if (ids.length == 0 || ids.length > limits.chunkLinks()) {
+      ranges.remove(new ChunkName(owner, bound));
+    }
     if (ids.length == 0) {
       stored.delete(chunks.key(owner, bound));
       return;

@@ -68,9 +68,9 @@ public record Row(
     return new Row(id, size, used, lost, referents, left, first, second, drop);
   }
 
-  /** Short when {@code used} is near {@code baseTid}, and the references are near the id. */
-  byte[] encode(long baseTid) {
-    Encoder out = new Encoder(64).number(size).signed(used - baseTid);
+  /** All but the id and {@code used}, which its block holds. Short if references are near the id. */
+  byte[] encode() {
+    Encoder out = new Encoder(64).number(size);
     out.number(lost == 0 ? 0 : used - lost + 1);
     referents.write(out, id);
     referrers.write(out, id);
@@ -82,10 +82,9 @@ public record Row(
     return out.toArray();
   }
 
-  static Row decode(long id, Decoder in, int length, long baseTid) {
+  static Row decode(long id, long used, Decoder in, int length) {
     int after = in.remaining() - length;
     int size = (int) in.number();
-    long used = baseTid + in.signed();
     long sinceLost = in.number();
     long lost = sinceLost == 0 ? 0 : used - sinceLost + 1;
     Links referents = Links.read(in, id);

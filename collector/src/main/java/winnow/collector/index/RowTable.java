@@ -1,71 +1,134 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.index.block.BlockStore;
+import winnow.collector.index.block.PackedRows;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
-import winnow.runtime.Keys;
 
 /**
- * The rows of one partition, stored as {@link Page pages}.
+ * The rows of one partition, in {@link Block blocks} behind a cache of a fixed size in bytes. A
+ * changed block is saved when it leaves the cache, or at a {@link #flush}.
  *
- * <p>Objects made together tend to die together, so a sweep or a purge pays for one lookup or one
- * deletion for each page. A stored value for each object writes less for a lone update, but costs a
- * burst many times more.
+ * <p>Work in the order of ids pays for one lookup and one write for each block. A lone change is
+ * saved in the block's delta, and the block is rewritten only when that has grown.
  */
 final class RowTable {
-  private static final Page NO_PAGE = new Page(-1, Page.EMPTY);
-
-  private final PageStore pages;
-  private Page open = NO_PAGE;
+  private final BlockStore store;
+  private final Limits.Storage limits;
+  private final int cacheBytes;
+  private final Long2ObjectLinkedOpenHashMap<Block> cache = new Long2ObjectLinkedOpenHashMap<>();
+  private long cachedBytes;
+  private @Nullable Block open;
 
   RowTable(Rows stored, Limits limits) {
-    pages = new PageStore(stored, limits.cacheBytes());
+    this.limits = limits.storage();
+    store = new BlockStore(stored, this.limits.blockRows());
+    cacheBytes = limits.cacheBytes();
   }
 
   /** Up to {@code limit} flushed rows, ascending from {@code from}. */
   static List<Row> scan(KeyValueReader stored, long from, int limit) {
-    List<Row> rows = new ArrayList<>();
-    try (KeyValueReader.Scan scan =
-        stored.scan(PageStore.key(Page.numberOf(from)), Keys.after(PageStore.KIND))) {
-      while (rows.size() < limit && scan.next()) {
-        Page page = new Page(Keys.number(scan.key(), 0), scan.value());
-        long first = page.number() << Page.ID_BITS;
-        for (long id = Math.max(first, from);
-            id - first < Page.SLOTS && rows.size() < limit;
-            id++) {
-          Row row = page.row(id);
-          if (row != null) {
-            rows.add(row);
+    List<Row> found = new ArrayList<>();
+    BlockStore.scan(
+        stored,
+        from,
+        rows -> {
+          for (boolean more = rows.first(); more && found.size() < limit; more = rows.next()) {
+            Row row = rows.id() < from ? null : Block.current(rows);
+            if (row != null) {
+              found.add(row);
+            }
           }
-        }
-      }
-    }
-    return rows;
+          return found.size() < limit;
+        });
+    return found;
   }
 
   @Nullable Row get(long id) {
-    return pageOf(id).row(id);
+    return id < 0 ? null : blockOf(id).row(id);
   }
 
   void put(Row row) {
-    pages.set(pageOf(row.id()), row.id(), row);
+    set(row.id(), row);
   }
 
   void remove(long id) {
-    pages.set(pageOf(id), id, null);
+    set(id, null);
   }
 
   void flush() {
-    pages.flush();
+    List.copyOf(cache.values()).forEach(this::save);
   }
 
-  private Page pageOf(long id) {
-    long number = Page.numberOf(id);
-    if (number != open.number()) {
-      open = pages.get(number);
+  private void set(long id, @Nullable Row row) {
+    Block block = blockOf(id);
+    cachedBytes -= block.weight();
+    block.set(id, row);
+    cachedBytes += block.weight();
+    if (block.changes() >= limits.blockRows()) {
+      save(block);
+    }
+  }
+
+  private Block blockOf(long id) {
+    if (open == null || !open.covers(id)) {
+      while (cachedBytes > cacheBytes) {
+        Block oldest = cache.get(cache.firstLongKey());
+        save(oldest);
+        forget(oldest);
+      }
+      open = load(store.boundOf(id));
     }
     return open;
+  }
+
+  private Block load(long bound) {
+    Block block = cache.getAndMoveToLast(bound);
+    if (block == null) {
+      block = new Block(store, bound);
+      cache.put(bound, block);
+      cachedBytes += block.weight();
+    }
+    return block;
+  }
+
+  private void forget(Block block) {
+    if (cache.remove(block.bound()) != null) {
+      cachedBytes -= block.weight();
+      open = null;
+    }
+  }
+
+  private void save(Block block) {
+    if (block.changes() == 0) {
+      return;
+    }
+    cachedBytes -= block.weight();
+    block.packChanges();
+    cachedBytes += block.weight();
+    if (block.hasChangedBy(limits.deltaShare())) {
+      rewrite(block);
+    } else {
+      block.storeDelta();
+    }
+  }
+
+  private void rewrite(Block block) {
+    forget(block);
+    PackedRows rows = block.takeRows();
+    long bound = block.bound();
+    boolean first = block.boundBefore() < 0;
+    if (store.isTooSmall(rows) && !(first && bound == BlockStore.LAST)) {
+      Block neighbour = load(first ? store.boundOf(bound + 1) : block.boundBefore());
+      forget(neighbour);
+      rows = PackedRows.present(rows, neighbour.takeRows());
+      store.remove(Math.min(bound, neighbour.bound()));
+      bound = Math.max(bound, neighbour.bound());
+    }
+    store.putBase(bound, rows);
   }
 }

@@ -1,6 +1,8 @@
 package winnow.collector.purge;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import winnow.model.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -125,7 +127,8 @@ public final class Purger {
     }
 
     private void collect(long referrer, long referent) {
-      if (!replica.reclaimed().contains(referent)) {
+      boolean local = Ids.partition(referent, replica.partitions()) == replica.partition();
+      if (!local || !replica.reclaimed().contains(referent)) {
         referrers.add(referrer);
         referents.add(referent);
         if (referents.size() >= REFERENCES_A_ROW * batchSize) {
@@ -154,23 +157,27 @@ public final class Purger {
     }
 
     private List<CollectorRecord.Released> toSurvivors() {
-      IdSet survivors = new IdSet();
-      referents.forEach(survivors::add);
-      survivors.removeAll(ReclaimedLookup.among(survivors, copies, view.inBackground(false)));
-
-      Long2ObjectLinkedOpenHashMap<IdSet> bySurvivor = new Long2ObjectLinkedOpenHashMap<>();
-      survivors.forEach(survivor -> bySurvivor.put(survivor, new IdSet()));
-      for (int i = 0; i < referents.size(); i++) {
-        IdSet dead = bySurvivor.get(referents.getLong(i));
-        if (dead != null) {
-          dead.add(referrers.getLong(i));
-        }
-      }
+      long[] to = referents.toLongArray();
+      long[] from = referrers.toLongArray();
       referrers.clear();
       referents.clear();
+      LongArrays.radixSort(to, from);
+      IdSet targets = IdSet.of(to);
+      IdSet survivors = targets.without(ReclaimedLookup.among(targets, copies, view.inBackground(false)));
+
       List<CollectorRecord.Released> released = new ArrayList<>();
-      bySurvivor.forEach(
-          (survivor, dead) -> released.add(new CollectorRecord.Released(survivor, dead)));
+      int first = 0;
+      for (long survivor : survivors.toArray()) {
+        while (to[first] < survivor) {
+          first++;
+        }
+        int end = first;
+        while (end < to.length && to[end] == survivor) {
+          end++;
+        }
+        released.add(
+            new CollectorRecord.Released(survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));
+      }
       return released;
     }
   }

@@ -1,53 +1,32 @@
 package winnow.collector.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import winnow.replica.Rows;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.model.codec.Encoder;
 import winnow.runtime.KeyValues;
-import winnow.world.World;
+import winnow.runtime.Keys;
+import winnow.runtime.Unavailable;
 
 class RowTableTest {
   private static final int IDS = 20_000;
+  private static final long FAR = Long.MAX_VALUE / 1_000_000;
 
-  private record Unbuffered(KeyValues table) implements Rows {
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return table.get(key);
-    }
+  private final Unbuffered stored = new Unbuffered();
 
-    @Override
-    public Scan scan(byte[] from, byte[] to) {
-      return table.scan(from, to);
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      table.write(List.of(new KeyValues.Change(key, value)));
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      table.write(List.of(new KeyValues.Change(key, null)));
-    }
-
-    @Override
-    public void compact(byte[] from, byte[] to) {
-      table.compact(from, to);
-    }
-  }
-
-  /** Long runs of ids read whole blocks by a scan, past pages whose changes are still cached. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 60_000, 10_000_000})
-  void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes) {
-    Rows stored = new Unbuffered(new World(1).host("a").disk().openKeyValues("rows"));
+  @CsvSource({"0, 1", "60000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
+  void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes, long stride) {
     var limits = new Limits(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
     var table = new RowTable(stored, limits);
     var random = new SplittableRandom(cacheBytes);
@@ -57,13 +36,12 @@ class RowTableTest {
       long first = random.nextLong(IDS);
       long end = first + (random.nextInt(10) == 0 ? 400 : 3);
       int action = random.nextInt(3);
-      for (long id = first; id < end; id++) {
+      int links = random.nextInt(10) == 0 ? 60 : 1;
+      for (long id = first * stride; id < end * stride; id += stride) {
         Row row = table.get(id);
         assertThat(row == null ? null : row.used()).as("row %d", id).isEqualTo(uses.get(id));
         if (action == 0) {
-          table.put(
-              new Row(
-                  id, 1, tid, 0, Links.NONE, Links.NONE, Row.NO_HINT, Row.NO_HINT, LastDrop.NONE));
+          table.put(row(id, tid, links));
           uses.put(id, tid);
         } else if (action == 1) {
           table.remove(id);
@@ -72,11 +50,95 @@ class RowTableTest {
       }
       if (tid % 200 == 0) {
         table.flush();
-        NavigableMap<Long, Long> flushed = new TreeMap<>();
-        RowTable.scan(stored, 0, 2 * IDS).forEach(row -> flushed.put(row.id(), row.used()));
-        assertThat(flushed).isEqualTo(uses);
+        assertThat(flushed(0)).isEqualTo(uses);
+        assertThat(flushed(first * stride)).isEqualTo(uses.tailMap(first * stride));
         table = random.nextBoolean() ? table : new RowTable(stored, limits);
       }
     }
+  }
+
+  @Test
+  void farApartIdsShareBlocksAndBlocksJoinAsRowsGo() {
+    RowTable table = filled();
+    assertThat(stored.keys('m', 'm')).isLessThanOrEqualTo(2 * IDS / 256);
+
+    LongStream.range(0, IDS).filter(i -> i % 100 != 0).forEach(i -> table.remove(i * FAR));
+    table.flush();
+
+    assertThat(flushed(0)).hasSize(IDS / 100);
+    assertThat(stored.keys('m', 'm')).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aLoneChangeRewritesNoBlock() {
+    RowTable table = filled();
+    stored.bytesPut = 0;
+
+    table.put(row(5_000 * FAR, 2, 1));
+    table.remove(9_000 * FAR);
+    table.flush();
+
+    assertThat(stored.bytesPut).isLessThan(100);
+  }
+
+  @Test
+  void anUpgradeThatIsCutShortGoesOnWhereItWas() {
+    NavigableMap<Long, Long> uses = new TreeMap<>();
+    for (long page = 0; page < 15_000; page += 3) {
+      Encoder out = new Encoder().raw(ByteBuffer.allocate(8).putLong(page).array(), 0, 8);
+      for (long id = page * 32; id < page * 32 + 32; id++) {
+        Encoder row = new Encoder();
+        if (id % 7 != 0) {
+          row.number(9).signed(id - page).raw(new byte[5], 0, 5);
+          uses.put(id, id);
+        }
+        out.bytes(row.toArray());
+      }
+      stored.put(Keys.of('p', page), out.toArray());
+    }
+
+    assertThatThrownBy(() -> PageUpgrade.run(failingAfterOneWrite(), Limits.STANDARD))
+        .isInstanceOf(Unavailable.class);
+    assertThat(stored.keys('m', 'm')).isPositive();
+    PageUpgrade.run(stored.table, Limits.STANDARD);
+
+    assertThat(stored.keys('p', 'p')).isZero();
+    assertThat(flushed(0)).isEqualTo(uses);
+    var table = new RowTable(stored, Limits.STANDARD);
+    assertThat(uses.keySet()).allMatch(id -> table.get(id) instanceof Row row && row.size() == 9);
+  }
+
+  private KeyValues failingAfterOneWrite() {
+    int[] writes = {0};
+    return (KeyValues)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {KeyValues.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("write") && ++writes[0] > 1) {
+                throw new Unavailable("the node has stopped");
+              }
+              return method.invoke(stored.table, arguments);
+            });
+  }
+
+  private RowTable filled() {
+    var table = new RowTable(stored, Limits.STANDARD);
+    LongStream.range(0, IDS).forEach(i -> table.put(row(i * FAR, 1, 1)));
+    table.flush();
+    return table;
+  }
+
+  private NavigableMap<Long, Long> flushed(long from) {
+    NavigableMap<Long, Long> uses = new TreeMap<>();
+    List<Row> rows = RowTable.scan(stored, from, Integer.MAX_VALUE);
+    rows.forEach(row -> uses.put(row.id(), row.used()));
+    assertThat(uses).hasSize(rows.size());
+    return uses;
+  }
+
+  private static Row row(long id, long used, int links) {
+    Links out = new Links(LongStream.range(0, links).map(i -> i * 1_000).toArray(), 0);
+    return new Row(id, 1, used, 0, out, Links.NONE, Row.NO_HINT, Row.NO_HINT, LastDrop.NONE);
   }
 }

@@ -54,9 +54,14 @@ public final class Encoder {
   }
 
   public Encoder bytes(byte[] bytes) {
-    number(bytes.length).reserve(bytes.length);
-    System.arraycopy(bytes, 0, buffer, size, bytes.length);
-    size += bytes.length;
+    return number(bytes.length).raw(bytes, 0, bytes.length);
+  }
+
+  /** Without their length, which the reader must know otherwise. */
+  public Encoder raw(byte[] bytes, int from, int length) {
+    reserve(length);
+    System.arraycopy(bytes, from, buffer, size, length);
+    size += length;
     return this;
   }
 

@@ -168,7 +168,7 @@ final class Keeper<S> {
   private Folder.@Nullable Opened open() {
     List<Damaged> damage = new ArrayList<>();
     Optional<Folder.Opened> found =
-        loop.offload(() -> Folder.openNewest(disk, partition, damage::add)).await();
+        loop.offload(() -> openUpgraded(damage)).await();
     damage.forEach(this::noteDamage);
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
@@ -180,6 +180,18 @@ final class Keeper<S> {
     }
     Bookmark start = Bookmark.start(placedAt);
     return found.orElseGet(() -> loop.offload(() -> create(start)).await());
+  }
+
+  private Optional<Folder.Opened> openUpgraded(List<Damaged> damage) {
+    Optional<Folder.Opened> found = Folder.openNewest(disk, partition, damage::add);
+    try {
+      found.ifPresent(opened -> lane.kind().upgrade(opened.table()));
+      return found;
+    } catch (Damaged e) {
+      damage.add(e);
+      found.orElseThrow().table().close();
+      return Optional.empty();
+    }
   }
 
   private Folder.Opened create(Bookmark start) {

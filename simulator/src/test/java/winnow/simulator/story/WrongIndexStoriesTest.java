@@ -150,7 +150,7 @@ class WrongIndexStoriesTest {
                 .name());
     List<KeyValues.Change> withoutTheLink = new ArrayList<>();
     story.unlink(parent, child);
-    editRows(copy, table -> withoutTheLink.addAll(pages(table)));
+    editRows(copy, table -> withoutTheLink.addAll(blocks(table)));
     story.link(parent, child);
     editRows(copy, table -> table.write(withoutTheLink));
 
@@ -171,8 +171,8 @@ class WrongIndexStoriesTest {
         story.fleet.node("collector-2"),
         table ->
             table.write(
-                pages(table).stream()
-                    .map(page -> new KeyValues.Change(page.key(), null))
+                blocks(table).stream()
+                    .map(block -> new KeyValues.Change(block.key(), null))
                     .toList()));
     story
         .world
@@ -240,13 +240,13 @@ class WrongIndexStoriesTest {
     story.world.runFor(10_000);
   }
 
-  private static List<KeyValues.Change> pages(KeyValues table) {
-    List<KeyValues.Change> pages = new ArrayList<>();
-    try (KeyValueReader.Scan scan = table.scan(Keys.of('p'), Keys.after('p'))) {
+  private static List<KeyValues.Change> blocks(KeyValues table) {
+    List<KeyValues.Change> blocks = new ArrayList<>();
+    try (KeyValueReader.Scan scan = table.scan(Keys.of('l'), Keys.after('n'))) {
       while (scan.next()) {
-        pages.add(new KeyValues.Change(scan.key(), scan.value()));
+        blocks.add(new KeyValues.Change(scan.key(), scan.value()));
       }
     }
-    return pages;
+    return blocks;
   }
 }

@@ -1,0 +1,145 @@
+package winnow.collector.index.block;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+
+/**
+ * One partition's stored blocks. A block is named by its bound, and holds the ids above the bound
+ * before it, up to its own. It has a number of rows, however far apart their ids are.
+ *
+ * <p>A block is stored as a base and, if it has changed since, a small delta. Its bound is stored a
+ * third time, with no value, so that all bounds can be loaded without the rows. They stay in memory,
+ * and so a block is found by a lookup, which costs much less than a seek.
+ */
+public final class BlockStore {
+  /** The bound of the last block, which exists even if nothing is stored. */
+  public static final long LAST = Long.MAX_VALUE;
+
+  private static final char BOUND = 'l';
+  private static final char BASE = 'm';
+  private static final char DELTA = 'n';
+
+  /** A block of longer rows than this has fewer. */
+  private static final int BYTES_A_ROW = 48;
+
+  private final Rows stored;
+  private final int blockRows;
+  private final LongArrayList bounds = new LongArrayList();
+
+  public BlockStore(Rows stored, int blockRows) {
+    this.stored = stored;
+    this.blockRows = blockRows;
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(BOUND), Keys.of(BOUND, LAST))) {
+      while (scan.next()) {
+        bounds.add(Keys.number(scan.key(), 0));
+      }
+    }
+    bounds.add(LAST);
+  }
+
+  /** Shows the visitor each block's rows, from the block of this id on, while it returns true. */
+  public static void scan(KeyValueReader stored, long from, Predicate<PackedRows> visitor) {
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(BASE, from), Keys.after(BASE))) {
+      for (boolean more = true; more && scan.next(); ) {
+        PackedRows base = new PackedRows(scan.value());
+        byte[] delta = stored.get(Keys.of(DELTA, Keys.number(scan.key(), 0)));
+        more = visitor.test(delta == null ? base : PackedRows.present(base, new PackedRows(delta)));
+      }
+    }
+  }
+
+  /** What stores a block that is new. */
+  public static List<KeyValues.Change> creation(long bound, byte[] base) {
+    return List.of(
+        new KeyValues.Change(Keys.of(BOUND, bound), new byte[0]),
+        new KeyValues.Change(Keys.of(BASE, bound), base));
+  }
+
+  /** The bound of the block that holds the id, or would. */
+  public long boundOf(long id) {
+    return bounds.getLong(indexOf(id));
+  }
+
+  /** The bound of the block before this one, or -1. */
+  public long boundBefore(long bound) {
+    int index = indexOf(bound);
+    return index == 0 ? -1 : bounds.getLong(index - 1);
+  }
+
+  public PackedRows base(long bound) {
+    return open(stored.get(Keys.of(BASE, bound)));
+  }
+
+  public PackedRows delta(long bound) {
+    return open(stored.get(Keys.of(DELTA, bound)));
+  }
+
+  public void putDelta(long bound, PackedRows delta) {
+    stored.put(Keys.of(DELTA, bound), delta.bytes());
+  }
+
+  public void removeDelta(long bound) {
+    stored.delete(Keys.of(DELTA, bound));
+  }
+
+  /** Whether so few rows should join a neighbour's. */
+  public boolean isTooSmall(PackedRows rows) {
+    return 4L * rows.count() < blockRows && (rows.count() == 0 || 4L * rows.bytes().length < mostBytes());
+  }
+
+  /** Replaces a block's base. If the rows are too many, the lower ones go to new blocks. */
+  public void putBase(long bound, PackedRows rows) {
+    if (rows.count() <= blockRows && rows.bytes().length <= mostBytes()) {
+      stored.put(Keys.of(BASE, bound), rows.bytes());
+      return;
+    }
+    int pieces =
+        Math.max(
+            Math.ceilDiv(rows.count(), blockRows), Math.ceilDiv(rows.bytes().length, mostBytes()));
+    int each = Math.ceilDiv(rows.count(), pieces);
+    RowPacker piece = new RowPacker(rows.bytes().length / pieces);
+    long last = -1;
+    for (boolean more = rows.first(); more; more = rows.next()) {
+      if (piece.count() == each || piece.size() >= mostBytes()) {
+        creation(last, piece.toBytes()).forEach(this::put);
+        bounds.add(indexOf(bound), last);
+        piece = new RowPacker(piece.size());
+      }
+      rows.copyTo(piece);
+      last = rows.id();
+    }
+    stored.put(Keys.of(BASE, bound), piece.toBytes());
+  }
+
+  /** Removes a block that has no delta. The next one takes over its ids. */
+  public void remove(long bound) {
+    bounds.removeLong(indexOf(bound));
+    stored.delete(Keys.of(BOUND, bound));
+    stored.delete(Keys.of(BASE, bound));
+  }
+
+  private void put(KeyValues.Change change) {
+    stored.put(change.key(), Objects.requireNonNull(change.value()));
+  }
+
+  private int mostBytes() {
+    return blockRows * BYTES_A_ROW;
+  }
+
+  private int indexOf(long id) {
+    int found = Arrays.binarySearch(bounds.elements(), 0, bounds.size(), id);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  private static PackedRows open(byte @Nullable [] bytes) {
+    return bytes == null ? PackedRows.none() : new PackedRows(bytes);
+  }
+}
