@@ -1,12 +1,11 @@
 package winnow.collector;
 
-import winnow.collector.index.PageUpgrade;
-import winnow.runtime.KeyValues;
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
 import winnow.collector.index.FrozenIndex;
 import winnow.collector.index.IndexBuilder;
 import winnow.collector.index.Limits;
+import winnow.collector.index.PageUpgrade;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
@@ -16,6 +15,7 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
+import winnow.runtime.KeyValues;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {

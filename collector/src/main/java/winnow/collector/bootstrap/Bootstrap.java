@@ -20,6 +20,7 @@ import winnow.replica.RefillCalls;
 import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -89,10 +90,11 @@ public final class Bootstrap {
     try {
       build();
       LOG.info("the new copies are written, and will be audited once they have caught up");
-      if (!seedOnceCaughtUp(seed)) {
+      Promise<Boolean> audited = loop.fork(() -> seedOnceCaughtUp(seed));
+      hints.run(cluster.topology(), audited::isDone);
+      if (!audited.await()) {
         throw new Unavailable("its audit found that it differs from the stores");
       }
-      hints.run(cluster.topology());
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
     } catch (Unavailable e) {

@@ -6,12 +6,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.Limits;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Unavailable;
 
 /**
@@ -27,6 +29,8 @@ final class HintFlood {
 
   /** A level of fewer objects is not worth its round trips for long: it is part of a chain. */
   private static final int NARROW_IDS = 1_024;
+
+  private static final long PROBE_MS = 500;
 
   private final Fanout fanout;
   private final long marker;
@@ -45,10 +49,17 @@ final class HintFlood {
     narrowLevels = limits.storage().hinting().narrowLevels();
   }
 
-  /** In a fiber. */
-  void run(Topology topology) {
+  /**
+   * In a fiber.
+   *
+   * @param caughtUp whether a copy that does not serve by now is not worth waiting for
+   */
+  void run(Topology topology, BooleanSupplier caughtUp) {
     try {
       chooseWalkers(topology);
+      for (int partition = 0; partition < copies.size(); partition++) {
+        awaitServing(partition, caughtUp);
+      }
       int top = Ids.partition(Ids.ROOT, walkers.size());
       long[] root = {Ids.ROOT};
       HintSetter.ask(fanout.network(), walkers.get(top), new HintSetter.Reach(top, 0, root, root));
@@ -76,6 +87,23 @@ final class HintFlood {
               Collections.frequency(walkers, one) - Collections.frequency(walkers, other));
       copies.add(up);
       walkers.add(up.getFirst());
+    }
+  }
+
+  private void awaitServing(int partition, BooleanSupplier caughtUp) {
+    for (String copy : copies.get(partition)) {
+      while (!caughtUp.getAsBoolean() && !serves(copy, partition)) {
+        fanout.loop().sleep(PROBE_MS);
+      }
+    }
+  }
+
+  private boolean serves(String copy, int partition) {
+    try {
+      fanout.network().call(copy, new RoutingCalls.Probe(partition), PROBE_MS).await();
+      return true;
+    } catch (Unavailable e) {
+      return false;
     }
   }
 

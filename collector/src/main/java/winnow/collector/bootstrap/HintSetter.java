@@ -14,6 +14,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Retries;
 
@@ -62,7 +63,7 @@ public final class HintSetter {
   private final Limits.Hinting limits;
   private final Int2ObjectSortedMap<Pairs> levels = new Int2ObjectAVLTreeMap<>();
   private IdSet visited = new IdSet();
-  private long heardAtMs;
+  private Loop.Timer forgetting = () -> {};
 
   /** Serves for as long as the copy lives. */
   public static void serve(Replica replica, Index index) {
@@ -70,7 +71,6 @@ public final class HintSetter {
     replica.network().serve(Reach.class, replica.partition(), setter::reach);
     replica.network().serve(Step.class, replica.partition(), setter::step);
     replica.network().serve(SetHints.class, replica.partition(), setter::setHints);
-    replica.loop().repeat(FORGET_MS, setter::forgetIfOver);
   }
 
   private HintSetter(Replica replica, Index index) {
@@ -85,7 +85,7 @@ public final class HintSetter {
   }
 
   private Request.Done reach(Reach request) {
-    heardAtMs = replica.loop().millis();
+    keepForAWhile();
     Pairs level = levels.computeIfAbsent(request.level(), (int _) -> new Pairs());
     int kept = Math.min(request.ids().length, limits.levelIds() - level.ids.size());
     level.ids.addElements(level.ids.size(), request.ids(), 0, kept);
@@ -94,7 +94,7 @@ public final class HintSetter {
   }
 
   private Stepped step(Step request) {
-    heardAtMs = replica.loop().millis();
+    keepForAWhile();
     Reading reading = reading(request.marker());
     levels.headMap(request.level()).clear();
     Pairs level = levels.getOrDefault(request.level(), new Pairs());
@@ -130,11 +130,17 @@ public final class HintSetter {
     return new Reading(replica, index, view, "hint_rows_read");
   }
 
-  private void forgetIfOver() {
-    if (!levels.isEmpty() && replica.loop().millis() - heardAtMs >= FORGET_MS) {
-      levels.clear();
-      visited = new IdSet();
-    }
+  private void keepForAWhile() {
+    forgetting.cancel();
+    forgetting =
+        replica
+            .loop()
+            .after(
+                FORGET_MS,
+                () -> {
+                  levels.clear();
+                  visited = new IdSet();
+                });
   }
 
   /** One step, with what it has yet to send. */

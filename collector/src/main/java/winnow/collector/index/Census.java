@@ -1,10 +1,10 @@
 package winnow.collector.index;
 
-import winnow.runtime.KeyValues;
 import java.util.List;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 
 /** The index's format, and how many rows it has and has lost since it was last compacted. */

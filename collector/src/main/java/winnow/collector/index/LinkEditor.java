@@ -1,12 +1,12 @@
 package winnow.collector.index;
 
-import java.util.Map;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import winnow.model.SortedIds;
 import winnow.replica.Rows;
@@ -74,7 +74,9 @@ final class LinkEditor {
       }
     }
     keys.forEach(stored::delete);
-    ranges.subMap(new ChunkName(owner, 0), true, new ChunkName(owner, LinkChunks.UNBOUNDED), true).clear();
+    ranges
+        .subMap(new ChunkName(owner, 0), true, new ChunkName(owner, LinkChunks.UNBOUNDED), true)
+        .clear();
   }
 
   /** Combines each chunk with its share of the ids, and returns by how many ids they grew. */

@@ -68,7 +68,9 @@ public record Row(
     return new Row(id, size, used, lost, referents, left, first, second, drop);
   }
 
-  /** All but the id and {@code used}, which its block holds. Short if references are near the id. */
+  /**
+   * All but the id and {@code used}, which its block holds. Short if references are near the id.
+   */
   byte[] encode() {
     Encoder out = new Encoder(64).number(size);
     out.number(lost == 0 ? 0 : used - lost + 1);

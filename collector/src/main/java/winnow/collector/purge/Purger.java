@@ -1,10 +1,9 @@
 package winnow.collector.purge;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import winnow.model.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import winnow.collector.index.DeadRows;
@@ -17,6 +16,7 @@ import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;
 
@@ -163,7 +163,8 @@ public final class Purger {
       referents.clear();
       LongArrays.radixSort(to, from);
       IdSet targets = IdSet.of(to);
-      IdSet survivors = targets.without(ReclaimedLookup.among(targets, copies, view.inBackground(false)));
+      IdSet survivors =
+          targets.without(ReclaimedLookup.among(targets, copies, view.inBackground(false)));
 
       List<CollectorRecord.Released> released = new ArrayList<>();
       int first = 0;

@@ -16,7 +16,8 @@ final class Unbuffered implements Rows {
   /** Each stored key of the kinds from {@code first} to {@code last} counts one. */
   int keys(char first, char last) {
     int keys = 0;
-    try (KeyValueReader.Scan scan = table.scan(new byte[] {(byte) first}, new byte[] {(byte) (last + 1)})) {
+    try (KeyValueReader.Scan scan =
+        table.scan(new byte[] {(byte) first}, new byte[] {(byte) (last + 1)})) {
       while (scan.next()) {
         keys++;
       }
@@ -24,31 +25,30 @@ final class Unbuffered implements Rows {
     return keys;
   }
 
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return table.get(key);
-    }
-
-    @Override
-    public Scan scan(byte[] from, byte[] to) {
-      scans++;
-      return table.scan(from, to);
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
- bytesPut += value.length;
-      table.write(List.of(new KeyValues.Change(key, value)));
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      table.write(List.of(new KeyValues.Change(key, null)));
-    }
-
-    @Override
-    public void compact(byte[] from, byte[] to) {
-      table.compact(from, to);
-    }
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return table.get(key);
   }
 
+  @Override
+  public Scan scan(byte[] from, byte[] to) {
+    scans++;
+    return table.scan(from, to);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    bytesPut += value.length;
+    table.write(List.of(new KeyValues.Change(key, value)));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    table.write(List.of(new KeyValues.Change(key, null)));
+  }
+
+  @Override
+  public void compact(byte[] from, byte[] to) {
+    table.compact(from, to);
+  }
+}

@@ -167,8 +167,7 @@ final class Keeper<S> {
   /** What the disk has, or else an empty generation. Null if the partition does not belong here. */
   private Folder.@Nullable Opened open() {
     List<Damaged> damage = new ArrayList<>();
-    Optional<Folder.Opened> found =
-        loop.offload(() -> openUpgraded(damage)).await();
+    Optional<Folder.Opened> found = loop.offload(() -> openUpgraded(damage)).await();
     damage.forEach(this::noteDamage);
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());

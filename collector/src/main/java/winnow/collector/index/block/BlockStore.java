@@ -16,8 +16,8 @@ import winnow.runtime.Keys;
  * before it, up to its own. It has a number of rows, however far apart their ids are.
  *
  * <p>A block is stored as a base and, if it has changed since, a small delta. Its bound is stored a
- * third time, with no value, so that all bounds can be loaded without the rows. They stay in memory,
- * and so a block is found by a lookup, which costs much less than a seek.
+ * third time, with no value, so that all bounds can be loaded without the rows. They stay in
+ * memory, and so a block is found by a lookup, which costs much less than a seek.
  */
 public final class BlockStore {
   /** The bound of the last block, which exists even if nothing is stored. */
@@ -92,7 +92,8 @@ public final class BlockStore {
 
   /** Whether so few rows should join a neighbour's. */
   public boolean isTooSmall(PackedRows rows) {
-    return 4L * rows.count() < blockRows && (rows.count() == 0 || 4L * rows.bytes().length < mostBytes());
+    return 4L * rows.count() < blockRows
+        && (rows.count() == 0 || 4L * rows.bytes().length < mostBytes());
   }
 
   /** Replaces a block's base. If the rows are too many, the lower ones go to new blocks. */

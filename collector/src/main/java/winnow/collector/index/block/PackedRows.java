@@ -7,9 +7,10 @@ import winnow.model.codec.Decoder;
  * Rows in ascending order of id, read in place, with a position among them. For one thread.
  *
  * <p>The bytes hold the number of rows, a base TID, the first id and the offset of each group of 16
- * rows, and then the rows. Each row has a head (its length, and two flags), the gap to the id before
- * it if there is one, the change of its TID of use if there is one, and its body. A body does not
- * depend on its neighbours, so blocks are merged by copying. An empty body marks a removed row.
+ * rows, and then the rows. Each row has a head (its length, and two flags), the gap to the id
+ * before it if there is one, the change of its TID of use if there is one, and its body. A body
+ * does not depend on its neighbours, so blocks are merged by copying. An empty body marks a removed
+ * row.
  */
 public final class PackedRows {
   static final int GROUP_ROWS = 16;
@@ -69,7 +70,9 @@ public final class PackedRows {
       return false;
     }
     int group = index / GROUP_ROWS;
-    if (index < 0 || wanted < id || (group + 1 < firstIds.length && wanted >= firstIds[group + 1])) {
+    if (index < 0
+        || wanted < id
+        || (group + 1 < firstIds.length && wanted >= firstIds[group + 1])) {
       int found = Arrays.binarySearch(firstIds, wanted);
       enter(found >= 0 ? found : Math.max(0, -found - 2));
     }
