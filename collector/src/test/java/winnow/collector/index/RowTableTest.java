@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -105,7 +106,7 @@ class RowTableTest {
     assertThat(stored.keys('p', 'p')).isZero();
     assertThat(flushed(0)).isEqualTo(uses);
     var table = new RowTable(stored, Limits.STANDARD);
-    assertThat(uses.keySet()).allMatch(id -> table.get(id) instanceof Row row && row.size() == 9);
+    assertThat(uses.keySet()).allMatch(id -> Objects.requireNonNull(table.get(id)).size() == 9);
   }
 
   private KeyValues failingAfterOneWrite() {
