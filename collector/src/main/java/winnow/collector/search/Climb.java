@@ -57,6 +57,15 @@ final class Climb {
     boolean ranOut = flood.run(IdSet.of(id), this::onward);
     if (!reliedOn.isNone()) {
       stamp(flood.visited());
+    } else if (halt == Halt.CLAIMED) {
+      // The next try, and the next candidate further down, then stop at their first row.
+      long claimant = keeper;
+      scout
+          .copies()
+          .askEach(
+              flood.visited(),
+              scout.view(),
+              (to, ids) -> new SearchCalls.QueueBehind(to, claimant, ids));
     }
     return ranOut;
   }

@@ -209,7 +209,8 @@ final class Flood {
     boolean claims =
         along.isContested()
             && scout.view().background()
-            && rowsVisited > scout.limits().confirmRows();
+            && (rowsVisited > scout.limits().confirmRows()
+                || depth > scout.limits().searching().quickRoundTrips());
     if (claims) {
       findings.claimedIn.add(partition);
     }

@@ -58,10 +58,8 @@ final class LocalWalk {
   SearchCalls.Followed run(Trails trails) {
     request.leads().forEach(this::walkFrom);
     request.ids().forEach(this::walkFrom);
-    if (halt == Halt.NONE
-        && request.along().isContested()
-        && !trails.claimed(request.walker(), visited).isEmpty()) {
-      halt = Halt.CLAIMED;
+    if (halt == Halt.NONE && request.along().isContested()) {
+      contest(trails);
     }
     LongArrayList pairs = new LongArrayList();
     for (Row row : shared.values()) {
@@ -84,6 +82,18 @@ final class LocalWalk {
             : aside.without(known),
         suspects,
         pairs.toLongArray());
+  }
+
+  private void contest(Trails trails) {
+    keeper =
+        trails.claimed(request.walker(), visited).keySet().stream()
+            .findFirst()
+            .orElse(trail.overtakenBy());
+    if (keeper != 0) {
+      halt = Halt.CLAIMED;
+    } else if (request.along() == Along.HINTS && request.walker().claims()) {
+      trails.overtake(request.walker(), visited);
+    }
   }
 
   private void walkFrom(long start) {

@@ -119,7 +119,7 @@ public final class SearchCalls {
   /**
    * What a partition found.
    *
-   * @param keeper if it came to an anchor or a stamp: that object
+   * @param keeper if it came to an anchor or a stamp: that object. If it met a claim: whose it is
    * @param stamp what holds for all that the keeper reaches
    * @param queued those of {@code visited} that have ever been a commit's candidate
    * @param next where the edges lead from {@code visited}
@@ -172,6 +172,9 @@ public final class SearchCalls {
           new long[0]);
     }
   }
+
+  /** The hints of these ids lead to where that sweep is walking. */
+  record QueueBehind(int partition, long sweep, IdSet ids) implements Request<Request.Done> {}
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
   record Forget(int partition, long sweep) implements Request<Request.Done> {}

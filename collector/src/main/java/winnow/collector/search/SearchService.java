@@ -45,6 +45,7 @@ public final class SearchService {
     network.serve(SearchCalls.Follow.class, partition, service::follow);
     network.serve(SearchCalls.RepairHints.class, partition, service::repair);
     network.serve(SearchCalls.Vouch.class, partition, service::vouch);
+    network.serve(SearchCalls.QueueBehind.class, partition, service::queueBehind);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     Workers.serve(replica, index.limits());
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
@@ -54,7 +55,8 @@ public final class SearchService {
     Reading reading = new Reading(replica, index, request.view());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
 
-    IdSet claimed = trails.claimed(request.walker(), IdBits.of(request.ids()));
+    IdSet claimed = new IdSet();
+    trails.claimed(request.walker(), IdBits.of(request.ids())).values().forEach(claimed::addAll);
     claimed.forEach(id -> rows.add(bare(id, Anchor.NONE)));
     request.ids().without(claimed).forEach(id -> rows.add(sketch(id, reading, request.view())));
     return new SearchCalls.Sketches(rows);
@@ -119,6 +121,11 @@ public final class SearchService {
 
   private Request.Done vouch(SearchCalls.Vouch request) {
     stamps.putAll(request.ids(), request.stamp());
+    return new Request.Done();
+  }
+
+  private Request.Done queueBehind(SearchCalls.QueueBehind request) {
+    trails.queueBehind(request.sweep(), request.ids());
     return new Request.Done();
   }
 

@@ -2,10 +2,12 @@ package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import winnow.collector.index.Limits;
 import winnow.gate.OpenSet;
@@ -25,18 +27,33 @@ final class Trails {
 
   private static final class Trail {
     SearchCalls.Walker walker;
+    final SearchCalls.Along along;
     final IdSet fence;
     final IdBits visited = new IdBits();
+
+    /** What sweeps that wait for this one came through. It is claimed like the trail itself. */
+    final IdBits queuedBehind = new IdBits();
+
+    /** The older sweep that has come up the same chain from behind, or 0. */
+    long overtakenBy;
+
     long lastUsedMs;
 
     Trail(SearchCalls.Follow request) {
       walker = request.walker();
+      along = request.along();
       fence = request.fence();
+    }
+
+    IdSet claimedAmong(IdBits ids) {
+      IdSet claimed = ids.and(visited);
+      claimed.addAll(ids.and(queuedBehind));
+      return claimed;
     }
   }
 
   /** A trail while one request adds to it. */
-  record Open(long name, IdSet fence, IdBits visited) {}
+  record Open(long name, IdSet fence, IdBits visited, long overtakenBy) {}
 
   private final Loop loop;
   private final long keepMs;
@@ -70,15 +87,21 @@ final class Trails {
     }
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
-    return new Open(name, trail.fence, trail.visited);
+    return new Open(name, trail.fence, trail.visited, trail.overtakenBy);
   }
 
-  /** Those of the ids that an older sweep's long flood has visited. */
-  IdSet claimed(SearchCalls.Walker walker, IdBits ids) {
-    IdSet claimed = new IdSet();
+  /** Those of the ids that older sweeps have claimed, by sweep. */
+  Map<Long, IdSet> claimed(SearchCalls.Walker walker, IdBits ids) {
+    Map<Long, IdSet> claimed = new LinkedHashMap<>();
+    BiConsumer<Long, IdSet> note =
+        (sweep, some) -> {
+          if (!some.isEmpty()) {
+            claimed.computeIfAbsent(sweep, _ -> new IdSet()).addAll(some);
+          }
+        };
     for (Trail trail : claims) {
       if (trail.walker.goesBefore(walker)) {
-        claimed.addAll(ids.and(trail.visited));
+        note.accept(trail.walker.sweep(), trail.claimedAmong(ids));
       }
     }
     // A large set that is condemned already would otherwise be walked again by each who meets it.
@@ -86,10 +109,32 @@ final class Trails {
       if (set.sweep() != walker.sweep()
           && set.horizon() <= walker.horizon()
           && set.close().filter(close -> close.objects() >= largeSet).isPresent()) {
-        claimed.addAll(set.membersAmong(ids.toSet()));
+        note.accept(set.sweep(), set.membersAmong(ids.toSet()));
       }
     }
     return claimed;
+  }
+
+  /**
+   * Ends the younger walks along hints that have been where this one is now. They are ahead of it
+   * on the same chain, so they would never meet its claims, and all would walk to the top.
+   */
+  void overtake(SearchCalls.Walker walker, IdBits ids) {
+    for (Trail trail : claims) {
+      if (trail.along == SearchCalls.Along.HINTS
+          && walker.goesBefore(trail.walker)
+          && !ids.and(trail.visited).isEmpty()) {
+        trail.overtakenBy = walker.sweep();
+      }
+    }
+  }
+
+  /** Adds the ids to the claims of that sweep's walk along hints, if it has any here. */
+  void queueBehind(long sweep, IdSet ids) {
+    claims.stream()
+        .filter(trail -> trail.walker.sweep() == sweep && trail.along == SearchCalls.Along.HINTS)
+        .findFirst()
+        .ifPresent(trail -> ids.forEach(trail.queuedBehind::add));
   }
 
   void forget(long sweep) {

@@ -32,6 +32,9 @@ final class Sweep {
 
   private boolean closed;
 
+  /** Whether it must be tried again for a reason that its search did not find. */
+  private boolean interrupted;
+
   /** The candidates that it has put in the log. */
   private IdSet condemned = new IdSet();
 
@@ -47,7 +50,6 @@ final class Sweep {
 
   /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
   List<Job> run() {
-    boolean interrupted = false;
     try {
       Terms terms = approvals.terms(scout.view().horizon());
       List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
@@ -171,6 +173,7 @@ final class Sweep {
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
       if (!reclamations.run(search.scoutForMembers(), members, candidates, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
+        interrupted = true;
         return false;
       }
       closed = true;

@@ -23,6 +23,7 @@ final class Mutants {
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String CAUSES = "collector/limit/Causes";
   private static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
+  private static final String SHARED_WALK = "SharedWalkStoriesTest";
   private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String INDEX = "collector/index/Index";
@@ -358,6 +359,20 @@ final class Mutants {
               SWEEP_LIMIT,
               "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
               "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "walk_overtake",
+                  drop("collector/search/Trails", "trail.overtakenBy = walker.sweep();")),
+              SHARED_WALK,
+              "appendsToAListWithATailPointerDoNotEachWalkIt",
+              "rows an append"),
+          new Told(
+              new Mutant(
+                  "walk_queue_behind",
+                  drop("collector/search/Trails", "claimed.addAll(ids.and(queuedBehind));")),
+              SHARED_WALK,
+              "appendsToAListWithATailPointerDoNotEachWalkIt",
+              "rows an append"),
           new Told(
               new Mutant(
                   "spread_resend",

@@ -63,7 +63,7 @@ class SpreadSearchStoriesTest {
     collectorOtherThanTheCoordinator().machine().crash();
 
     assertAllGoesAfterReadingLittleAgain();
-    assertThat(counted("sweeps_retried")).isZero();
+    assertThat(story.counted("sweeps_retried")).isZero();
   }
 
   @Test
@@ -72,7 +72,7 @@ class SpreadSearchStoriesTest {
     story.fleet.node(coordinator).machine().crash();
 
     assertAllGoesAfterReadingLittleAgain();
-    assertThat(counted("searches_resumed")).isOne();
+    assertThat(story.counted("searches_resumed")).isOne();
   }
 
   @Test
@@ -87,8 +87,8 @@ class SpreadSearchStoriesTest {
     story.world.wires().heal();
     story.world.runFor(LONG_ENOUGH_MS);
 
-    assertThat(counted("searches_resumed")).isPositive();
-    assertThat(counted("safety_alarms")).as("alarms").isZero();
+    assertThat(story.counted("searches_resumed")).isPositive();
+    assertThat(story.counted("safety_alarms")).as("alarms").isZero();
     assertThat(story.present(chain)).hasSize(LINKS);
   }
 
@@ -123,19 +123,19 @@ class SpreadSearchStoriesTest {
 
   private void detachAndSearchMostOfIt() {
     story.unlink(ROOT, chain[0]);
-    story.world.runUntil(() -> counted("index_rows_read") > 3 * LINKS / 4);
+    story.world.runUntil(() -> story.counted("index_rows_read") > 3 * LINKS / 4);
   }
 
   /**
    * The witnesses read each member once. A search from the start would read three quarters more.
    */
   private void assertAllGoesAfterReadingLittleAgain() {
-    long before = counted("index_rows_read");
+    long before = story.counted("index_rows_read");
     story.world.runFor(LONG_ENOUGH_MS);
 
-    assertThat(counted("safety_alarms")).as("alarms").isZero();
+    assertThat(story.counted("safety_alarms")).as("alarms").isZero();
     assertThat(story.present(chain)).as("left behind").isEmpty();
-    assertThat(counted("index_rows_read") - before)
+    assertThat(story.counted("index_rows_read") - before)
         .as("rows read")
         .isLessThan(LINKS + 2 * LINKS / 3);
   }
@@ -170,9 +170,5 @@ class SpreadSearchStoriesTest {
 
   private static boolean isRequest(Wires.Message message, String name) {
     return message.reply() == null && message.request().getClass().getSimpleName().equals(name);
-  }
-
-  private long counted(String name) {
-    return story.fleet.nodes(Role.COLLECTOR).stream().mapToLong(node -> node.counter(name)).sum();
   }
 }

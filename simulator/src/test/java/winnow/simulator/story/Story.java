@@ -182,6 +182,11 @@ final class Story {
     nodes.forEach(Node::start);
   }
 
+  /** Summed over the nodes that are up. */
+  long counted(String counter) {
+    return fleet.nodes().stream().mapToLong(node -> node.counter(counter)).sum();
+  }
+
   long diskBytes(Role role) {
     return fleet.nodes(role).stream()
         .mapToLong(node -> node.machine().disk().allocatedBytes(""))

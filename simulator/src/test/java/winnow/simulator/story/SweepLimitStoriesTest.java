@@ -177,9 +177,7 @@ class SweepLimitStoriesTest {
 
     assertThat(story.present(folder)).isEmpty();
     // The early probe, the search and the witnesses read each member once.
-    assertThat(
-            story.fleet.nodes().stream().mapToLong(node -> node.counter("index_rows_read")).sum())
-        .isLessThan(3 * folder.length + 50);
+    assertThat(story.counted("index_rows_read")).isLessThan(3 * folder.length + 50);
   }
 
   private long empty(long[] folder) {

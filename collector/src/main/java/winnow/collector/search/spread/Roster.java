@@ -66,10 +66,13 @@ final class Roster {
   /** Tries a few times, because giving a worker up costs all its marks. */
   <R> R call(String address, Request<R> request) {
     for (int attempt = 1; ; attempt++) {
+      if (!scout.copies().isUp(request.partition(), address)) {
+        throw new Unavailable(address + " no longer serves index partition " + request.partition());
+      }
       try {
         return callOnce(address, request).await();
       } catch (Unavailable e) {
-        if (attempt == SpreadCalls.ATTEMPTS || !scout.copies().isUp(request.partition(), address)) {
+        if (attempt == SpreadCalls.ATTEMPTS) {
           throw e;
         }
       }
