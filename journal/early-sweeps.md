@@ -52,3 +52,19 @@ An Execute rewrote a row for each block on every copy, in one step. Now the set 
 ## What the seeds found
 
 Six of the first 500 seeds hung. A deposed leader had answered a renewal with a record from before the Close; witnesses refuse to report before the Close, and nothing asked the ledger again. A coordinator now never goes below what its own copy has applied.
+
+The first 100,000 seeds with early sweeps, at `68cbb60`, had 12 failures of three kinds. None lost data.
+
+- Six hung. The fix above covered a renewal's answer that was too old, and I had not thought of one that was too new: a leader answered with a record that it had appended and that never committed. Witnesses waited for that TID for ever. Renewals had skipped the wait for the commit to save a round trip, a few times a minute. Now they wait like every other step.
+- Five threw. A late copy of a Condemn reopened a set that had ended, and the coordinator took it for its closed one.
+- One found hidden lag, older than early sweeps. While ticks were behind with moving candidates, those that were due at once got the present as their time, and stood in the list before older ones. The lag is read from the first in the list.
+
+## What a review found that the seeds did not
+
+A model that had not written the code read it at `68cbb60`, and ran nothing.
+
+- **A loss, with two coordinators.** x leads to y, and both are members. x is re-linked, a deposed coordinator spares x alone and dies, and the other seals. y's witness reports. A commit then drops x → y, which the seal let through, and x's witness reads x afterwards and finds nothing below it. So "anyone may spare anything" was false: it needs the references of spared objects to hold still. The seal now also holds back a commit that drops a reference to a member.
+- An early search that another set blocked, or for which the ledger had no room, was repeated without being charged to the waste budget.
+- Each hold started the reclaim lag again, so short and frequent holds could hide a stuck sweep. The oracle had the same rule, so no seed could see it. Both now subtract the time under holds.
+- A set that a new sweep limit ended was not searched again until it was due.
+- A witness that missed one partition's answer asked all partitions again.

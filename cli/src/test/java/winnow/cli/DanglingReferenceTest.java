@@ -38,7 +38,9 @@ class DanglingReferenceTest {
           () -> client.status().getPauseReason().contains("audit"));
       assertThat(command("audit", "--dir", dir).out()).contains("do not exist: [8]");
       long auditsPause = client.status().getPausesList().getLast().getId();
-      assertThat(command("resume", "--dir", dir, auditsPause).exitCode()).isNotZero();
+      var refused = command("resume", "--dir", dir, auditsPause);
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.err()).contains("the index is wrong");
       assertThat(client.status().getPromiseKept()).isFalse();
 
       long referrer =

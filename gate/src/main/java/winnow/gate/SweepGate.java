@@ -88,16 +88,16 @@ public final class SweepGate {
     }
   }
 
-  /** In a fiber. */
+  /** In a fiber. An accepted step, even a renewal, is answered with a TID that has committed. */
   public Outcome step(SweepStep request) {
     Outcome outcome = decide(request);
-    if (outcome instanceof Outcome.Accepted && !(request.step() instanceof SweepStep.Renew)) {
+    if (outcome instanceof Outcome.Accepted) {
       log.awaitCommitted();
     }
     return outcome;
   }
 
-  /** Whether a commit that writes or links this object must wait for {@link #sealChange}. */
+  /** Whether a commit that writes, links or unlinks it must wait for {@link #sealChange}. */
   public boolean isSealed(long id) {
     for (Sweep sweep : sealed) {
       if (sweep.set.hasMember(id)) {

@@ -223,7 +223,8 @@ public final class CandidateQueue {
         queuedBehindOffer.computeIfAbsent(due, _ -> new IdSet()).addAll(ids);
       }
     } else {
-      fallDue(new Due(tid, replica.time().clockMs(), tid, ids));
+      // The lag is that of the first due list, so none may look younger than one that follows it.
+      fallDue(new Due(tid, Math.min(behindSinceMs, replica.time().clockMs()), tid, ids));
     }
   }
 

@@ -1,5 +1,9 @@
 package winnow.collector.safety;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -27,7 +32,9 @@ import winnow.runtime.Unavailable;
  * member with which all is well.
  */
 final class Watch {
-  private static final long RETRY_MS = 100;
+  private static final long FIRST_RETRY_MS = 100;
+  private static final long LONGEST_RETRY_MS = 800;
+  private static final int CALLS_AT_ONCE = 64;
 
   private final Replica replica;
   private final Index index;
@@ -171,18 +178,28 @@ final class Watch {
         ids, view, (to, share) -> new FindOutsiders(to, view.position(), set.sweep(), share));
   }
 
-  /** Asks the ids' partitions until they answer, since silence could hide a referrer. */
+  /** Asks the ids' partitions until each has answered, since silence could hide a referrer. */
   private IdSet ask(
       IdSet ids, Viewpoint view, BiFunction<Integer, IdSet, Request<Found>> question) {
-    while (true) {
+    IdSet found = new IdSet();
+    var shares = ids.byPartition(replica.partitions()).entrySet();
+    for (var wave : Iterables.partition(shares, CALLS_AT_ONCE)) {
+      List<Promise<IdSet>> answers = new ArrayList<>();
+      for (Map.Entry<Integer, IdSet> share : wave) {
+        Request<Found> request = question.apply(share.getKey(), share.getValue());
+        answers.add(replica.loop().fork(() -> insist(request, view.inBackground(false))));
+      }
+      Promise.awaitAll(answers).forEach(found::addAll);
+    }
+    return found;
+  }
+
+  private IdSet insist(Request<Found> request, Viewpoint view) {
+    for (long pauseMs = FIRST_RETRY_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_RETRY_MS)) {
       try {
-        IdSet found = new IdSet();
-        copies
-            .askEach(ids, view.inBackground(false), question)
-            .forEach(answer -> found.addAll(answer.ids()));
-        return found;
+        return copies.ask(request, view).await().ids();
       } catch (Unavailable e) {
-        replica.loop().sleep(RETRY_MS);
+        replica.loop().sleep(pauseMs);
         requireOpen();
       }
     }

@@ -24,8 +24,8 @@ final class Condemnation {
   }
 
   /**
-   * In a fiber. Returns the TID of the Close, or nothing if another sweep holds some of the
-   * members. Unless the set is closed, it is ended.
+   * In a fiber. Returns the TID of the Close, or nothing if another sweep holds some of the members
+   * or the ledger has no room for them. Unless the set is closed, it is ended.
    */
   static OptionalLong run(Scout scout, IdSet members, SweepRecord.Handover handover) {
     Condemnation condemnation = new Condemnation(scout);
@@ -63,7 +63,7 @@ final class Condemnation {
       }
       switch (refusal.get()) {
         case YOUNGER_HOLDS -> scout.replica().loop().sleep(HELD_PAUSE_MS);
-        case OLDER_HOLDS -> {
+        case OLDER_HOLDS, NO_ROOM -> {
           return false;
         }
         default -> throw steps.refused(refusal.get());

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,14 @@ final class Reclamations {
   private final Replica replica;
   private final Scouts scouts;
   private final WasteBudget waste;
+  private final Consumer<Job> onLost;
   private final Set<Long> running = new HashSet<>();
 
-  Reclamations(Replica replica, Scouts scouts, WasteBudget waste) {
+  /**
+   * @param onLost takes the job of finding an early set again, after the ledger has ended it
+   */
+  Reclamations(Replica replica, Scouts scouts, WasteBudget waste, Consumer<Job> onLost) {
+    this.onLost = onLost;
     this.replica = replica;
     this.scouts = scouts;
     this.waste = waste;
@@ -59,6 +65,7 @@ final class Reclamations {
     replica
         .reclaimed()
         .openSet(scout.sweep())
+        .filter(set -> set.close().isPresent()) // A late copy of a step can reopen an ended set.
         .map(set -> start(set, scout.isEarly() ? searchMs : 0))
         .filter(_ -> !scout.isEarly())
         .ifPresent(Promise::await);
@@ -123,9 +130,11 @@ final class Reclamations {
         () -> replica.reclaimed().openSet(set.sweep()).filter(set::equals).isPresent();
     Steps steps = new Steps(replica, set.sweep(), set.newestRecord());
     Reclamation reclamation = new Reclamation(scouts.forSet(close, isOpen), close, steps);
+    boolean givenUp = false;
     while (isOpen.getAsBoolean() && replica.leads()) {
       try {
         if (reclamation.finish() == Reclamation.Result.GIVEN_UP) {
+          givenUp = true;
           waste.charge(searchMs);
         }
         replica.awaitPosition(steps.newest());
@@ -137,5 +146,8 @@ final class Reclamations {
       }
     }
     steps.stop();
+    if (!givenUp && replica.leads() && close.horizon() > replica.time().floor()) {
+      onLost.accept(Job.early(close.handover().tops().copy(), close.horizon()));
+    }
   }
 }

@@ -31,6 +31,7 @@ final class Sweep {
   private long approval;
 
   private boolean closed;
+  private boolean interrupted;
 
   /** Whether it must be tried again for a reason that its search did not find. */
   private boolean interrupted;
@@ -72,6 +73,11 @@ final class Sweep {
   /** Whether it got as far as closing a set. */
   boolean hasCondemned() {
     return closed;
+  }
+
+  /** Whether a failure stopped it, so that the next attempt may use its work. */
+  boolean wasInterrupted() {
+    return interrupted;
   }
 
   private List<Job> uncounted() {

@@ -62,7 +62,7 @@ public final class Sweeper {
     queue = index.queue();
     scouts = new Scouts(replica, index, copies, stamps);
     waste = new WasteBudget(replica, limits.early().wasteMs());
-    reclamations = new Reclamations(replica, scouts, waste);
+    reclamations = new Reclamations(replica, scouts, waste, this::scheduleEarly);
     probe = new EarlyProbe(replica, index, scouts);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
@@ -96,8 +96,12 @@ public final class Sweeper {
     if (!built || !maySweep()) {
       probe.reset();
     } else if (earlyTasks < limits.sweeping().mostJobs()) {
-      probe.run(job -> schedule(Backlog.early(job)));
+      probe.run(this::scheduleEarly);
     }
+  }
+
+  private void scheduleEarly(Job job) {
+    schedule(Backlog.early(job));
   }
 
   private void gather() {
@@ -196,7 +200,7 @@ public final class Sweeper {
   private List<Job> sweepEarly(Job job) {
     IdSet free = unreclaimed(job);
     free.removeAll(reclamations.held(free, job.earlyDue()));
-    if (free.isEmpty() || job.earlyDue() <= replica.time().floor()) {
+    if (free.isEmpty() || job.earlyDue() <= replica.time().floor() || isRepeated(job)) {
       return List.of();
     }
     if (waste.isSpent() || reclamations.early() >= limits.early().sets()) {
@@ -206,13 +210,22 @@ public final class Sweeper {
       Scout scout = scouts.forEarly(free, job.earlyDue());
       Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
       List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
-      if (!sweep.hasCondemned() && (leftOver.isEmpty() || !scout.wanted().getAsBoolean())) {
+      if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && scout.wanted().getAsBoolean())) {
         waste.charge(sweep.elapsedMs());
       }
       return leftOver;
     } catch (Unavailable e) {
       return List.of(job.later(free));
     }
+  }
+
+  /** After a pause or a hold, both the probe and a lost set's coordinator ask for its sweep. */
+  private boolean isRepeated(Job job) {
+    return early.running.stream()
+            .filter(begun -> begun.earlyDue() == job.earlyDue())
+            .filter(begun -> job.candidates().without(begun.candidates()).isEmpty())
+            .count()
+        > 1;
   }
 
   private IdSet unreclaimed(Job job) {

@@ -82,6 +82,18 @@ class LedgerTest {
   }
 
   @Test
+  void droppingAReferenceToASealedMemberWaits() {
+    seal(1, close(1, x));
+    Write drop = Write.replacing(x + 1, new long[] {x + 2, x}, new long[] {x + 2}, new byte[0]);
+    Promise<CommitCalls.Verdict> verdict = ledger.send(propose(drop));
+    ledger.world.runFor(500);
+    assertThat(verdict.isDone()).isFalse();
+
+    accepted(1, new SweepStep.Unseal());
+    assertThat(ledger.world.call(ledger.loop, verdict::await)).isInstanceOf(Committed.class);
+  }
+
+  @Test
   void onlyACommitThatMeetsASealIsCountedWithItsWait() {
     seal(1, close(1, x));
     ledger.ask(write(x + 2));

@@ -3,6 +3,9 @@ package winnow.simulator.oracle;
 import static winnow.simulator.oracle.Violation.Kind.BROKEN_LOG;
 import static winnow.simulator.oracle.Violation.Kind.SHORT_WINDOW;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ public final class Window {
 
   private Notice.Tick time = Notice.Tick.START;
   private long graceMs;
-  private long heldUntilMs;
+  private final RangeSet<Long> heldSpans = TreeRangeSet.create();
 
   Window(World world) {
     this.world = world;
@@ -80,9 +83,11 @@ public final class Window {
         .anyMatch(hold -> !hold.fromTid() && time.clockMs() < hold.untilMs());
   }
 
-  /** The log's clock when such a hold last stood. */
-  long heldUntilMs() {
-    return heldUntilMs;
+  /** For how long such holds have stood since that time on the log's clock. */
+  long heldMsSince(long sinceMs) {
+    return heldSpans.subRangeSet(Range.atLeast(sinceMs)).asRanges().stream()
+        .mapToLong(span -> span.upperEndpoint() - span.lowerEndpoint())
+        .sum();
   }
 
   void releaseHold(String name) {
@@ -104,8 +109,8 @@ public final class Window {
 
       floorClocks.put(next.floor(), next.clockMs());
     }
-    if (isHeld()) {
-      heldUntilMs = next.clockMs();
+    if (isHeld() || time.held()) {
+      heldSpans.add(Range.closedOpen(time.clockMs(), next.clockMs()));
     }
     time = next;
   }

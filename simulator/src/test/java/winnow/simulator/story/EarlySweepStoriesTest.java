@@ -130,6 +130,32 @@ class EarlySweepStoriesTest {
   }
 
   @Test
+  void aNewSweepLimitDropsItAndItIsFoundAgain() {
+    long detach = detachAndPrepare();
+    story.order(new Order.SetSweepLimit(10 * LARGE));
+    story.world.runFor(10_000);
+
+    assertThat(counted("sweeps_early")).isEqualTo(2);
+    assertThat(rowsReadUntilGone(detach)).isZero();
+  }
+
+  @Test
+  void twoSetsThatShareAnAssetAreBothPrepared() {
+    long[] other = story.folder(3 * LARGE, 16);
+    long shared = story.child(folder[0]);
+    story.link(other[0], shared);
+    story.unlink(ROOT, other[0]);
+    story.world.runFor(1_000);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(GRACE_MS / 2);
+
+    assertThat(story.status().sweeps()).hasSize(2);
+    assertThat(counted("sweeps_blocked")).isZero();
+    story.settle();
+    assertThat(story.present(folder[0], other[0], shared)).isEmpty();
+  }
+
+  @Test
   void aShorterWindowBringsItForward() {
     detachAndPrepare();
     story.order(new Order.SetGrace(1_000));

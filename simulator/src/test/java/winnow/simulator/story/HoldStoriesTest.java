@@ -56,10 +56,11 @@ class HoldStoriesTest {
     story.runUntilFloorPasses(story.unlink(ROOT, x));
     story.order(new Order.Hold("legal", 3_600_000));
     story.order(new Order.Resume());
+
     story.world.runFor(60_000);
 
     assertThat(story.present(x)).containsExactly(x);
-    assertThat(story.status().reclaimLagMs()).isZero();
+    assertThat(story.status().reclaimLagMs()).as("the wait before the hold").isLessThan(500);
     story.order(new Order.ReleaseHold("legal"));
     story.settle();
     assertThat(story.present(x)).isEmpty();

@@ -38,9 +38,9 @@ final class Lags {
     return done ? 0 : state.clockMs() - analysed.clockMs();
   }
 
-  /** Nothing is due under a hold that stops all reclaiming. */
+  /** Time under a hold that stops all reclaiming does not count. */
   long reclaimMs() {
-    long dueMs = Math.max(state.analysed().settledMs(), state.clock().heldUntilMs());
+    long dueMs = state.clock().waitingSinceMs(state.analysed().settledMs());
     return lag(state.analysed().clockMs(), dueMs);
   }
 

@@ -59,7 +59,10 @@ final class OpenSweeps implements GateLog {
     return pauses;
   }
 
-  /** In a fiber: waits until the commit neither writes nor links a member of a sealed set. */
+  /**
+   * In a fiber: waits until the commit does not write, link or unlink a member of a sealed set. An
+   * unlink waits because it would remove the evidence that a spared object leads to the member.
+   */
   void awaitUnsealed(CommitCalls.Propose proposal) {
     if (sealsAny(proposal)) {
       long startMs = loop.millis();
@@ -72,11 +75,15 @@ final class OpenSweeps implements GateLog {
 
   private boolean sealsAny(CommitCalls.Propose proposal) {
     for (Write write : proposal.commit().writes()) {
-      if (gate.isSealed(write.id())) {
+      if (gate.isSealed(write.id()) || anySealed(write.undo().middle())) {
         return true;
       }
     }
-    for (long id : proposal.linked()) {
+    return anySealed(proposal.linked());
+  }
+
+  private boolean anySealed(long[] ids) {
+    for (long id : ids) {
       if (gate.isSealed(id)) {
         return true;
       }

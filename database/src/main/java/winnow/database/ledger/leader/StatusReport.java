@@ -215,7 +215,7 @@ final class StatusReport {
                         .mapToLong(
                             progress ->
                                 state.clockMs()
-                                    - Math.max(progress.settledMs(), state.clock().heldUntilMs()))
+                                    - state.clock().waitingSinceMs(progress.settledMs()))
                         .min()
                         .orElse(0)
                     > NOTEWORTHY_LAG_MS));

@@ -51,7 +51,7 @@ public final class GraceClock {
       long tickTid,
       long commitBeforeTick,
       List<Mark> marks,
-      @Since(2) long heldUntilMs) {
+      @Since(2) long excusedUntilMs) {
     static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0);
   }
 
@@ -60,7 +60,7 @@ public final class GraceClock {
   private Tick time;
   private long tickTid;
   private long commitBeforeTick;
-  private long heldUntilMs;
+  private long excusedUntilMs;
 
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
@@ -68,7 +68,7 @@ public final class GraceClock {
     time = saved.time();
     tickTid = saved.tickTid();
     commitBeforeTick = saved.commitBeforeTick();
-    heldUntilMs = saved.heldUntilMs();
+    excusedUntilMs = saved.excusedUntilMs();
   }
 
   /** Why a window cannot have this length, or nothing if it can. */
@@ -101,9 +101,12 @@ public final class GraceClock {
     return covering == inOrder.size() ? 0 : time.windowClockMs() - inOrder.get(covering).clockMs();
   }
 
-  /** The log's clock when a hold last stopped all reclaiming. Nothing was due before then. */
-  public long heldUntilMs() {
-    return heldUntilMs;
+  /**
+   * When the wait of work that fell due at {@code dueMs} began, had no hold stopped all reclaiming
+   * since. A hold takes its own length off a wait, and does not start the wait again.
+   */
+  public long waitingSinceMs(long dueMs) {
+    return Math.max(dueMs, excusedUntilMs);
   }
 
   /** How much time has been left out of the windows that end next. */
@@ -170,14 +173,16 @@ public final class GraceClock {
     this.graceMs = graceMs;
   }
 
-  void apply(long tid, Tick tick, long lastCommit) {
+  /** {@code settledMs} is when the oldest unsettled candidate fell due. */
+  void apply(long tid, Tick tick, long lastCommit, long settledMs) {
     long spacing = Math.min(graceMs / MARKS_PER_WINDOW, MAX_MARK_SPACING_MS);
     long now = tick.windowClockMs();
     if (marks.isEmpty() || now - marks.getLast().clockMs() >= Math.max(1, spacing)) {
       marks.add(new Mark(now, tickTid, commitBeforeTick, tick.stoppedMs() + tick.lostMs()));
     }
     if (time.held() || tick.held()) {
-      heldUntilMs = tick.clockMs();
+      excusedUntilMs =
+          Math.min(tick.clockMs(), waitingSinceMs(settledMs) + tick.clockMs() - time.clockMs());
     }
     time = tick;
     tickTid = tid;
@@ -191,7 +196,7 @@ public final class GraceClock {
   }
 
   Saved save() {
-    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), heldUntilMs);
+    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs);
   }
 
   private boolean expired(Mark mark, long now) {

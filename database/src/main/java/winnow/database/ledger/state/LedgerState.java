@@ -224,7 +224,7 @@ public final class LedgerState {
     switch (notice) {
       case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
       case Notice.Tick tick -> {
-        clock.apply(position, tick, lastCommit);
+        clock.apply(position, tick, lastCommit, analysed().settledMs());
         history.tick(position, tick.clockMs());
         orders.expire(tick.clockMs());
         holds.values().removeIf(hold -> hold.untilMs() <= tick.clockMs());

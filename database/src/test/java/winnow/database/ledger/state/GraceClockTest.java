@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.model.log.LedgerRecord;
 
 class GraceClockTest {
   @Test
@@ -11,11 +12,24 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), List.of(), 0), tid - 1);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), List.of(), 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);
     assertThat(clock.leftMs(new long[] {1, 90, 91, 100, 101, 180, 181, 200, 201}))
         .containsExactly(0, 0, 100, 100, 200, 900, 1_000, 1_000, 1_000);
+  }
+
+  @Test
+  void holdsTakeOnlyTheirOwnLengthOffAWait() {
+    GraceClock clock = new GraceClock(GraceClock.Saved.START);
+    clock.setGrace(1_000);
+    var hold = List.of(new LedgerRecord.Hold("backup", 0, Long.MAX_VALUE, 0, false));
+    for (long tid = 1; tid <= 100; tid++) {
+      List<LedgerRecord.Hold> holds = tid % 20 == 10 ? hold : List.of();
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), holds, 0), 0, 300);
+    }
+
+    assertThat(clock.waitingSinceMs(300)).as("five holds, each across two ticks").isEqualTo(1_300);
   }
 }
