@@ -4,7 +4,9 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -22,6 +24,7 @@ import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.bench.Scenario;
 import winnow.testkit.bench.Settings;
+import winnow.testkit.bench.Victim;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
@@ -116,6 +119,22 @@ final class BenchCommand implements Runnable {
   Duration patience = Duration.ofMinutes(5);
 
   @Option(
+      names = "--kill",
+      split = ",",
+      paramLabel = "NODE",
+      description = "Kills these again and again during a burst: coordinator, leader, store.")
+  List<Victim> victims = new ArrayList<>();
+
+  @Option(names = "--kill-every", paramLabel = "TIME", description = "How often (30s).")
+  Duration killEvery = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--relink-after",
+      paramLabel = "TIME",
+      description = "From the detach until rescue's re-links start (half of the window).")
+  Optional<Duration> relinkAfter = Optional.empty();
+
+  @Option(
       names = "--import",
       negatable = true,
       description =
@@ -173,6 +192,7 @@ final class BenchCommand implements Runnable {
         warmUp.orElse(scenario.warmUp()),
         duration.orElse(scenario.duration()),
         patience,
+        new Settings.Trouble(victims, killEvery, relinkAfter),
         !noAudit);
   }
 

@@ -93,10 +93,12 @@ class ReleaseTest {
   }
 
   @Test
-  void aFleetRunKillsTheLeaderAndAStorageMachineAndStillPassesItsCheck() throws Exception {
+  void aFleetRunKillsTheLeaderACollectorAndAStoreAndStillPassesItsCheck() throws Exception {
     assertThat(runInOwnNetwork("fleet-run.sh"))
-        .containsPattern("killing the nodes of 192.0.2.[123]")
-        .contains("killing the nodes of 192.0.2.8", "clean audit", "passed");
+        .containsPattern("killing ledger-192.0.2.[123]")
+        .containsPattern("killing collector-192.0.2.[678]")
+        .containsPattern("killing store-192.0.2.[678]")
+        .contains("clean audit", "check=passed");
   }
 
   private static String runInOwnNetwork(String script) throws IOException, InterruptedException {

@@ -59,7 +59,11 @@ public record Status(
   /** Asks the ledger's leader. */
   public record Get() implements Request<Status> {}
 
-  /** One node. The placement gives it {@code copies}, of which {@code serving} are caught up. */
+  /**
+   * One node. The placement gives it {@code copies}, of which {@code serving} are caught up.
+   *
+   * @param swept the partitions of which it is the first collector that is up
+   */
   public record Node(
       Member member,
       boolean up,
@@ -67,7 +71,8 @@ public record Status(
       int copies,
       int serving,
       long freeBytes,
-      List<Heartbeat.Counter> counters) {}
+      List<Heartbeat.Counter> counters,
+      int[] swept) {}
 
   /** One reason why reclaiming is paused. */
   public record Pause(long id, String reason) {}

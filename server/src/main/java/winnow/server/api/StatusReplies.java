@@ -1,6 +1,7 @@
 package winnow.server.api;
 
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.Comparator;
 import winnow.model.message.Status;
 import winnow.v1.StatusReply;
@@ -124,6 +125,7 @@ final class StatusReplies {
             .setCopies(node.copies())
             .setServing(node.serving())
             .setFreeBytes(node.freeBytes());
+    Arrays.stream(node.swept()).forEach(reply::addSweptPartitions);
     node.counters().forEach(counter -> reply.putCounters(counter.name(), counter.value()));
     return reply.build();
   }

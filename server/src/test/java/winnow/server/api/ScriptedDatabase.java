@@ -62,7 +62,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       List<Status.Sweep> sweeps) {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
     var counters = List.of(new Heartbeat.Counter("rows", 9));
-    var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters));
+    var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters, new int[0]));
     return new Status(
         7,
         6,

@@ -31,6 +31,7 @@ import winnow.v1.StatusReply;
 
 /** One run: the cluster, the model, and the steps that scenarios share. */
 final class Bench {
+  private static final int COPIES = 3;
   private static final Duration LAST_WINDOW = Duration.ofSeconds(1);
 
   private final TestCluster cluster;
@@ -98,12 +99,7 @@ final class Bench {
     var plan =
         new Region.Plan(
             shape, size, graph.layout(), live, new Bodies(settings.seed(), graph.bodies()));
-    // A scenario's first graph is the one that it is about.
-    if (!report.summary().containsKey("size")) {
-      report.figure("layout", graph.layout().name().toLowerCase(Locale.ROOT));
-      report.figure("size", size);
-      report.figure("graph_objects", plan.ids());
-    }
+    describe(size);
     Archive archive =
         site == null && graph.imports()
             ? importArchive(plan)
@@ -111,6 +107,14 @@ final class Bench {
     loaded(
         shape.name().toLowerCase(Locale.ROOT) + " and neighbours", archive.region().size(), start);
     return archive;
+  }
+
+  /** Puts a graph in the summary line, unless one is there: a scenario is about its first. */
+  void describe(long size) {
+    if (!report.summary().containsKey("size")) {
+      report.figure("size", size);
+      report.figure("layout", settings.graph().layout().name().toLowerCase(Locale.ROOT));
+    }
   }
 
   private Archive importArchive(Region.Plan plan) {
@@ -178,6 +182,29 @@ final class Bench {
           StatusReply status = cluster.client().status();
           return status.getAnalysedTid() >= tid && status.getReclaimLagMs() <= waited;
         });
+  }
+
+  /** Waits until no store has work left from what is reclaimed now, and reports that time. */
+  void awaitPurged(long windowEnd) {
+    WinnowClient client = cluster.client();
+    long reclaimed = System.nanoTime();
+    // A store's report of new work takes a heartbeat to arrive.
+    Time.sleep(Duration.ofSeconds(1));
+    Time.await(
+        Time.PROMISE,
+        () -> "the stores have not purged: " + client.status().getSummary(),
+        () -> client.status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
+    Duration after = Time.since(windowEnd);
+    report.add("purged", after);
+    report.figure("purged_s", after);
+  }
+
+  /** How many stores hold each body. */
+  long copies() {
+    return cluster.client().status().getNodesList().stream()
+        .filter(node -> node.getRole().equals("store"))
+        .limit(COPIES)
+        .count();
   }
 
   /** Does the work with reclaiming paused. */

@@ -97,18 +97,8 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     return after;
   }
 
-  /** Waits until no store has work left from what is reclaimed now. */
   void awaitPurged() {
-    long reclaimed = System.nanoTime();
-    // A store's report of new work takes a heartbeat to arrive.
-    Time.sleep(Duration.ofSeconds(1));
-    Time.await(
-        Time.PROMISE,
-        () -> "the stores have not purged: " + status().getSummary(),
-        () -> status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
-    Duration after = Time.since(windowEnd);
-    bench.report().add("purged", after);
-    bench.report().figure("purged_s", after);
+    bench.awaitPurged(windowEnd);
   }
 
   private StatusReply status() {

@@ -2,24 +2,18 @@ package winnow.testkit.bench;
 
 import static winnow.testkit.measure.Phase.CPU_MS;
 
-import java.util.List;
 import java.util.stream.Stream;
 import winnow.testkit.measure.Phase;
 import winnow.testkit.measure.Report;
 
-/**
- * The work that a burst cost the nodes, from its detach until its space was back.
- *
- * @param calm phases without a burst. The lowest rate of work among them is taken as the usual one,
- *     since a young JVM uses more CPU, and subtracting that would flatter the burst
- */
-record BurstCosts(List<Phase> calm, Phase window, Phase reclaiming, Phase freeing) {
+/** The work that a burst cost the nodes, from its detach until its space was back. */
+record BurstCosts(Baseline baseline, Phase window, Phase reclaiming, Phase freeing) {
   void report(Report report, long deadObjects, long deadBytes) {
     report.add("cores busy in the window", "%s", window.coresBusy());
     report.add("cores busy until reclaimed", "%s", reclaiming.coresBusy());
     report.add("cores busy after that", "%s", freeing.coresBusy());
     report.figure("cpu_us", extra(CPU_MS) * 1e3 / deadObjects);
-    report.figure("cpu_window_us", extra(window, CPU_MS) * 1e3 / deadObjects);
+    report.figure("cpu_window_us", baseline.extra(window, CPU_MS) * 1e3 / deadObjects);
     report.figure(
         "cpu_gross_us", phases().mapToLong(phase -> phase.total(CPU_MS)).sum() * 1e3 / deadObjects);
     report.figure("moved_per_freed", extra("store_rewritten_bytes") / deadBytes);
@@ -32,13 +26,6 @@ record BurstCosts(List<Phase> calm, Phase window, Phase reclaiming, Phase freein
   }
 
   private double extra(String counter) {
-    return phases().mapToDouble(phase -> extra(phase, counter)).sum();
-  }
-
-  /** How much more the counter grew than it usually does in that time. */
-  private double extra(Phase phase, String counter) {
-    double usual =
-        calm.stream().mapToDouble(other -> other.total(counter) / other.seconds()).min().orElse(0);
-    return phase.total(counter) - usual * phase.seconds();
+    return phases().mapToDouble(phase -> baseline.extra(phase, counter)).sum();
   }
 }

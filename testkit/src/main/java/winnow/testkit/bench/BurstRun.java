@@ -47,11 +47,15 @@ final class BurstRun {
       CompletableFuture<Void> reclaimed = Parallel.start(() -> awaitReclaimed(burst));
       CompletableFuture<Void> freed =
           reclaimed.thenRunAsync(() -> awaitFreed(burst, space), Thread::startVirtualThread);
+      CompletableFuture<Void> allBack =
+          new Kills(bench, archive.subject().top())
+              .during(freed, burst.windowEnd() + bench.settings().patience().toNanos());
       Phase window = Phase.of(bench.cluster(), () -> watchWindow(burst));
       Phase reclaiming = Phase.of(bench.cluster(), () -> Parallel.join(reclaimed));
       Phase freeing = Phase.of(bench.cluster(), () -> Parallel.join(freed));
+      Parallel.join(allBack);
       bench.reportMemory("memory");
-      new BurstCosts(List.of(before, calm("afterwards")), window, reclaiming, freeing)
+      new BurstCosts(new Baseline(List.of(before, calm("afterwards"))), window, reclaiming, freeing)
           .report(report, archive.subject().size(), space.deadBytes());
       if (editors.isPresent()) {
         reportOrdinaryOrphans(editors.get(), reclaiming, freeing);
@@ -120,11 +124,10 @@ final class BurstRun {
     Time.sleepUntil(burst.windowEnd());
   }
 
-  /** A set's bytes are known once the stores have prepared it. */
+  /** The status gives a set's bytes once it is whole and the stores have counted them. */
   private long objectsReady() {
-    var bytes = StatusReply.Sweep.getDescriptor().findFieldByName("bytes");
     return bench.cluster().client().status().getSweepsList().stream()
-        .filter(sweep -> bytes != null && (Long) sweep.getField(bytes) > 0)
+        .filter(sweep -> sweep.getBytes() > 0)
         .mapToLong(StatusReply.Sweep::getObjects)
         .sum();
   }

@@ -21,6 +21,7 @@ import winnow.testkit.graph.Session;
 import winnow.testkit.graph.Shape;
 import winnow.testkit.measure.Meter;
 import winnow.testkit.measure.Phase;
+import winnow.testkit.measure.Report;
 
 /** Commits that meet on one object, or meet the collector. */
 final class Contention {
@@ -68,7 +69,10 @@ final class Contention {
     reportRelinks(bench, load.reading(), load.phase());
   }
 
-  /** Re-links random members of a detached tree, until the rest of it is gone. */
+  /**
+   * Re-links random members of a detached tree, from inside its window until the rest of it is
+   * gone.
+   */
   static void rescue(Bench bench) {
     Archive archive = bench.loadArchive(Shape.TREE, bench.settings().size());
     if (bench.settings().rate() == 0) {
@@ -86,17 +90,19 @@ final class Contention {
   private static void rescue(Bench bench, Archive archive) {
     List<Known> holders = bench.site().holders(RESCUERS);
     long[] seeds = bench.random().longs(RESCUERS).toArray();
-    Burst burst = Burst.detach(bench, archive, bench.session().edit()).awaitWindowEnd();
+    Burst burst = Burst.detach(bench, archive, bench.session().edit());
+    Duration window = bench.session().window();
+    Duration after = bench.settings().trouble().relinkAfter().orElse(window.dividedBy(2));
+    long start = burst.windowEnd() - window.minus(after).toNanos();
     var meter = new Meter();
     var turns = new AtomicLong();
     CompletableFuture<Void> rest =
-        Parallel.start(() -> burst.awaitSampleGone("the rest reclaimed"));
+        Parallel.start(() -> burst.awaitWindowEnd().awaitSampleGone("the rest reclaimed"));
     IntConsumer rescuer =
         i -> {
           var random = new SplittableRandom(seeds[i]);
           do {
-            long due =
-                burst.windowEnd() + turns.getAndIncrement() * 1_000_000_000 / RESCUES_A_SECOND;
+            long due = start + turns.getAndIncrement() * 1_000_000_000 / RESCUES_A_SECOND;
             Time.sleepUntil(due);
             meter.raced(
                 due, relink(burst, holders.get(i), random.nextLong(archive.subject().foliage())));
@@ -128,8 +134,11 @@ final class Contention {
     bench
         .report()
         .add("re-links, %d of them in time".formatted(reading.racesWon()), reading.races());
+    bench.report().figure("relinks_won", reading.racesWon());
+    bench.report().figure("relink_p99_ms", Report.p99(reading.races()));
     ToLongFunction<String> counted = name -> phase.counted(name).getOrDefault("ledger", 0L);
     long waits = counted.applyAsLong("seal_waits");
+    bench.report().figure("seal_waits_over_100_ms", counted.applyAsLong("seal_waits_over_100_ms"));
     bench
         .report()
         .add(

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import winnow.client.WinnowClient;
 import winnow.testkit.TestCluster;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.LinkedChain.Kind;
 import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
@@ -20,6 +21,8 @@ public final class Scenario {
           new Scenario("throughput", Everyday::throughput, 0, 60, 30),
           new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
           new Scenario("burst", Bursts::burst, 1_000_000, 20, 600),
+          new Scenario("cut-and-paste", CutAndPaste::run, 10_000_000, 20, 600),
+          new Scenario("plone", PloneRun::run, 9_000, 30, 5),
           new Scenario("hold", Bursts::hold, 10_000_000, 60, 30),
           new Scenario("hub", Contention::hub, 3_000_000, 80, 1),
           new Scenario("race", Contention::race, 0, 300, 30),
@@ -32,6 +35,10 @@ public final class Scenario {
           new Scenario("btree", Shapes::btree, 1_000_000, 0, 5),
           new Scenario("chain", Shapes::chain, 1_000_000, 0, 5),
           new Scenario("scattered-chain", Shapes::scatteredChain, 30_000, 0, 5),
+          new Scenario("dead-chain", Shapes::deadChain, 600_000, 0, 1),
+          new Scenario("list", bench -> LiveChains.run(bench, Kind.LIST), 1_000_000, 20, 5),
+          new Scenario("versions", bench -> LiveChains.run(bench, Kind.VERSIONS), 1_000_000, 20, 5),
+          new Scenario("queue", bench -> LiveChains.run(bench, Kind.QUEUE), 1_000_000, 20, 5),
           new Scenario("moved", Shapes::moved, 50_000_000, 0, 5),
           new Scenario("dead-hub", Shapes::deadHub, 3_000_000, 0, 5),
           new Scenario("candidates", Shapes::candidates, 1_000_000, 0, 5),
@@ -79,9 +86,13 @@ public final class Scenario {
     return name.equals("leaks") ? Duration.ofMinutes(16) : Duration.ofSeconds(30);
   }
 
-  /** The scattered chain needs branches in blocks of their own, to change block at every link. */
+  /** A scattered chain needs branches in blocks of their own, to change block at every link. */
   public Layout layout() {
-    return name.equals("scattered-chain") ? Layout.YOUNG : Layout.AGED;
+    return switch (name) {
+      case "scattered-chain", "dead-chain" -> Layout.YOUNG;
+      case "list", "versions", "queue" -> Layout.SHUFFLED;
+      default -> Layout.AGED;
+    };
   }
 
   public Bodies.Sizes bodies() {

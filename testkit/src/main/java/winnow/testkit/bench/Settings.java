@@ -1,6 +1,8 @@
 package winnow.testkit.bench;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Shape;
 import winnow.testkit.graph.layout.Layout;
@@ -23,6 +25,7 @@ public record Settings(
     Duration warmUp,
     Duration duration,
     Duration patience,
+    Trouble trouble,
     boolean audit) {
   /**
    * The scenario's own graph, such as the subtree of a burst.
@@ -45,6 +48,18 @@ public record Settings(
 
     Shape subtree() {
       return parents ? Shape.SUBTREE : Shape.TREE;
+    }
+  }
+
+  /**
+   * What happens to a detached subtree's sweep.
+   *
+   * @param victims killed together, again and again, from a burst's detach until its space is back
+   * @param relinkAfter from the detach until re-links start; half of the window if absent
+   */
+  public record Trouble(List<Victim> victims, Duration killEvery, Optional<Duration> relinkAfter) {
+    public Trouble {
+      require("kill-every", killEvery.toSeconds(), 1, 86_400);
     }
   }
 

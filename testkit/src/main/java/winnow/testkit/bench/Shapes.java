@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import winnow.model.Ids;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Album;
 import winnow.testkit.graph.Archive;
@@ -35,8 +36,25 @@ final class Shapes {
   }
 
   static void scatteredChain(Bench bench) {
-    // Its second pass leaves parts of it unreachable until the whole is done.
-    keepThenReclaim(bench, bench.whilePaused(() -> load(bench, Shape.SCATTERED_CHAIN)));
+    keepThenReclaim(bench, loadScatteredChain(bench));
+  }
+
+  /** The time counts from the detach, so that a sweep inside the window hides none of it. */
+  static void deadChain(Bench bench) {
+    Archive archive = loadScatteredChain(bench);
+    Forest chain = archive.subject();
+    int partitions = bench.cluster().client().status().getPartitions();
+    long crossing =
+        LongStream.range(0, chain.foliage() - 1)
+            .filter(
+                link ->
+                    Ids.partition(chain.id(link), partitions)
+                        != Ids.partition(chain.refs(link, 1)[0], partitions))
+            .count();
+    Duration afterWindow = Burst.detach(bench, archive, bench.session().edit()).follow();
+    Duration taken = afterWindow.plus(bench.session().window());
+    bench.report().figure("links_per_s", chain.foliage() * 1e9 / taken.toNanos());
+    bench.report().figure("crossing_pct", 100.0 * crossing / (chain.foliage() - 1));
   }
 
   /** Thousands of candidates inside one component, first live and then dead. */
@@ -128,6 +146,13 @@ final class Shapes {
     return bench.loadArchive(shape, bench.settings().size());
   }
 
+  /** When it is committed, the second pass leaves parts unreachable until the whole is done. */
+  private static Archive loadScatteredChain(Bench bench) {
+    return bench.settings().graph().imports()
+        ? load(bench, Shape.SCATTERED_CHAIN)
+        : bench.whilePaused(() -> load(bench, Shape.SCATTERED_CHAIN));
+  }
+
   private static void keepThenReclaim(Bench bench, Archive archive) {
     keepPinned(bench, archive);
     Burst.detach(bench, archive, bench.session().edit()).follow();
@@ -137,11 +162,13 @@ final class Shapes {
   private static Known keepPinned(Bench bench, Archive archive) {
     Known pins = bench.site().holder();
     pin(bench, archive, pins);
-    keep(
-        bench,
-        "live candidates",
-        pins.refs().length,
-        () -> bench.session().edit().write(pins).commit());
+    double rows =
+        keep(
+            bench,
+            "live candidates",
+            pins.refs().length,
+            () -> bench.session().edit().write(pins).commit());
+    bench.report().figure("rows_per_kept", rows);
     return pins;
   }
 
@@ -154,8 +181,9 @@ final class Shapes {
 
   /**
    * Measures what it costs to keep the candidates that these commits queue, and no earlier ones.
+   * Gives the index rows read for each.
    */
-  private static void keep(Bench bench, String name, int candidates, Runnable commits) {
+  static double keep(Bench bench, String name, int candidates, Runnable commits) {
     settle(bench);
     Phase phase =
         Phase.of(
@@ -172,6 +200,7 @@ final class Shapes {
             candidates,
             (double) phase.rowsRead() / candidates,
             phase.worst(StatusReply::getReclaimLagMs));
+    return (double) phase.rowsRead() / candidates;
   }
 
   private static void settle(Bench bench) {

@@ -10,7 +10,6 @@ import winnow.testkit.measure.Report;
 
 /** Measures a burst's time to space, against the nodes' disk use when this watch was made. */
 final class SpaceWatch implements AutoCloseable {
-  private static final int COPIES = 3;
   private static final double SHARE = 0.9;
 
   private final Bench bench;
@@ -21,11 +20,7 @@ final class SpaceWatch implements AutoCloseable {
   /** The bodies that will die are {@code bytes} long, in one copy. */
   SpaceWatch(Bench bench, long bytes) {
     this.bench = bench;
-    long stores =
-        bench.cluster().client().status().getNodesList().stream()
-            .filter(node -> node.getRole().equals("store"))
-            .count();
-    deadBytes = bytes * Math.min(COPIES, stores);
+    deadBytes = bytes * bench.copies();
     disk = new DiskWatch(bench.cluster());
     before = disk.samples().getFirst();
   }
@@ -54,7 +49,6 @@ final class SpaceWatch implements AutoCloseable {
             .findFirst()
             .orElse(before);
     Sample last = samples.getLast();
-    long peak = samples.stream().mapToLong(Sample::all).max().orElseThrow();
     report.add(
         "disk, all nodes (stores)",
         "%s before the detach, %s at the window's end, %s now; the dead bodies took %.0f MB",
@@ -71,7 +65,7 @@ final class SpaceWatch implements AutoCloseable {
     report.figure("back_pct", 100.0 * (before.all() - last.all()) / deadBytes);
     report.figure("dead_mb", deadBytes / 1e6);
     report.figure("before_mb", before.all() / 1e6);
-    report.figure("peak_mb", peak / 1e6);
+    report.figure("peak_mb", disk.peak() / 1e6);
   }
 
   @Override

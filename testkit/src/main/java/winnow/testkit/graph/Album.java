@@ -42,8 +42,7 @@ public final class Album implements Part {
 
   @Override
   public Census census() {
-    Census whole = Census.ofLive(objects);
-    return abandoned ? new Census(0, 0, whole.live(), whole.liveBytes()) : whole;
+    return abandoned ? Census.ofDead(objects) : Census.ofLive(objects);
   }
 
   @Override

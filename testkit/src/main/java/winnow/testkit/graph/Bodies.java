@@ -25,7 +25,11 @@ public record Bodies(long seed, Sizes sizes) {
     /** Mean 4.3 KB: 85% under 1 KB, 13% up to 16 KB, 2% up to 1 MB. */
     REAL,
     /** 32 to 96 KB. */
-    PHOTO;
+    PHOTO,
+    /** An object of a Plone site: a median of 160 bytes and a mean of 440. */
+    PICKLE,
+    /** A bucket of its indexes: a median of 630 bytes and a mean of 940. */
+    BUCKET;
 
     /** Whether ten thousand of them are too much for one call. */
     boolean areLarge() {
@@ -38,7 +42,13 @@ public record Bodies(long seed, Sizes sizes) {
         case EDITORIAL -> random.nextInt(64, 801);
         case REAL -> real(random);
         case PHOTO -> random.nextInt(32 << 10, 96 << 10);
+        case PICKLE -> logNormal(random, 160, 1.42);
+        case BUCKET -> logNormal(random, 630, 0.9);
       };
+    }
+
+    private static int logNormal(RandomGenerator random, int median, double sigma) {
+      return (int) Math.clamp(median * Math.exp(sigma * random.nextGaussian()), 16, 128 << 10);
     }
 
     private static int real(RandomGenerator random) {

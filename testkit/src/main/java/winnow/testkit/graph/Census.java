@@ -8,6 +8,10 @@ public record Census(long live, long liveBytes, long dead, long deadBytes) {
     return new Census(objects.size(), objects.stream().mapToLong(Known::length).sum(), 0, 0);
   }
 
+  public static Census ofDead(List<Known> objects) {
+    return new Census(0, 0, objects.size(), ofLive(objects).liveBytes());
+  }
+
   public Census plus(Census other) {
     return new Census(
         live + other.live,

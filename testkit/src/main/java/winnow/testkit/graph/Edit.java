@@ -10,7 +10,7 @@ import winnow.v1.CommitRequest;
 
 /** One commit in the making. The model changes only if it is acknowledged. */
 public final class Edit {
-  private record Change(Known object, long[] refs, long mark) {}
+  private record Change(Known object, long[] refs, long mark, Bodies bodies) {}
 
   private final WinnowClient client;
   private final Bodies bodies;
@@ -40,7 +40,13 @@ public final class Edit {
   }
 
   public Edit writeMarked(Known object, long mark, long... refs) {
-    changes.add(new Change(object, refs, mark));
+    changes.add(new Change(object, refs, mark, bodies));
+    return this;
+  }
+
+  /** Writes a body from another mix than the session's. */
+  public Edit writeSized(Known object, Bodies.Sizes sizes, long... refs) {
+    changes.add(new Change(object, refs, Bodies.UNMARKED, new Bodies(bodies.seed(), sizes)));
     return this;
   }
 
@@ -52,7 +58,7 @@ public final class Edit {
     if (!LongArrayList.wrap(first.object().refs()).contains(hub)) {
       refs.add(hub);
     }
-    changes.set(0, new Change(first.object(), refs.toLongArray(), first.mark()));
+    changes.set(0, new Change(first.object(), refs.toLongArray(), first.mark(), first.bodies()));
     return this;
   }
 
@@ -64,13 +70,14 @@ public final class Edit {
   public Receipt commit(ToLongFunction<CommitRequest> transport) {
     var builder = CommitRequest.newBuilder();
     for (Change change : changes) {
-      builder.addWrites(change.object().next(change.refs(), change.mark(), bodies));
+      builder.addWrites(change.object().next(change.refs(), change.mark(), change.bodies()));
     }
     CommitRequest request = builder.build();
     long sent = System.nanoTime();
     long tid = transport.applyAsLong(request);
     long acknowledged = System.nanoTime();
-    changes.forEach(change -> change.object().committed(change.refs(), change.mark(), bodies, tid));
+    changes.forEach(
+        change -> change.object().committed(change.refs(), change.mark(), change.bodies(), tid));
     return new Receipt(tid, sent, acknowledged, changes.size(), request.getSerializedSize());
   }
 }

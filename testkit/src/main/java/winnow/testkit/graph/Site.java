@@ -93,7 +93,8 @@ public final class Site {
     agree("the audit's count of reachable objects", audit.getReachable(), census.live() + 1);
   }
 
-  private long reclaimed() {
+  /** The objects that the cluster has reclaimed since this site was made. */
+  public long reclaimed() {
     return session.client().status().getObjectsReclaimed() - before.getObjectsReclaimed();
   }
 

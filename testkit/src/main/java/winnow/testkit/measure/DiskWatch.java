@@ -37,6 +37,11 @@ public final class DiskWatch implements AutoCloseable {
     return List.copyOf(samples);
   }
 
+  /** The most that all nodes took at once. */
+  public long peak() {
+    return samples().stream().mapToLong(Sample::all).max().orElseThrow();
+  }
+
   /** The first sample from this instant on that meets the goal. */
   public Optional<Sample> first(long from, Predicate<Sample> goal) {
     return samples().stream()

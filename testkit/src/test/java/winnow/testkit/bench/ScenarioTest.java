@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class ScenarioTest {
           Duration.ZERO,
           SECOND,
           SECOND,
+          new Settings.Trouble(List.of(), SECOND, Optional.empty()),
           true);
 
   private static TestCluster cluster;

@@ -294,6 +294,18 @@ final class StatusReport {
         partitions.size(),
         (int) serving,
         last == null ? 0 : last.freeBytes(),
-        last == null ? List.of() : last.counters());
+        last == null ? List.of() : last.counters(),
+        partitions.stream()
+            .filter(partition -> sweeps(node, partition))
+            .mapToInt(partition -> partition)
+            .toArray());
+  }
+
+  private boolean sweeps(Topology.Node node, int partition) {
+    return node.member().role() == Role.COLLECTOR
+        && topology.copies(Role.COLLECTOR, partition).stream()
+            .filter(Topology.Node::up)
+            .limit(1)
+            .anyMatch(node::equals);
   }
 }

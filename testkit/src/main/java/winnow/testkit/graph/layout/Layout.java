@@ -15,11 +15,17 @@ public enum Layout {
 
   private static final long SPARSE_IDS = 1L << 61;
 
+  /** For two forests. */
   public Placement placement(long seed, Slots slots) {
+    return this == YOUNG ? new Stripes(seed, slots) : placement(seed, slots.total());
+  }
+
+  /** For one graph that has its ids to itself. */
+  public Placement placement(long seed, long size) {
     return switch (this) {
-      case YOUNG -> new Stripes(seed, slots);
-      case AGED -> new Runs(seed, slots.total());
-      case SHUFFLED, SPARSE -> new Shuffle(seed, slots.total());
+      case YOUNG -> new InOrder();
+      case AGED -> new Runs(seed, size);
+      case SHUFFLED, SPARSE -> new Shuffle(seed, size);
     };
   }
 
@@ -35,5 +41,17 @@ public enum Layout {
   /** How many ids an import of so many objects uses up. */
   public long span(long objects) {
     return this == SPARSE ? SPARSE_IDS : objects;
+  }
+
+  private record InOrder() implements Placement {
+    @Override
+    public long position(long slot) {
+      return slot;
+    }
+
+    @Override
+    public long slot(long position) {
+      return position;
+    }
   }
 }
