@@ -156,9 +156,9 @@ final class Tunings {
     return new StoreTuning(
         dice.oneOf(
             standard.planning(),
-            new StoreTuning.Planning(1, upTo(dice, 4), 64, 1),
+            new StoreTuning.Planning(1, upTo(dice, 4), 64, 1, 0),
             new StoreTuning.Planning(
-                upTo(dice, 3), upTo(dice, 100), upTo(dice, 3), upTo(dice, 100))),
+                upTo(dice, 3), upTo(dice, 100), upTo(dice, 3), upTo(dice, 100), 1_000)),
         dice.oneOf(
             standard.purging(),
             new StoreTuning.Purging(

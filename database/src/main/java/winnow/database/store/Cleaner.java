@@ -89,7 +89,7 @@ final class Cleaner {
     }
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
     if (plan.freed(regions.isEmpty() ? 0 : visit(plan.dueMs()).free(regions, plan::dead))) {
-      planner.drop(plan);
+      planner.freed(plan);
     }
     return true;
   }

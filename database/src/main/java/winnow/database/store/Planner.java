@@ -11,12 +11,15 @@ import winnow.replica.Replica;
 /** Keeps a {@link Plan} for each large set, from its Close until its space is back. */
 final class Planner {
   private static final long SPARES_POLL_MS = 1_000;
+private static final int IDS_A_MS_OF_REST = 10;
 
   private final Replica replica;
   private final Contents contents;
   private final StoreTuning tuning;
   private final List<Plan> plans = new ArrayList<>();
   private final Wakeup wakeup = new Wakeup();
+private long lastFreedDueMs;
+private long restEndsMs;
 
   Planner(Replica replica, Contents contents) {
     this.replica = replica;
@@ -41,15 +44,18 @@ final class Planner {
 
   void ended(OpenSet set) {
     if (set.executedAt() == 0) {
-      planOf(set).ifPresent(this::drop);
+      planOf(set).ifPresent(plans::remove);
     } else {
       consider(set);
       planOf(set).ifPresent(this::executed);
     }
   }
 
-  void drop(Plan plan) {
+  /** The set's space is back. The node's other partitions may need a little longer for theirs. */
+  void freed(Plan plan) {
     plans.remove(plan);
+    lastFreedDueMs = plan.dueMs();
+    restEndsMs = replica.time().clockMs() + Math.min(tuning.planning().longestRestMs(), plan.set().members() / IDS_A_MS_OF_REST);
   }
 
   /** The most urgent first. */
@@ -57,9 +63,9 @@ final class Planner {
     return plans.stream().sorted(Comparator.comparingLong(Plan::dueMs)).toList();
   }
 
-  /** Whether a set that was executed by then has yet to give its space back. */
+  /** Whether the headers of what was reclaimed at this time should wait for a plan. */
   boolean isFreeing(long clockMs) {
-    return plans.stream().anyMatch(plan -> plan.isExecuted() && plan.dueMs() <= clockMs);
+    return plans.stream().anyMatch(plan -> plan.isExecuted() && plan.dueMs() <= clockMs) || (lastFreedDueMs <= clockMs && replica.time().clockMs() < restEndsMs);
   }
 
   /** What any plan has found in a region. */

@@ -26,7 +26,7 @@ class RandomHistoryTest {
   private static void runOrExplain(long seed) {
     try {
       StoreTuning usual = StoreTuning.STANDARD;
-      var planning = new StoreTuning.Planning(1, 16, seed % 2 == 0 ? 64 : 3, 50);
+      var planning = new StoreTuning.Planning(1, 16, seed % 2 == 0 ? 64 : 3, 50, 1_000);
       run(
           new Stores(
               seed,

@@ -42,6 +42,9 @@ final class Pacer {
 
   private static final double DISK_FLAT_OUT_AT_MS = 120_000;
 
+  /** How many calls at once the disk gets for due work. Four would quadruple others' fsyncs. */
+  private static final double MOST_DISK_QUEUES = 2;
+
   /** A slice whose copy was closed meanwhile never ends. */
   private static final long LONGEST_DISK_SLICE_MS = 1_000;
 
@@ -53,6 +56,7 @@ final class Pacer {
   private final Turns loopTurns = new Turns();
   private final Turns diskTurns = new Turns();
   private double share = USUAL_SHARE;
+  private double diskQueues = MOST_DISK_QUEUES;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
   private long latenessNanos;
   private long clockMs;
@@ -69,10 +73,9 @@ final class Pacer {
     }
     clockMs = tick.clockMs();
     long micros = tick.commitMicros();
-    boolean strained =
-        behind
-            || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros)
-            || latenessNanos > CROWDED_LATENESS_NANOS;
+    boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
+    diskQueues = Math.clamp(harmed ? diskQueues * 0.8 : diskQueues + 2 * STEP, LEAST_SHARE, MOST_DISK_QUEUES);
+    boolean strained = harmed || latenessNanos > CROWDED_LATENESS_NANOS;
     share = Math.clamp(strained ? share * 0.8 : share + STEP, LEAST_SHARE, USUAL_SHARE);
     // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
     usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
@@ -97,11 +100,11 @@ final class Pacer {
 
   /**
    * In a fiber: runs a slice that waits for the disk. The lanes have one disk between them, so they
-   * divide the share.
+   * divide the share. Work that is due takes the disk for as long as commits do not suffer.
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskTurns.await(() -> Math.max(share / lanes, diskUrgency(overdueMs)), 0, ended);
+    diskTurns.await(() -> Math.max(diskShare(overdueMs), diskUrgency(overdueMs)), 0, ended);
     try {
       return slice.get();
     } finally {
@@ -111,6 +114,10 @@ final class Pacer {
 
   private double urgency(long overdueMs) {
     return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, 0, 1);
+  }
+
+  private double diskShare(long overdueMs) {
+    return Math.min(1, (overdueMs < 0 ? Math.min(USUAL_SHARE, diskQueues) : diskQueues) / lanes);
   }
 
   /** A slow disk's lag settles where this gives it the time that it needs. */

@@ -96,22 +96,36 @@ class PacerTest {
 
   @Test
   void slicesThatWaitForTheDiskTakeTurnsAndTheLanesDivideItsTime() {
+    assertThat(diskShare(-60_000)).isBetween(0.25, 0.35);
+  }
+
+  @Test
+  void workThatIsDueTakesTheIdleDisk() {
+    assertThat(diskShare(0)).isBetween(0.95, 1.0);
+  }
+
+  @Test
+  void workThatIsDueLeavesTheDiskToSlowCommits() {
+    tick(20, SLOW_MICROS, false);
+
+    assertThat(diskShare(0)).isLessThan(0.1);
+  }
+
+  private double diskShare(long overdueMs) {
     long[] busyMs = {0};
     for (int fiber = 0; fiber < 10; fiber++) {
       loop.repeat(
           0,
           () ->
               pacer.paceDisk(
-                  0,
+                  overdueMs,
                   () -> {
                     loop.sleep(20);
                     return busyMs[0] += 20;
                   }));
     }
-
     world.runFor(10_000);
-
-    assertThat(busyMs[0] / 10_000.0).isBetween(0.25, 0.35);
+    return busyMs[0] / 10_000.0;
   }
 
   private double busyShare() {
