@@ -9,6 +9,7 @@ final class Mutants {
   record Told(Mutant mutant, String stories, String story, String symptom) {}
 
   private static final String VISIT = "database/store/Visit";
+  private static final String PLANS = "PlanStoriesTest";
   private static final String PLANNER = "database/store/Planner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
@@ -279,25 +280,6 @@ final class Mutants {
                   "zeros.add(vacated.without(free));",
                   "zeros.add(written.without(free));")),
           new Mutant("resumed_visit", drop(VISIT, "wipeUnnamed(MARK.decode(mark));")),
-          new Mutant("mark_before_move", never(VISIT, "!markSaved")),
-          new Mutant("wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")),
-          new Mutant(
-              "one_owner_of_an_area",
-              drop(
-                  VISIT,
-                  "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")),
-          new Mutant(
-              "spares_before_freeing",
-              swap("database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")),
-          new Mutant(
-              "spare_old_versions",
-              drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")),
-          new Mutant(
-              "doomed_file_in_use",
-              swap(
-                  "database/store/Space",
-                  "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
-                  "")),
           new Mutant(
               "move_to_free_pages",
               swap(
@@ -476,6 +458,13 @@ final class Mutants {
               "PunchStoriesTest",
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
               "damaged reads"),
+          new Told(new Mutant("mark_before_move", never(VISIT, "!markSaved")), PLANS, "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind", "bytes on disk"),
+          new Told(new Mutant("wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")), PLANS, "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind", "bytes on disk"),
+          new Told(new Mutant("one_owner_of_an_area", drop(VISIT, "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")), PLANS, "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen", "damaged reads"),
+          new Told(new Mutant("spares_before_freeing", swap("database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")), PLANS, "whatIsRescuedAtTheLastMomentKeepsItsBody", "damaged reads"),
+          new Told(new Mutant("spare_old_versions", drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")), PLANS, "aMemberThatIsRewrittenKeepsItsOldVersionForAWindow", "damaged reads"),
+          new Told(new Mutant("doomed_file_in_use", swap("database/store/Space", "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES", "")), PLANS, "whatIsRescuedAtTheLastMomentKeepsItsBody", "damaged reads"),
+          new Told(new Mutant("free_after_execute", swap("database/store/Plan", "isExecuted() && hasFoundAll() && hasExcludedAll()", "hasFoundAll() && hasExcludedAll() && nextRegion > 2")), PLANS, "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen", "damaged reads"),
           new Told(
               new Mutant(
                   "check_new_copy",

@@ -14,9 +14,9 @@ import winnow.simulator.cluster.Node;
 
 /** A large set is prepared inside its window, and stays so through whatever happens meanwhile. */
 class EarlySweepStoriesTest {
-  private static final long GRACE_MS = 60_000;
+  static final long GRACE_MS = 60_000;
   private static final int LARGE = 100;
-  private static final Limits LIMITS =
+  static final Limits LIMITS =
       new Limits(
           64,
           256,

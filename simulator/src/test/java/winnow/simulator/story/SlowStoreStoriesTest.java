@@ -11,7 +11,7 @@ import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
-/** One store whose disk takes 100 ms a step, under steady rewrites of scattered bodies. */
+/** One store whose disk takes 120 ms a step, under steady rewrites of scattered bodies. */
 class SlowStoreStoriesTest {
   private static final String SLOW = "store-1";
   private static final int BODY_BYTES = 8_192;
@@ -30,7 +30,7 @@ class SlowStoreStoriesTest {
     story.world.machine(SLOW).setLanes(4);
     story.restart(List.of(story.fleet.node(SLOW)));
     story.world.runFor(5_000);
-    story.world.machine(SLOW).setSlowestOffload(200);
+    story.world.machine(SLOW).setSlowestOffload(240);
     long worstMs = 0;
 
     for (int second = 0; second < 12 * 60; second++) {
