@@ -33,6 +33,7 @@ final class Cleaner {
   private final Deaths deaths;
   private final Planner planner;
   private final BooleanSupplier pinned;
+  private long deathsVisitedMs;
 
   Cleaner(Replica replica, Contents contents, Planner planner, BooleanSupplier pinned) {
     this.replica = replica;
@@ -41,6 +42,7 @@ final class Cleaner {
     this.pinned = pinned;
     tuning = contents.tuning().cleaning();
     deaths = contents.deaths();
+    deathsVisitedMs = replica.loop().millis();
     COUNTERS.forEach(replica.counters()::get);
   }
 
@@ -69,7 +71,7 @@ final class Cleaner {
 
   private void turn() {
     boolean freedPlan = freePlan();
-    boolean freedDeaths = freeDeaths();
+    boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
     if (freedPlan || prepare() || freedDeaths) {
       return;
     }
@@ -80,6 +82,11 @@ final class Cleaner {
     } else {
       contents.cleaner().await();
     }
+  }
+
+  /** A visit for everyday deaths takes about as long as one for a plan, and returns far less. */
+  private boolean mayDeathsWait() {
+    return replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs();
   }
 
   private boolean freePlan() {
@@ -107,6 +114,7 @@ final class Cleaner {
                 List.copyOf(byRegion.keySet()),
                 region -> Objects.requireNonNull(byRegion.get(region)).ranges());
     deaths.done(due.subList(0, visited));
+    deathsVisitedMs = replica.loop().millis();
     return true;
   }
 

@@ -11,15 +11,15 @@ import winnow.replica.Replica;
 /** Keeps a {@link Plan} for each large set, from its Close until its space is back. */
 final class Planner {
   private static final long SPARES_POLL_MS = 1_000;
-private static final int IDS_A_MS_OF_REST = 10;
+  private static final int IDS_A_MS_OF_REST = 10;
 
   private final Replica replica;
   private final Contents contents;
   private final StoreTuning tuning;
   private final List<Plan> plans = new ArrayList<>();
   private final Wakeup wakeup = new Wakeup();
-private long lastFreedDueMs;
-private long restEndsMs;
+  private long lastFreedDueMs;
+  private long restEndsMs;
 
   Planner(Replica replica, Contents contents) {
     this.replica = replica;
@@ -55,7 +55,9 @@ private long restEndsMs;
   void freed(Plan plan) {
     plans.remove(plan);
     lastFreedDueMs = plan.dueMs();
-    restEndsMs = replica.time().clockMs() + Math.min(tuning.planning().longestRestMs(), plan.set().members() / IDS_A_MS_OF_REST);
+    restEndsMs =
+        replica.time().clockMs()
+            + Math.min(tuning.planning().longestRestMs(), plan.set().members() / IDS_A_MS_OF_REST);
   }
 
   /** The most urgent first. */
@@ -65,7 +67,8 @@ private long restEndsMs;
 
   /** Whether the headers of what was reclaimed at this time should wait for a plan. */
   boolean isFreeing(long clockMs) {
-    return plans.stream().anyMatch(plan -> plan.isExecuted() && plan.dueMs() <= clockMs) || (lastFreedDueMs <= clockMs && replica.time().clockMs() < restEndsMs);
+    return plans.stream().anyMatch(plan -> plan.isExecuted() && plan.dueMs() <= clockMs)
+        || (lastFreedDueMs <= clockMs && replica.time().clockMs() < restEndsMs);
   }
 
   /** What any plan has found in a region. */

@@ -7,7 +7,7 @@ public record StoreTuning(
       new StoreTuning(
           new Planning(1_024, 4_096, 64, 70, 10_000),
           new Purging(32_768, 1_024, 512, 256, 32),
-          new Cleaning(250, 2_000, 65_536, 4_096, 1_024, 16 << 20, 1_000, 8, 256),
+          new Cleaning(250, 2_000, 65_536, 4_096, 2_048, 16 << 20, 1_000, 8, 256),
           new Reading(256 << 10, 256, 256 << 10, 4_096, 2 << 20),
           new Checking(5_000, 512, 1 << 20, 64, 2_000));
 
@@ -20,7 +20,8 @@ public record StoreTuning(
    * @param readyPercent the part of the time that is left over which the moves are spread
    * @param longestRestMs between the return of a set's space and the removal of its headers
    */
-  public record Planning(int leastIds, int idsAStep, int longRunPages, int readyPercent, long longestRestMs) {}
+  public record Planning(
+      int leastIds, int idsAStep, int longRunPages, int readyPercent, long longestRestMs) {}
 
   /**
    * Removing the headers of reclaimed objects, and expired versions.

@@ -74,7 +74,9 @@ final class Pacer {
     clockMs = tick.clockMs();
     long micros = tick.commitMicros();
     boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
-    diskQueues = Math.clamp(harmed ? diskQueues * 0.8 : diskQueues + 2 * STEP, LEAST_SHARE, MOST_DISK_QUEUES);
+    diskQueues =
+        Math.clamp(
+            harmed ? diskQueues * 0.8 : diskQueues + 2 * STEP, LEAST_SHARE, MOST_DISK_QUEUES);
     boolean strained = harmed || latenessNanos > CROWDED_LATENESS_NANOS;
     share = Math.clamp(strained ? share * 0.8 : share + STEP, LEAST_SHARE, USUAL_SHARE);
     // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.

@@ -458,13 +458,61 @@ final class Mutants {
               "PunchStoriesTest",
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
               "damaged reads"),
-          new Told(new Mutant("mark_before_move", never(VISIT, "!markSaved")), PLANS, "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind", "bytes on disk"),
-          new Told(new Mutant("wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")), PLANS, "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind", "bytes on disk"),
-          new Told(new Mutant("one_owner_of_an_area", drop(VISIT, "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")), PLANS, "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen", "damaged reads"),
-          new Told(new Mutant("spares_before_freeing", swap("database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")), PLANS, "whatIsRescuedAtTheLastMomentKeepsItsBody", "damaged reads"),
-          new Told(new Mutant("spare_old_versions", drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")), PLANS, "aMemberThatIsRewrittenKeepsItsOldVersionForAWindow", "damaged reads"),
-          new Told(new Mutant("doomed_file_in_use", swap("database/store/Space", "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES", "")), PLANS, "whatIsRescuedAtTheLastMomentKeepsItsBody", "damaged reads"),
-          new Told(new Mutant("free_after_execute", swap("database/store/Plan", "isExecuted() && hasFoundAll() && hasExcludedAll()", "hasFoundAll() && hasExcludedAll() && nextRegion > 2")), PLANS, "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen", "damaged reads"),
+          new Told(
+              new Mutant("mark_before_move", never(VISIT, "!markSaved")),
+              PLANS,
+              "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")),
+              PLANS,
+              "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "one_owner_of_an_area",
+                  drop(
+                      VISIT,
+                      "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")),
+              PLANS,
+              "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "spares_before_freeing",
+                  swap(
+                      "database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")),
+              PLANS,
+              "whatIsRescuedAtTheLastMomentKeepsItsBody",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "spare_old_versions",
+                  drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")),
+              PLANS,
+              "aMemberThatIsRewrittenKeepsItsOldVersionForAWindow",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "doomed_file_in_use",
+                  swap(
+                      "database/store/Space",
+                      "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
+                      "")),
+              PLANS,
+              "whatIsRescuedAtTheLastMomentKeepsItsBody",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "free_after_execute",
+                  swap(
+                      "database/store/Plan",
+                      "isExecuted() && hasFoundAll() && hasExcludedAll()",
+                      "hasFoundAll() && hasExcludedAll() && nextRegion > 2")),
+              PLANS,
+              "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
+              "damaged reads"),
           new Told(
               new Mutant(
                   "check_new_copy",

@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
-import winnow.database.store.StoreTuning;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.database.store.StoreTuning;
 import winnow.model.Role;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
 
-/** Stores set a large set's bodies aside inside its window. Seeds' graphs are too small for that. */
+/**
+ * Stores set a large set's bodies aside inside its window. Seeds' graphs are too small for that.
+ */
 class PlanStoriesTest {
   private static final long GRACE_MS = EarlySweepStoriesTest.GRACE_MS;
   private static final int SIZE = 400;
@@ -59,7 +61,9 @@ class PlanStoriesTest {
   void whatIsRescuedAtTheLastMomentKeepsItsBody() {
     StoreTuning usual = StoreTuning.STANDARD;
     var oneIdASlice = new StoreTuning.Purging(32_768, 1_024, 1, 256, 32);
-    story.world.tune(new StoreTuning(usual.planning(), oneIdASlice, usual.cleaning(), usual.reading(), usual.checking()));
+    story.world.tune(
+        new StoreTuning(
+            usual.planning(), oneIdASlice, usual.cleaning(), usual.reading(), usual.checking()));
     story.restart(List.of(store));
     awaitPrepared();
     long[] rescued = LongStream.of(doomed).skip(1).limit(200).toArray();
@@ -98,19 +102,25 @@ class PlanStoriesTest {
 
   private void awaitPrepared() {
     story.world.runFor(GRACE_MS * 5 / 6);
-    assertThat(store.counter("store_set_aside_bytes")).isGreaterThan(doomed.length * SIZE * 95L / 100);
+    assertThat(store.counter("store_set_aside_bytes"))
+        .isGreaterThan(doomed.length * SIZE * 95L / 100);
   }
 
   private void assertIntact(long[] wanted, long snapshot) {
     Promise<?> read =
-        story.client.loop().fork(() -> story.client.insist(() -> story.client.read(wanted, snapshot)));
+        story
+            .client
+            .loop()
+            .fork(() -> story.client.insist(() -> story.client.read(wanted, snapshot)));
     story.world.runUntil(() -> read.isDone() || damagedReads() > 0);
     assertThat(damagedReads()).as("damaged reads").isZero();
     assertThat(read.succeeded()).isTrue();
   }
 
   private long damagedReads() {
-    return story.fleet.nodes(Role.STORE).stream().mapToLong(it -> it.counter("store_damaged_reads")).sum();
+    return story.fleet.nodes(Role.STORE).stream()
+        .mapToLong(it -> it.counter("store_damaged_reads"))
+        .sum();
   }
 
   private long segmentBytes() {
