@@ -13,9 +13,9 @@ import winnow.runtime.Promise;
  * Background work that is still to do, oldest first. It lives in the rows, so it is saved together
  * with the changes that call for it and with those that finish it, and takes no memory.
  */
-final class Backlog<T> {
+public final class Backlog<T> {
   /** {@code dueMs} is on the log's clock. */
-  record Item<T>(long dueMs, T work) {}
+  public record Item<T>(long dueMs, T work) {}
 
   private final Rows rows;
   private final char kind;
@@ -27,7 +27,7 @@ final class Backlog<T> {
   private long tail;
   private Promise<Boolean> added = new Promise<>();
 
-  Backlog(Rows rows, char kind, Class<T> type) {
+  public Backlog(Rows rows, char kind, Class<T> type) {
     this.rows = rows;
     this.kind = kind;
     this.codec = Codec.of(type);
@@ -39,7 +39,7 @@ final class Backlog<T> {
     }
   }
 
-  void add(long dueMs, T work) {
+  public void add(long dueMs, T work) {
     Encoder out = new Encoder().number(dueMs);
     codec.write(out, work);
     rows.put(Keys.of(kind, tail++), out.toArray());
@@ -47,22 +47,22 @@ final class Backlog<T> {
     added.complete(true);
   }
 
-  long size() {
+  public long size() {
     return tail - head;
   }
 
   /** The item with {@code index} older ones before it. */
-  Item<T> get(long index) {
+  public Item<T> get(long index) {
     Decoder in = row(index);
     return new Item<>(in.number(), codec.read(in));
   }
 
   /** When the oldest item fell due, or {@code nowMs} if none has. */
-  long settledMs(long nowMs) {
+  public long settledMs(long nowMs) {
     return size() == 0 ? nowMs : Math.min(nowMs, row(0).number());
   }
 
-  void removeOldest(int items) {
+  public void removeOldest(int items) {
     for (int i = 0; i < items; i++) {
       rows.delete(Keys.of(kind, head++));
     }
@@ -70,7 +70,7 @@ final class Backlog<T> {
   }
 
   /** Starts a fiber that takes turns for as long as there are items, and sleeps otherwise. */
-  void workOff(Loop loop, Runnable turn) {
+  public void workOff(Loop loop, Runnable turn) {
     loop.repeat(
         1,
         () -> {

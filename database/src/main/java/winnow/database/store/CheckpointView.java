@@ -3,6 +3,8 @@ package winnow.database.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import winnow.database.store.objects.Body;
+import winnow.database.store.objects.HeaderPage;
 import winnow.model.IdSet;
 import winnow.model.view.StoreView;
 import winnow.replica.Reclaimed;
@@ -47,7 +49,7 @@ final class CheckpointView implements StoreView {
     }
   }
 
-  private StoreView.Header describe(winnow.database.store.Header header) {
+  private StoreView.Header describe(winnow.database.store.objects.Header header) {
     Body body = header.body();
     return new StoreView.Header(
         header.id(), header.version(), body.size(), body.checksum(), header.refs(rows));

@@ -1,12 +1,21 @@
 package winnow.database.store;
 
 import org.jspecify.annotations.Nullable;
+import winnow.database.store.freeing.Deaths;
+import winnow.database.store.freeing.Wakeup;
+import winnow.database.store.objects.Body;
+import winnow.database.store.objects.Header;
+import winnow.database.store.objects.Headers;
+import winnow.database.store.objects.OldVersions;
+import winnow.database.store.repair.Damage;
+import winnow.database.store.segments.Segments;
+import winnow.database.store.segments.Space;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
 import winnow.runtime.KeyValueReader;
 
 /** All that one copy of a partition holds, in rows and in segments. */
-record Contents(
+public record Contents(
     StoreTuning tuning,
     KeyValueReader rows,
     Totals totals,
@@ -37,7 +46,7 @@ record Contents(
         cleaner);
   }
 
-  void write(long tid, Write write) {
+  public void write(long tid, Write write) {
     Body body = segments.append(write.body());
     Header previous = headers.write(write.id(), tid, body, write.refs());
     if (previous == null) {
@@ -48,7 +57,7 @@ record Contents(
   }
 
   /** Null if the object did not exist at the snapshot, or that version is pruned or purged. */
-  @Nullable Header at(long id, long snapshot) {
+  public @Nullable Header at(long id, long snapshot) {
     Header newest = headers.get(id);
     return newest == null ? null : OldVersions.at(rows, newest, snapshot);
   }

@@ -1,35 +1,39 @@
 package winnow.database.store;
 
+import winnow.database.store.objects.Header;
+import winnow.database.store.repair.Damage;
+import winnow.database.store.segments.Region;
+
 /** The kinds of row that a store keeps. Part of the disk format. */
-final class Kinds {
+public final class Kinds {
   /** One row: {@link Totals}. */
   static final char TOTALS = 'a';
 
   /** One row, while every body is being checked: how far that has got. See {@link Damage}. */
-  static final char TO_CHECK = 'c';
+  public static final char TO_CHECK = 'c';
 
   /** By id and version: a body that failed its checksum, and is not repaired yet. */
-  static final char DAMAGED = 'd';
+  public static final char DAMAGED = 'd';
 
   /** By page of ids: the newest {@link Header} of each. */
-  static final char HEADERS = 'h';
+  public static final char HEADERS = 'h';
 
   /** By id: the newest references of an object that has too many for its header. */
-  static final char WIDE_REFS = 'w';
+  public static final char WIDE_REFS = 'w';
 
   /** By id and the TID that replaced it: a version that snapshots may still read. */
-  static final char OLD_VERSIONS = 'v';
+  public static final char OLD_VERSIONS = 'v';
 
   /** By number: a {@link Region}. */
-  static final char REGIONS = 'm';
+  public static final char REGIONS = 'm';
 
   /** One row, during a visit: the numbers of the regions whose files may not match their maps. */
-  static final char MARKED = 'n';
+  public static final char MARKED = 'n';
 
-  static final char TO_PURGE = 'p';
-  static final char TO_PURGE_IN_BULK = 'q';
-  static final char TO_PRUNE = 'r';
-  static final char TO_CLEAN = 's';
+  public static final char TO_PURGE = 'p';
+  public static final char TO_PURGE_IN_BULK = 'q';
+  public static final char TO_PRUNE = 'r';
+  public static final char TO_CLEAN = 's';
 
   private Kinds() {}
 }

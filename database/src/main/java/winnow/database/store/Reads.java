@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.database.store.objects.Header;
+import winnow.database.store.repair.Bodies;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;

@@ -2,6 +2,11 @@ package winnow.database.store;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.database.store.objects.Header;
+import winnow.database.store.objects.HeaderPage;
+import winnow.database.store.objects.OldVersions;
+import winnow.database.store.segments.SegmentFiles;
+import winnow.database.store.segments.Space;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.Damaged;
 

@@ -7,7 +7,7 @@ import winnow.runtime.Loop;
  * One turn of background work. It is measured in time, because a step's cost differs tenfold
  * between neighbouring ids and scattered ones, and a commit may be waiting behind it.
  */
-final class Slice {
+public final class Slice {
   private static final long NANOS = 500_000;
 
   private final Loop loop;
@@ -21,13 +21,13 @@ final class Slice {
   }
 
   /** In a fiber: waits for a turn, for work that fell due at {@code dueMs} on the log's clock. */
-  static Slice await(Replica replica, long dueMs, int maxSteps) {
+  public static Slice await(Replica replica, long dueMs, int maxSteps) {
     replica.paceBriefly(replica.time().clockMs() - dueMs);
     return new Slice(replica.loop(), maxSteps);
   }
 
   /** Counts a step that was just done, and says whether another fits. */
-  boolean hasRoom() {
+  public boolean hasRoom() {
     return --stepsLeft > 0 && loop.nanos() < endNanos;
   }
 }

@@ -1,5 +1,17 @@
 package winnow.database.store;
 
+import winnow.database.store.bulk.Intake;
+import winnow.database.store.bulk.Outlet;
+import winnow.database.store.freeing.Cleaner;
+import winnow.database.store.freeing.Compaction;
+import winnow.database.store.freeing.Deaths;
+import winnow.database.store.freeing.Planner;
+import winnow.database.store.freeing.Purge;
+import winnow.database.store.objects.OldVersions;
+import winnow.database.store.repair.Bodies;
+import winnow.database.store.repair.Damage;
+import winnow.database.store.repair.FileCheck;
+import winnow.database.store.repair.Scrub;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import winnow.database.store.repair.Damage;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Commit;

@@ -1,6 +1,7 @@
 package winnow.database.store;
 
 import java.util.Arrays;
+import winnow.database.store.segments.Region;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -8,46 +9,46 @@ import winnow.runtime.Counters;
 import winnow.runtime.Keys;
 
 /** The partition's running figures, saved with its rows. */
-final class Totals {
+public final class Totals {
   /** About what one header takes in the table. */
-  static final int HEADER_BYTES = 32;
+  public static final int HEADER_BYTES = 32;
 
   private static final int FORMAT = 3;
   private static final int FORMAT_BEFORE_ERASURE = 2;
   private static final byte[] KEY = Keys.of(Kinds.TOTALS);
 
   /** The address after the last body. */
-  long end;
+  public long end;
 
   /** Objects that are not purged. */
-  long objects;
+  public long objects;
 
   /** The bytes of all bodies that a header or an old version points to. */
-  long liveBytes;
+  public long liveBytes;
 
   /** The bytes of the rows that were removed since the table was last compacted. */
-  long removedRowBytes;
+  public long removedRowBytes;
 
   /** The id that the scrub checks next. */
-  long scrubFrom;
+  public long scrubFrom;
 
   /** The TID at which the import that is under way began, or 0. */
-  long loading;
+  public long loading;
 
   /** The regions below this number may hold dead bytes that version 0.1.0 did not erase. */
-  long unerasedRegions;
+  public long unerasedRegions;
 
   /** How many old versions are kept, and the bytes of their rows. */
-  long oldVersions;
+  public long oldVersions;
 
-  long oldVersionRowBytes;
+  public long oldVersionRowBytes;
 
   private final Rows rows;
   private final Gauge objectsGauge;
   private final Gauge liveBytesGauge;
   private byte[] written = {};
 
-  Totals(Rows rows, Counters counters) {
+  public Totals(Rows rows, Counters counters) {
     this.rows = rows;
     objectsGauge = new Gauge(counters, "store_objects");
     liveBytesGauge = new Gauge(counters, "store_live_bytes");

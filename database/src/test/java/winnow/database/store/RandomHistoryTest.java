@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import winnow.database.store.objects.Headers;
 import winnow.runtime.DataFile;
 
 /** Random writes, sweeps, reclaims and power cuts, with every read compared with the log. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.database.store.objects.Header;
 import winnow.model.IdSet;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;

@@ -8,9 +8,9 @@ final class Mutants {
   /** The story must fail with a message that holds {@code symptom}, and not in some other way. */
   record Told(Mutant mutant, String stories, String story, String symptom) {}
 
-  private static final String VISIT = "database/store/Visit";
+  private static final String VISIT = "database/store/freeing/Visit";
   private static final String PLANS = "PlanStoriesTest";
-  private static final String PLANNER = "database/store/Planner";
+  private static final String PLANNER = "database/store/freeing/Planner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
   private static final String RECENT = "database/ledger/leader/RecentChanges";
   private static final String SWEEPS = "database/ledger/leader/OpenSweeps";
@@ -264,7 +264,7 @@ final class Mutants {
                   "database/ledger/leader/Timekeeper",
                   "long now = loop.millis();",
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
-          new Mutant("segment_fsync", drop("database/store/SegmentFiles", "file.sync();")),
+          new Mutant("segment_fsync", drop("database/store/segments/SegmentFiles", "file.sync();")),
           new Mutant(
               "healthy_ledger",
               swap(
@@ -272,22 +272,24 @@ final class Mutants {
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
           new Mutant(
-              "zero_the_dead", drop("database/store/Wipe", "zeros.add(vacated.without(free));")),
+              "zero_the_dead",
+              drop("database/store/freeing/Wipe", "zeros.add(vacated.without(free));")),
           new Mutant(
               "zero_narrowly",
               swap(
-                  "database/store/Wipe",
+                  "database/store/freeing/Wipe",
                   "zeros.add(vacated.without(free));",
                   "zeros.add(written.without(free));")),
           new Mutant("resumed_visit", drop(VISIT, "wipeUnnamed(MARK.decode(mark));")),
           new Mutant(
               "move_to_free_pages",
               swap(
-                  "database/store/Repack",
+                  "database/store/freeing/Repack",
                   "if (!usedBefore.get(page)) { pages[found++] = page; }",
                   "pages[found++] = (page + HOME_PAGES) % OWN_PAGES;")),
           new Mutant(
-              "body_checksum", swap("database/store/Body", "checksum(bytes) == checksum", "true")),
+              "body_checksum",
+              swap("database/store/objects/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
               "two_copies_before_cut",
               swap(
@@ -482,7 +484,9 @@ final class Mutants {
               new Mutant(
                   "spares_before_freeing",
                   swap(
-                      "database/store/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")),
+                      "database/store/freeing/Plan",
+                      "hasFoundAll() && hasExcludedAll()",
+                      "hasFoundAll()")),
               PLANS,
               "whatIsRescuedAtTheLastMomentKeepsItsBody",
               "damaged reads"),
@@ -497,7 +501,7 @@ final class Mutants {
               new Mutant(
                   "doomed_file_in_use",
                   swap(
-                      "database/store/Space",
+                      "database/store/segments/Space",
                       "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
                       "")),
               PLANS,
@@ -507,7 +511,7 @@ final class Mutants {
               new Mutant(
                   "free_after_execute",
                   swap(
-                      "database/store/Plan",
+                      "database/store/freeing/Plan",
                       "isExecuted() && hasFoundAll() && hasExcludedAll()",
                       "hasFoundAll() && hasExcludedAll() && nextRegion > 2")),
               PLANS,
@@ -523,7 +527,7 @@ final class Mutants {
           new Told(
               new Mutant(
                   "fsync_after_punch",
-                  swap("database/store/Wipe", "files.file(file).sync()", "{}")),
+                  swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),

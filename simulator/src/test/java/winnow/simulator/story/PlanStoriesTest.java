@@ -52,7 +52,7 @@ class PlanStoriesTest {
     story.runUntilFloorPasses(detach);
     story.world.runFor(1_000);
 
-    assertThat(before - segmentBytes()).isGreaterThan(doomed.length * SIZE * 95L / 100);
+    assertThat(before - segmentBytes()).isGreaterThan(95L * doomed.length * SIZE / 100);
     assertThat(store.counter("store_rewritten_bytes")).isEqualTo(moved);
     story.settle();
   }
@@ -103,7 +103,7 @@ class PlanStoriesTest {
   private void awaitPrepared() {
     story.world.runFor(GRACE_MS * 5 / 6);
     assertThat(store.counter("store_set_aside_bytes"))
-        .isGreaterThan(doomed.length * SIZE * 95L / 100);
+        .isGreaterThan(95L * doomed.length * SIZE / 100);
   }
 
   private void assertIntact(long[] wanted, long snapshot) {

@@ -1,0 +1,148 @@
+package winnow.database.store.freeing;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import winnow.database.store.Contents;
+import winnow.database.store.StoreTuning;
+import winnow.database.store.Totals;
+import winnow.replica.Replica;
+
+/**
+ * Erases dead bytes and gives their space back. One fiber makes every {@link Visit}, so no two meet
+ * in a segment. It takes executed sets, everyday deaths and the preparing of open sets in turn.
+ *
+ * <p>A visit begins only while the files are not pinned. Its deaths are then from before any pin
+ * that comes later, and of no use to whoever holds that.
+ */
+public final class Cleaner {
+  private static final long POLL_MS = 100;
+
+  /** The node shows these from its start. */
+  private static final List<String> COUNTERS =
+      List.of(
+          "store_punches",
+          "store_returned_bytes",
+          "store_rewritten_bytes",
+          "store_set_aside_bytes",
+          "store_zeroed_bytes");
+
+  private final Replica replica;
+  private final Contents contents;
+  private final StoreTuning.Cleaning tuning;
+  private final Deaths deaths;
+  private final Planner planner;
+  private final BooleanSupplier pinned;
+  private long deathsVisitedMs;
+
+  public Cleaner(Replica replica, Contents contents, Planner planner, BooleanSupplier pinned) {
+    this.replica = replica;
+    this.contents = contents;
+    this.planner = planner;
+    this.pinned = pinned;
+    tuning = contents.tuning().cleaning();
+    deaths = contents.deaths();
+    deathsVisitedMs = replica.loop().millis();
+    COUNTERS.forEach(replica.counters()::get);
+  }
+
+  public void start() {
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              visit(deaths.settledMs(clockMs())).resume();
+              while (contents.totals().unerasedRegions > 0) {
+                eraseOldRegions();
+                freeDeaths();
+              }
+              replica.loop().repeat(0, this::turn);
+            });
+  }
+
+  /** Version 0.1.0 left dead bytes on pages in use, and kept no note of where. */
+  private void eraseOldRegions() {
+    Totals totals = contents.totals();
+    long from = Math.max(0, totals.unerasedRegions - tuning.maxRegions());
+    visit(clockMs()).wipeUnnamed(LongStream.range(from, totals.unerasedRegions).toArray());
+    totals.unerasedRegions = from;
+    replica.awaitSaved();
+  }
+
+  private void turn() {
+    boolean freedPlan = freePlan();
+    boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
+    if (freedPlan || prepare() || freedDeaths) {
+      return;
+    }
+    if (!deaths.isEmpty()) {
+      replica.loop().sleep(POLL_MS);
+    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
+      contents.cleaner().awaitAtMost(POLL_MS);
+    } else {
+      contents.cleaner().await();
+    }
+  }
+
+  /** A visit for everyday deaths takes about as long as one for a plan, and returns far less. */
+  private boolean mayDeathsWait() {
+    return replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs();
+  }
+
+  private boolean freePlan() {
+    Plan plan = planner.plans().stream().filter(Plan::mayFree).findFirst().orElse(null);
+    if (plan == null || pinned.getAsBoolean()) {
+      return false;
+    }
+    List<Long> regions = plan.toFree(tuning.regionsAVisit());
+    if (plan.freed(regions.isEmpty() ? 0 : visit(plan.dueMs()).free(regions, plan::dead))) {
+      planner.freed(plan);
+    }
+    return true;
+  }
+
+  private boolean freeDeaths() {
+    List<Deaths.Dead> due = deaths.due(tuning.regionsAVisit());
+    if (due.isEmpty() || pinned.getAsBoolean()) {
+      return false;
+    }
+    Map<Long, Deaths.Dead> byRegion = new LinkedHashMap<>();
+    due.forEach(dead -> byRegion.put(dead.region, dead));
+    int visited =
+        visit(deaths.settledMs(clockMs()))
+            .free(
+                List.copyOf(byRegion.keySet()),
+                region -> Objects.requireNonNull(byRegion.get(region)).ranges());
+    deaths.done(due.subList(0, visited));
+    deathsVisitedMs = replica.loop().millis();
+    return true;
+  }
+
+  private boolean prepare() {
+    long nowMs = clockMs();
+    Plan plan =
+        planner.plans().stream()
+            .filter(it -> it.isToPrepare() && it.nextVisitMs() <= nowMs)
+            .findFirst()
+            .orElse(null);
+    if (plan == null || pinned.getAsBoolean()) {
+      return false;
+    }
+    int readyPercent = contents.tuning().planning().readyPercent();
+    List<Long> regions = plan.toPrepare(tuning.regionsAVisit());
+    int visited = visit(plan.readyMs(readyPercent)).prepare(regions, planner::doomed);
+    plan.prepared(regions.subList(0, visited), nowMs, readyPercent);
+    return true;
+  }
+
+  private Visit visit(long dueMs) {
+    return new Visit(replica, contents, pinned, dueMs);
+  }
+
+  private long clockMs() {
+    return replica.time().clockMs();
+  }
+}

@@ -1,0 +1,28 @@
+package winnow.database.store.objects;
+
+import java.util.zip.CRC32C;
+import winnow.database.store.segments.Space;
+
+/**
+ * A body's range of addresses. {@link Space} says where those lie in the files.
+ *
+ * @param address never reused, and of no meaning to another copy
+ * @param checksum CRC-32C
+ */
+public record Body(long address, int size, int checksum) {
+  public static final Body EMPTY = new Body(0, 0, 0);
+
+  public static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  public long end() {
+    return address + size;
+  }
+
+  public boolean matches(byte[] bytes) {
+    return bytes.length == size && checksum(bytes) == checksum;
+  }
+}

@@ -1,0 +1,66 @@
+package winnow.database.store.repair;
+
+import java.util.HashSet;
+import java.util.Set;
+import winnow.database.store.Contents;
+import winnow.database.store.Gauge;
+import winnow.database.store.segments.SegmentFiles;
+import winnow.replica.Replica;
+
+/**
+ * Holds the files against the rows without reading them. It finds a file that is missing or short
+ * long before the scrub would, and reports the space that the file system counts for them.
+ */
+public final class FileCheck {
+  /** The pause between rounds grows by this for each segment, so that their cost stays small. */
+  private static final long PAUSE_MS_A_SEGMENT = 100;
+
+  private final Replica replica;
+  private final Contents contents;
+  private final Gauge usedBytes;
+
+  /** A file stays short if the bodies at its end are lost or dead, and is reported only once. */
+  private final Set<Long> reported = new HashSet<>();
+
+  private boolean checkedOnce;
+
+  public FileCheck(Replica replica, Contents contents) {
+    this.replica = replica;
+    this.contents = contents;
+    usedBytes = new Gauge(replica.counters(), "store_file_bytes");
+  }
+
+  public void start() {
+    replica.loop().repeat(contents.tuning().checking().pauseMs(), this::round);
+  }
+
+  /** Whether every file has been looked at since the copy was opened. */
+  public boolean hasCheckedOnce() {
+    return checkedOnce;
+  }
+
+  public void close() {
+    usedBytes.show(0);
+  }
+
+  private void round() {
+    long segments = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
+    // The newest comes first, before a save can lengthen it again.
+    for (long segment = segments - 1; segment >= 0; segment--) {
+      contents.space().lengths(segment, contents.segments().written()).forEach(this::check);
+      replica.paceBriefly(0);
+    }
+    checkedOnce = true;
+    usedBytes.show(
+        replica.loop().offload(() -> replica.disk().allocatedBytes(replica.filesFolder())).await());
+    replica.loop().sleep(segments * PAUSE_MS_A_SEGMENT);
+  }
+
+  private void check(long file, long length) {
+    if (contents.segments().size(file) >= length) {
+      reported.remove(file);
+    } else if (reported.add(file)) {
+      contents.damage().checkAll(contents.segments().path(file) + " is missing or too short");
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package winnow.database.store.segments;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import winnow.database.store.Kinds;
+import winnow.database.store.objects.Body;
+import winnow.database.store.segments.SegmentFiles.Span;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * The map from addresses to the files: a row for each {@link Region} in which something has died.
+ *
+ * <p>The row of a region that is all dead is empty, and stays. That is what makes it harmless to
+ * apply a death again after a crash.
+ */
+public final class Space {
+  private static final long REGIONS_A_SEGMENT = SegmentFiles.SEGMENT_BYTES / Region.BYTES;
+
+  private final KeyValueReader rows;
+
+  public Space(KeyValueReader rows) {
+    this.rows = rows;
+  }
+
+  public Region region(long number) {
+    return Region.decode(number, rows.get(key(number)));
+  }
+
+  /** Where each body lies, paired with its bytes in memory. What has died is left out. */
+  public List<Span> locate(List<Body> bodies, List<byte[]> bytes) {
+    List<Span> spans = new ArrayList<>(bodies.size());
+    Region region = null;
+    for (int i = 0; i < bodies.size(); i++) {
+      Body body = bodies.get(i);
+      for (long number = body.address() / Region.BYTES;
+          number * Region.BYTES < body.end();
+          number++) {
+        region = region != null && region.number() == number ? region : region(number);
+        locate(body, bytes.get(i), region, spans);
+      }
+    }
+    return spans;
+  }
+
+  /** The least length of each of a segment's files that holds live bytes below {@code written}. */
+  public Map<Long, Long> lengths(long segment, long written) {
+    Map<Long, Long> lengths = new TreeMap<>();
+    long first = segment * REGIONS_A_SEGMENT;
+    long end = Math.min(first + REGIONS_A_SEGMENT, Math.ceilDiv(written, Region.BYTES));
+    for (long number = first; number < end; number++) {
+      Region region = region(number);
+      region.forEach(
+          0,
+          (int) Math.min(Region.BYTES, written - region.start()),
+          (_, place, length) -> {
+            long position = region.position(place);
+            lengths.merge(
+                position / SegmentFiles.SEGMENT_BYTES,
+                position % SegmentFiles.SEGMENT_BYTES + length,
+                Math::max);
+          });
+    }
+    return lengths;
+  }
+
+  /** Whether the segment is full and all of it is dead. */
+  private boolean isEmptied(long segment) {
+    long first = segment * REGIONS_A_SEGMENT;
+    int empty = 0;
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
+      while (scan.next() && scan.value().length == 0) {
+        empty++;
+      }
+    }
+    return empty == REGIONS_A_SEGMENT;
+  }
+
+  /** The positions in a segment's doomed file that are in no region's area. */
+  public Ranges outsideAreas(long segment) {
+    long start = SegmentFiles.doomedStart(segment);
+    long first = segment * REGIONS_A_SEGMENT;
+    Ranges.Builder areas = new Ranges.Builder();
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
+      while (scan.next()) {
+        Region.Area area = Region.Area.of(scan.value());
+        long from = start + (long) area.firstPage() * Region.PAGE;
+        areas.add(from, from + (long) area.pages() * Region.PAGE);
+      }
+    }
+    return Ranges.of(start, start + SegmentFiles.SEGMENT_BYTES).without(areas.build());
+  }
+
+  /** The files to delete, if nothing is live in this one. */
+  public long[] unusedWith(long file) {
+    long segment = SegmentFiles.segmentOf(file);
+    if (isEmptied(segment)) {
+      return SegmentFiles.filesOf(segment);
+    }
+    boolean unused =
+        file == SegmentFiles.doomedFile(segment)
+            && outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES;
+    return unused ? new long[] {file} : new long[0];
+  }
+
+  private static void locate(Body body, byte[] bytes, Region region, List<Span> spans) {
+    int start = (int) (body.address() - region.start());
+    region.forEach(
+        Math.max(0, start),
+        Math.min(Region.BYTES, start + body.size()),
+        (offset, place, length) ->
+            spans.add(new Span(region.position(place), bytes, offset - start, length)));
+  }
+
+  public static long segmentOf(long region) {
+    return region / REGIONS_A_SEGMENT;
+  }
+
+  public static byte[] key(long region) {
+    return Keys.of(Kinds.REGIONS, region);
+  }
+}
