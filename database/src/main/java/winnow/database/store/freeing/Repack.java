@@ -79,9 +79,15 @@ final class Repack {
       IntFunction<Optional<Region.Area>> areas) {
     Repack repack = new Repack(region, region, doomed);
     BitSet movable = repack.movable(written).get(0, OWN_PAGES);
+    repack.clearLongRuns(movable, longRunPages);
     BitSet emptied = repack.choose(movable);
-    if (pagesFor(emptied, repack.doomedByPage) > 0 && pagesFor(emptied, repack.liveByPage) > 0) {
-      repack.pack(emptied, region.area());
+    if (pagesFor(emptied, repack.doomedByPage) > 0) {
+      emptied.set(OWN_PAGES, PAGES);
+      if (repack.fits(emptied)) {
+        areas
+            .apply(pagesFor(emptied, repack.doomedByPage))
+            .ifPresent(it -> repack.pack(emptied, it));
+      }
     }
     return repack;
   }
@@ -193,7 +199,7 @@ final class Repack {
     survivors = new Target(freePages(pagesFor(emptied, liveByPage)));
     aside = new Target(IntStream.range(OWN_PAGES, OWN_PAGES + area.pages()).toArray());
     Region.Builder packed = new Region.Builder(rest.number(), area);
-    rest.forEach(doomed, packed::add, mover(emptied, survivors, packed));
+    rest.forEach(doomed, mover(emptied, aside, packed), mover(emptied, survivors, packed));
     after = packed.build();
   }
 
