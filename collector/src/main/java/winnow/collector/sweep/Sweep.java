@@ -31,7 +31,6 @@ final class Sweep {
   private long approval;
 
   private boolean closed;
-  private boolean interrupted;
 
   /** Whether it must be tried again for a reason that its search did not find. */
   private boolean interrupted;
