@@ -32,8 +32,8 @@ final class Sweep {
 
   private boolean closed;
 
-  /** Whether it must be tried again for a reason that its search did not find. */
-  private boolean interrupted;
+  /** Whether another sweep's set was in the way. */
+  private boolean blocked;
 
   /** The candidates that it has put in the log. */
   private IdSet condemned = new IdSet();
@@ -65,7 +65,7 @@ final class Sweep {
       interrupted = true;
       return List.of(job.later(job.candidates()));
     } finally {
-      search.end(interrupted);
+      search.end(interrupted || blocked);
     }
   }
 
@@ -178,7 +178,7 @@ final class Sweep {
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
       if (!reclamations.run(search.scoutForMembers(), members, candidates, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
-        interrupted = true;
+        blocked = true;
         return false;
       }
       closed = true;
