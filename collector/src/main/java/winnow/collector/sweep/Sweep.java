@@ -31,6 +31,7 @@ final class Sweep {
   private long approval;
 
   private boolean closed;
+  private boolean interrupted;
 
   /** Whether another sweep's set was in the way. */
   private boolean blocked;
