@@ -54,7 +54,7 @@ public final class Lane<S> {
     this.routes = new Routes(host, loop, membership);
     this.kind = kind;
     this.pieces = new Pieces<>(kind);
-    this.pacer = new Pacer(loop, host.lanes());
+    this.pacer = new Pacer(loop, host.lanes(), host.counters());
     this.current = follower(this::adjustPace);
     this.catchingUp = follower(this::promoteIfServing);
     loop.repeat(DISK_CHECK_MS, () -> pacer.observe(host.disk()));

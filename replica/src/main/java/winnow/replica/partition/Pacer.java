@@ -1,9 +1,11 @@
 package winnow.replica.partition;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
+import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -53,8 +55,8 @@ final class Pacer {
 
   private final Loop loop;
   private final int lanes;
-  private final Turns loopTurns = new Turns();
-  private final Turns diskTurns = new Turns();
+  private final Turns loopTurns;
+  private final Turns diskTurns;
   private double share = USUAL_SHARE;
   private double diskQueues = MOST_DISK_QUEUES;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
@@ -62,7 +64,9 @@ final class Pacer {
   private long clockMs;
   private boolean diskFilling;
 
-  Pacer(Loop loop, int lanes) {
+  Pacer(Loop loop, int lanes, Counters counters) {
+    loopTurns = new Turns(counters, "background");
+    diskTurns = new Turns(counters, "background_disk");
     this.loop = loop;
     this.lanes = lanes;
   }
@@ -131,7 +135,14 @@ final class Pacer {
   /** The slices that use one resource. A turn stays first in the queue until it has ended. */
   private final class Turns {
     final ArrayDeque<Turn> waiting = new ArrayDeque<>();
+    private final LongAdder worked;
+    private final LongAdder rested;
     private long nextTurnNanos = Long.MIN_VALUE / 2;
+
+    Turns(Counters counters, String name) {
+      worked = counters.get(name + "_work_us");
+      rested = counters.get(name + "_rest_us");
+    }
 
     void await(DoubleSupplier share, long leastNanos, Promise<Boolean> ended) {
       Turn turn = new Turn(share, leastNanos, new Promise<>(), ended);
@@ -149,6 +160,7 @@ final class Pacer {
         turn.granted().complete(true);
         loop.giveWay();
         turn.ended().doneWithin(LONGEST_DISK_SLICE_MS);
+        worked.add((loop.nanos() - start) / 1_000);
         long took = Math.max(turn.leastNanos(), loop.nanos() - start);
         double part = turn.share().getAsDouble();
         long rest =
@@ -165,6 +177,7 @@ final class Pacer {
       long millis = Math.ceilDiv(nextTurnNanos - start, 1_000_000);
       if (millis > 0) {
         loop.sleep(millis);
+        rested.add((loop.nanos() - start) / 1_000);
         long late = Math.min(loop.nanos() - start - millis * 1_000_000, LONGEST_REST_NANOS);
         latenessNanos += (late - latenessNanos) / 8;
       }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import winnow.model.log.Notice;
+import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.world.World;
@@ -16,7 +17,7 @@ class PacerTest {
 
   private final World world = new World(1);
   private final SlowLoop loop = new SlowLoop(world.host("a").newLoop("lane"));
-  private final Pacer pacer = new Pacer(loop, 2);
+  private final Pacer pacer = new Pacer(loop, 2, new Counters());
   private long clockMs;
 
   @Test
