@@ -67,12 +67,16 @@ final class Confirm {
 
   private void explore() {
     int mostRows = starts.size() * WIDEN_EVERY + scout.limits().confirmRows();
+    long widthBefore = starts.size();
     for (int round = 1;
         round <= scout.limits().searching().confirmRounds() && nodes.size() <= mostRows;
         round++) {
       List<Node> open = open();
       IdSet unread = unread(open);
-      if (unread.isEmpty() || round % WIDEN_EVERY == 0) {
+      // Walks that keep meeting are on their way up a tree, and their hints are good.
+      boolean astray = round % WIDEN_EVERY == 0 && 2 * unread.size() > widthBefore;
+      widthBefore = round % WIDEN_EVERY == 0 ? unread.size() : widthBefore;
+      if (unread.isEmpty() || astray) {
         int before = open.stream().mapToInt(node -> node.referrersTried).sum();
         open.forEach(node -> tryReferrers(node, WIDEN_BY * (node.referrersTried + 1)));
         if (unread.isEmpty()

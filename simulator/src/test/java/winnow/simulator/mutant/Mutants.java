@@ -21,6 +21,7 @@ final class Mutants {
   private static final String SEQUENCER = "database/ledger/leader/Sequencer";
   private static final String ORDERS = "database/ledger/leader/Orders";
   private static final String REFILL = "replica/partition/Refill";
+  private static final String REBUILD = "RebuildStoriesTest";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String CAUSES = "collector/limit/Causes";
   private static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
@@ -137,6 +138,12 @@ final class Mutants {
               drop(
                   "collector/index/DeadRows",
                   "found.forEach(batch -> batches.put(batch.name(), batch));")),
+          new Mutant(
+              "block_delta_removed", drop("collector/index/Block", "store.removeDelta(bound);")),
+          new Mutant("block_delta_read", never("collector/index/Block", "delta.seek(id)")),
+          new Mutant(
+              "chunk_range_forgotten",
+              drop("collector/index/LinkEditor", "ranges.remove(new ChunkName(owner, bound));")),
           new Mutant(
               "coverage_wording", drop("audit/Comparison", "willVisit.addAll(found.targets());")),
           new Mutant(
@@ -391,6 +398,45 @@ final class Mutants {
               SPREAD_SEARCH,
               "theSetNamesEveryCopyThatAWorkerRead",
               "copies named"),
+          new Told(
+              new Mutant(
+                  "build_backpressure",
+                  swap(
+                      "replica/refill/PartInbox",
+                      "bytes < (long) tuning.sliceSteps() * tuning.pacedBytes()",
+                      "true")),
+              REBUILD,
+              "slowCopiesMakeTheStoresWaitAndStayInTheBuild",
+              "parts that had to wait"),
+          new Told(
+              new Mutant(
+                  "build_asks_again",
+                  swap(
+                      "collector/bootstrap/Fanout",
+                      "done = ask(address, request).done();",
+                      "done = ask(address, request) != null;")),
+              REBUILD,
+              "slowCopiesMakeTheStoresWaitAndStayInTheBuild",
+              "builds"),
+          new Told(
+              new Mutant(
+                  "build_stays_done",
+                  swap(
+                      "replica/partition/Keeper",
+                      "(replica == null ? position : replica.position()) < request.marker()",
+                      "true")),
+              REBUILD,
+              "aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone",
+              "builds"),
+          new Told(
+              new Mutant(
+                  "build_hints",
+                  drop(
+                      "collector/bootstrap/Bootstrap",
+                      "hints.run(cluster.topology(), audited::isDone);")),
+              REBUILD,
+              "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
+              "rows from a leaf to the top"),
           new Told(
               new Mutant("slice_overlap", swap(REFILL, "part.takenThrough()", "-1")),
               WRONG_INDEX,

@@ -233,10 +233,10 @@ class RebuildStoriesTest {
             });
 
     story.order(new Order.Rebuild());
-    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt || attempts.size() > 1);
 
-    assertThat(refused[0]).isPositive();
-    assertThat(attempts).hasSize(1);
+    assertThat(attempts).as("builds").hasSize(1);
+    assertThat(refused[0]).as("parts that had to wait").isPositive();
   }
 
   @Test
@@ -253,10 +253,10 @@ class RebuildStoriesTest {
                     && lost.add(message.request()));
 
     story.order(new Order.Rebuild());
-    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt || attempts.size() > 1);
 
     assertThat(lost).isNotEmpty();
-    assertThat(attempts).hasSize(1);
+    assertThat(attempts).as("builds").hasSize(1);
   }
 
   @Test
