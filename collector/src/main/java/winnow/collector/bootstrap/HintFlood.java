@@ -21,8 +21,9 @@ import winnow.runtime.Unavailable;
  * refer back to their parents and ids carry no order, most guesses lead down.
  *
  * <p>It goes down from the root a level at a time, and each object's hint becomes the referrer that
- * reached it first. The {@link HintSetter copies} send the ids to each other; this only starts each
- * level. Only speed depends on hints, so it may leave objects out, and ends at a failure.
+ * reached it first, or a later one that it refers back to: a parent outlives a passing link. The
+ * {@link HintSetter copies} send the ids to each other; this only starts each level. Only speed
+ * depends on hints, so it may leave objects out, and ends at a failure.
  */
 final class HintFlood {
   private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);

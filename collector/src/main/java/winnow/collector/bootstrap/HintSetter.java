@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
@@ -158,21 +159,29 @@ public final class HintSetter {
     }
 
     void visit(long id, long parent) {
-      Row row = visited.add(id) ? reading.findIfAnalysed(id) : null;
+      boolean first = visited.add(id);
+      Row row = reading.findIfAnalysed(id);
       if (row == null) {
         return;
       }
-      if (row.lead() != parent) {
+      boolean better = first || (refersTo(row, parent) && !refersTo(row, row.lead()));
+      if (better && row.lead() != parent) {
         index.repairHint(id, parent);
         changed.add(id, parent);
       }
-      reading.referents(
-          row,
-          referent -> {
-            if (referent != parent) {
-              pass(referent, id);
-            }
-          });
+      if (first) {
+        reading.referents(
+            row,
+            referent -> {
+              if (referent != parent) {
+                pass(referent, id);
+              }
+            });
+      }
+    }
+
+    private static boolean refersTo(Row row, long id) {
+      return Arrays.binarySearch(row.referents().inline(), id) >= 0;
     }
 
     private void pass(long id, long parent) {

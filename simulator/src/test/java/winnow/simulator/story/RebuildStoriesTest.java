@@ -192,6 +192,7 @@ class RebuildStoriesTest {
           }
         });
     long leaf = tree[tree.length - 1];
+    story.link(tree[5], leaf); // A shorter way, which the leaf does not refer back along.
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
     story.settle();
