@@ -22,7 +22,7 @@ request to build is refused by comparing positions.
 **Hints.** We had planned to seed them from the audit's mark. That would make the audit record a parent for every object
 and ship it to three copies. The builder takes each object's lowest referrer instead: ids rise with time, so it is usually
 the parent. With imported ids that carry no such order, the first walks are longer, until they have repaired the hints.
-We have not measured that case.
+That case proved [very costly](build-hints.md), and a build now sets hints from the root.
 
 **Old orphans.** The seeding audit at first queued every one, which for a dead tree is the costliest way to find it. It now marks from the lowest
 orphan, then from as many more as it has taken so far, and queues only those that it started from. Taking just the orphans that nothing refers to

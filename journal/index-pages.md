@@ -1,5 +1,7 @@
 # Index rows are stored in pages of 32 ids
 
+Pages have since given way to [blocks of present ids](index-blocks.md).
+
 **Problem.** A 50M burst reads each row twice to reclaim it, once to release it, and removes it from three copies. An
 ordinary commit changes a few rows at random. The first wants few large values; the second, small ones.
 

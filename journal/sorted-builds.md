@@ -1,0 +1,30 @@
+# A build sorts its references, and a slow copy slows it
+
+**Problem.** A copy wrote each part straight into its rows. With scattered ids every reference in a part belongs to another page, so each cost a
+read and a write of a page. Ten million shuffled objects took 481 s on six cores, against 33 s for young ones. Parts waited in their handlers
+until the calls timed out, copies were dropped as lost, and the build started again with no fault.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| Write each reference as a key, and let RocksDB sort them | A key for each reference through the write-ahead log and compaction, and then its deletion |
+| Gather references in memory | 16 bytes each, or gigabytes for a partition of production's size |
+| **Sorted runs in a scratch file, merged once** | Chosen. A run is 2 MiB in memory, and the merge holds one frame of each run |
+
+The partition's own objects come from one store partition in ascending order, so they are only spooled. Each row is then written once.
+Frames carry checksums, and the sum that proves a build is now taken over what is written, so it covers the sort too.
+
+**Flow control.** A copy holds 2 MiB of parts. A part that finds no room in 4 s is refused as busy, and sent again without counting as a failure.
+A copy leaves the build by itself if one step takes a minute. `Finish` is repeated in the same way until the rows are written. It is answered by the
+partition and not by the attempt: before, a lost reply to it counted a finished copy as lost.
+
+**Measured** by `bench burst --size 2000000 --rate 0`: 8M aged objects on six cores. The machine was shared, with a load average of about 15 before
+and of 50 to 60 after, when compilers also used those cores.
+
+| | before, one run | after, four runs |
+| --- | --- | --- |
+| until the copies are written | 78 s | 14 to 27 s in the three that were noted |
+| with the audit | 87 s | 39 to 52 s, three of them with [hints](build-hints.md) |
+
+**Not done.** A build whose coordinator dies still starts over. On 64 machines commits stalled while the new copies
+[caught up with the log](fleet-runs.md#the-same-run-without-the-futile-sweeps). A shorter build leaves less log to catch up with, but that cause was
+neither reproduced on one machine nor changed. Holding the copies to a multiple of real time would not help: they were only five times as fast as the log.
