@@ -18,12 +18,15 @@ A copy leaves the build by itself if one step takes a minute. `Finish` is repeat
 partition and not by the attempt: before, a lost reply to it counted a finished copy as lost.
 
 **Measured** by `bench burst --size 2000000 --rate 0`: 8M aged objects on six cores. The machine was shared, with a load average of about 15 before
-and of 50 to 60 after, when compilers also used those cores.
+and of 50 to 90 after, when compilers also used those cores.
 
-| | before, one run | after, four runs |
+| | before, one run | after, five runs |
 | --- | --- | --- |
-| until the copies are written | 78 s | 14 to 27 s in the three that were noted |
-| with the audit | 87 s | 39 to 52 s, three of them with [hints](build-hints.md) |
+| until the copies are written | 78 s | 14 to 27 s in the four that were noted |
+| with the audit | 87 s | 39 to 52 s, four of them with [hints](build-hints.md) |
+
+Ten million shuffled objects took 71 s in one such run, with no restart: 25 s until the copies were written, 40 s for the audit, and 7 s more for
+the hints. The audit is now the larger part of a build, and was not changed.
 
 **Not done.** A build whose coordinator dies still starts over. On 64 machines commits stalled while the new copies
 [caught up with the log](fleet-runs.md#the-same-run-without-the-futile-sweeps). A shorter build leaves less log to catch up with, but that cause was
