@@ -20,6 +20,18 @@ the search also widens by the commits of the candidates that it finds. The mutan
 limit costs a partition at most one question a second (or a window, if that is shorter), and one small row for each tick that moves candidates. A ledger from
 0.1.0 has no count and starts from its next id, which is only ever too high. We have not measured a cluster in which the limit binds.
 
+**Asking fewer.** In production the limit does bind, so every ordinary sweep asked all partitions, and read each member again to find its commit.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| Let a sweep go uncounted below the limit divided by the partitions | Part of a large commit's orphans goes unasked |
+| Partitions tell the ledger of their heavy commits, and how far they have looked | Every sweep then waits for the slowest partition |
+| Each copy remembers which partitions a commit touched | Chosen. An object is queued only under a commit that used it, so the answers are the same. It is soft state: about an unknown commit all are asked |
+
+The search now reports the members that were ever queued, and only those are read again. A commit whose candidates are all alive is not widened at all.
+In the stories, an unlink asks two partitions, and a folder of 501 is read three times (probe, search, witness), not four. Commits that touch more than 64 partitions,
+those from before a restart or a rebuild, and those that only a `Suspect` names in a partition, still ask all: `counts_of_all_partitions` shows how often.
+
 **What is left.**
 - A partition's cursor cannot pass a job that waits, so after a crash the work since then is done again.
 - Candidates that 0.1.0 had already made due have no record of their commit, and count one by one.

@@ -64,7 +64,8 @@ final class Tunings {
                 dice.oneOf(1L, 5L),
                 dice.oneOf(100L, 2_000L),
                 upTo(dice, 3),
-                dice.oneOf(4, 1_000))),
+                dice.oneOf(4, 1_000),
+                upTo(dice, 3))),
         either(
             dice,
             standard.early(),

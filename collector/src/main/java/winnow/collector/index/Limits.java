@@ -57,7 +57,7 @@ public record Limits(
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
         new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
-        new Sweeping(4, 2_048, 40, 2_000, 64, 131_072),
+        new Sweeping(4, 2_048, 40, 2_000, 64, 131_072, 8),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
         new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
@@ -139,6 +139,7 @@ public record Limits(
    * @param quickTimeoutMs for a quick sweep's calls to the partitions
    * @param buildCalls calls to index copies that each node makes at once during a build
    * @param commitPartitions pairs of a commit and a partition that it touched, which a copy keeps
+   * @param condemnPieces pieces of a due set that are on their way to the log at once
    */
   public record Sweeping(
       int laneSweeps,
@@ -146,7 +147,8 @@ public record Limits(
       long sealedRepairMs,
       long quickTimeoutMs,
       int buildCalls,
-      int commitPartitions) {}
+      int commitPartitions,
+      int condemnPieces) {}
 
   /**
    * What is swept inside its window.
@@ -166,7 +168,7 @@ public record Limits(
    * @param workers about how many it has, unless there are more collectors than that
    * @param batchIds ids of each kind in one message between them
    * @param orderedIds a request with so many ids follows no edge to another block by itself
-   * @param marksMs how long workers go on, and keep their marks, without a coordinator
+   * @param marksMs how long workers keep their marks without a coordinator
    */
   public record Spreading(
       int rows, int roundTrips, int workers, int batchIds, int orderedIds, long marksMs) {}

@@ -1,5 +1,7 @@
 package winnow.collector.sweep;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import winnow.collector.search.Scout;
@@ -7,6 +9,7 @@ import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
+import winnow.runtime.Promise;
 
 /** Puts a set that a search found dead into the log, and closes it. */
 final class Condemnation {
@@ -42,14 +45,36 @@ final class Condemnation {
   }
 
   private OptionalLong condemnAndClose(IdSet members, SweepRecord.Handover handover) {
-    for (IdSet rest = members.copy(); !rest.isEmpty(); ) {
-      IdSet chunk = rest.take(scout.limits().condemnIds());
-      if (!condemn(chunk)) {
-        return OptionalLong.empty();
-      }
+    IdSet rest = members.copy();
+    long pieces = Math.ceilDiv(rest.size(), scout.limits().condemnIds());
+    // Inside the window there is time, and one piece after another delays commits least.
+    long atOnce = scout.isEarly() ? 1 : Math.min(pieces, scout.limits().sweeping().condemnPieces());
+    List<Promise<Boolean>> senders = new ArrayList<>();
+    while (senders.size() < atOnce) {
+      senders.add(scout.replica().loop().fork(() -> condemnFrom(rest)));
+    }
+    // A piece that arrived after the End would open the set again.
+    senders.forEach(sender -> sender.doneWithin(SweepStep.LEASE_MS));
+    if (Promise.awaitAll(senders).contains(false)) {
+      return OptionalLong.empty();
     }
     steps.take(new SweepStep.Close(members.size(), handover));
     return OptionalLong.of(steps.newest());
+  }
+
+  /** Takes one piece after another. If one fails, it leaves none for the other senders. */
+  private boolean condemnFrom(IdSet rest) {
+    try {
+      while (!rest.isEmpty()) {
+        IdSet chunk = rest.take(scout.limits().condemnIds());
+        if (!condemn(chunk)) {
+          return false;
+        }
+      }
+      return true;
+    } finally {
+      rest.removeAll(rest.copy());
+    }
   }
 
   /** The older of two sweeps waits and the younger gives way, so they cannot wait on each other. */

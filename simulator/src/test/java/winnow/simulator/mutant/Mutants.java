@@ -203,8 +203,8 @@ final class Mutants {
               swap(CONDEMNATION, "waits <= QUICK_WAITS", "waits >= 0"),
               swap(
                   CONDEMNATION,
-                  "case OLDER_HOLDS -> { return false; }",
-                  "case OLDER_HOLDS -> scout.replica().loop().sleep(HELD_PAUSE_MS);")),
+                  "case OLDER_HOLDS, NO_ROOM -> { return false; }",
+                  "case OLDER_HOLDS, NO_ROOM -> scout.replica().loop().sleep(HELD_PAUSE_MS);")),
           new Mutant(
               "stop_at_lost",
               never(ANCHOR, "row.lost() > horizon"),

@@ -23,6 +23,12 @@ import winnow.runtime.Unavailable;
  * only to be told that the flood is still wanted.
  */
 final class Worker {
+  /**
+   * Without a coordinator it walks for this fraction of the time that it keeps its marks. Another
+   * worker may have met an anchor meanwhile, and then the flood is running through the live graph.
+   */
+  private static final int WALK_DIVISOR = 8;
+
   private final Replica replica;
   private final Limits limits;
   private final long id;
@@ -154,7 +160,11 @@ final class Worker {
   }
 
   private boolean isActive() {
-    return !resting && halted.isEmpty() && !isOver();
+    long unpolledMs = replica.loop().millis() - polledAtMs;
+    return !resting
+        && halted.isEmpty()
+        && !broken
+        && unpolledMs <= limits.spreading().marksMs() / WALK_DIVISOR;
   }
 
   private void wake() {

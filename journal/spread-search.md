@@ -1,0 +1,60 @@
+# One search on all collectors
+
+**Problem.** Every flood went through its sweep's coordinator, which decoded, merged, split and sent each id several times. On 64 one-core machines a search of 50M
+aged objects took minutes while about 10 cores were busy. Any failed call, or the loss of the coordinator, threw the search away.
+
+| option | built | why, or why not |
+| --- | --- | --- |
+| Each partition sends to each other | no | 256 partitions make 65,000 pairs for each level, and 2,048 make four million |
+| Rounds, with the coordinator as the barrier | no | A chain pays two round trips a link, and all stops while the coordinator is dead |
+| **Workers, one for each node, that need no round** | yes | A worker drives its node's partitions with the same `Follow` request that a coordinator uses, so rows are walked by one piece of code |
+| Hand the coordinator's first marks to the workers | no | What it has visited depends on timing, so the next coordinator's would leave a hole among the kept marks. The flood starts again from its seeds, which wastes about 100,000 rows |
+
+The end is found by counting. A sender is busy until its batch is acknowledged, and the receiver counts a change before it acknowledges. So two polls that find all idle
+with the same counts have a moment between them at which nothing was on its way. The mutants `spread_unchanged` and `spread_acknowledged` raise the safety alarm at seeds 212 and 1,246.
+
+**Old marks and a new horizon.** Our first plan was to take marks over as they are. But the next sweep's horizon is the floor at its own start. With a short window that can lie
+past a commit that linked a marked object, and the set then has an outside referrer and no recent use, which is an alarm. We considered watching every use for marked rows. It is
+simpler to condemn under the lower of the horizon and the position at which the marks began: whatever was used since is then spared like any other use (`spread_horizon`).
+With the default window the horizon is not lowered unless the search has taken ten minutes. A verdict of "kept" from old marks is never trusted, since the way to the anchor may have been cut.
+
+A worker draws its own id. Had the coordinator named it, a repeated request could bring a crashed worker back empty under the same name.
+
+## Measurements
+
+One run each, on six cores of a machine whose other cores were busy (load 30 to 48). `bench burst --size 2000000 --live 1 --rate 0 --window 5s`: aged, three collectors, four partitions.
+The index had the hints of a fresh build, each the lowest referrer.
+
+| | reclaimed after the window | busiest collector against the median | rows for each dead object |
+| --- | --- | --- | --- |
+| through the coordinator | 14.2 s | 2.14 | 10.5 |
+| spread | 13.0 s | 1.53 | 11.7 |
+| spread, and a due set stops confirming live referents | 6.8 s | 1.07 | 9.6 |
+
+**We had guessed that the flood was all of it.** Spread, it took 3.2 s, and gathering the members 46 ms. Then the coordinator spent about 9 s confirming 91,000 live referents whose
+hint was a member. Their release queues them anyway. An early sweep, and one that counts for the limit, still confirms them all.
+
+In the test scene with 64 collectors, 256 partitions, 2 ms round trips and a tree of 1M in runs of 6. Time is virtual, so CPU costs nothing and the funnel does not show in it:
+
+| | until the first Condemn | rows | requests between nodes | the search's bytes: median node; coordinator |
+| --- | --- | --- | --- | --- |
+| through the coordinator | 0.7 s | 1.05M | 4,800 | 83 KB; 5.2 MB |
+| spread | 1.1 s | 1.18M | 56,300 | 128 KB; 3.3 MB |
+| through the coordinator, killed at 700,000 rows | 2.8 s | 1.81M | 8,200 | |
+| spread, killed at 700,000 rows | 3.0 s | 1.36M | 64,800 | |
+
+The scene takes 2 s to call a node down. Spreading costs about 13 batches for each pair of workers here, and so is not worth it for a small set.
+The coordinator's bytes include Confirm's rows and the flood before it spreads, neither of which grows with the set.
+
+A dead chain of 20,000 that changes partition at every link took 5.7 virtual seconds in place of 8.1, since an edge goes straight to the next worker.
+A search that ends at an anchor overruns it further: 115,000 rows against 53,000 in one tree of 100,000, with the descent for the stamps. In virtual time a worker's steps are nearly free, which exaggerates that.
+
+**Condemning is next.** The 23 pieces of a set of 3M took 596 ms one after another, which would be 10 s for 50M. A due set now sends eight at once, and they took 397 ms
+(one run each, with the ledger on the same six cores). That is less than we hoped, and we have not profiled it. Partitions do not yet send their own pieces.
+
+**What is left.**
+- None of this has run on separate machines.
+- The coordinator still gathers the members, as words of 64 ids, and condemns them. It also holds up to a million referents that have other referrers.
+- A coordinator that dies between its first Condemn and the Close leaves a set that blocks its successor for a lease of 10 s. The marks are kept meanwhile.
+- Walks along hints, and descents through a condemned set, do not spread.
+- A chain still takes a message for each link. Walking from sampled links needs the index to list them.
