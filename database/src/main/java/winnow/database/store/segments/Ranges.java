@@ -17,11 +17,13 @@ public record Ranges(long[] bounds) {
   public static final class Builder {
     private final LongArrayList starts = new LongArrayList();
     private final LongArrayList ends = new LongArrayList();
+    private boolean inOrder = true;
 
     public Builder add(long start, long end) {
       if (!ends.isEmpty() && ends.topLong() == start) {
         ends.set(ends.size() - 1, end);
       } else if (start < end) {
+        inOrder &= ends.isEmpty() || ends.topLong() < start;
         starts.add(start);
         ends.add(end);
       }
@@ -37,9 +39,11 @@ public record Ranges(long[] bounds) {
 
     /** A union does not depend on which start was paired with which end, so each sorts alone. */
     public Ranges build() {
-      starts.unstableSort(null);
-      ends.unstableSort(null);
-      LongArrayList bounds = new LongArrayList();
+      if (!inOrder) {
+        Arrays.sort(starts.elements(), 0, starts.size());
+        Arrays.sort(ends.elements(), 0, ends.size());
+      }
+      LongArrayList bounds = new LongArrayList(2 * starts.size());
       for (int i = 0; i < starts.size(); i++) {
         if (i == 0 || starts.getLong(i) > ends.getLong(i - 1)) {
           bounds.add(starts.getLong(i));
@@ -83,6 +87,9 @@ public record Ranges(long[] bounds) {
 
   /** The addresses of this set that are not in the other. */
   public Ranges without(Ranges other) {
+    if (other.count() == 0) {
+      return this;
+    }
     Builder rest = new Builder();
     for (int i = 0; i < count(); i++) {
       long from = start(i);
