@@ -109,7 +109,7 @@ A worth of 16 is as good under load and a little cheaper, but gives up sparse ga
 - One more row for each read, 8 bytes for each run of live bodies. With cold caches that is one more disk read. Not measured.
 - An empty row for each mebibyte that was ever written and is all dead. It makes a repeated death harmless, and is far smaller than
   the record of reclaimed ids.
-- Pages are used again, so the order of steps matters more. `Cleaner` states it.
+- Pages are used again, so the order of steps matters more. `Visit` states it.
 - It fooled the benchmark. A page that was punched and filled again between two looks counted as the cohort's, which gave 52 s where
   the next run, with that fixed (`60da919`), gave 19 s.
 

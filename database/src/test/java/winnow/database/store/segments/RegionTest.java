@@ -24,7 +24,8 @@ class RegionTest {
 
   private static List<List<Integer>> pieces(Region region) {
     List<List<Integer>> pieces = new ArrayList<>();
-    region.forEach(0, Region.BYTES, (offset, place, length) -> pieces.add(List.of(offset, place, length)));
+    region.forEach(
+        0, Region.BYTES, (offset, place, length) -> pieces.add(List.of(offset, place, length)));
     return pieces;
   }
 }
