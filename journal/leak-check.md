@@ -18,3 +18,28 @@ They were shorter than the default, with 50,000 objects at 300 commits/s, on a b
 
 A class histogram's total includes the filler objects that the JVM writes over dead space. They moved an idle store's total by 97 KB
 between two samples, against a tolerance of 128 KiB, so they are now subtracted. The runs above still counted them.
+
+## The first full hour
+
+It ran at `a2cfab2`, with 2M objects, on six cores that builds and other clusters also used. **It exited 1**, so it did not reach its final check of the objects.
+
+Idle, all 33 series were flat. Live heaps grew by at most 36 KB on ledger members, 10 KB on stores and 2 KB on gateways, and fell on collectors.
+The ledger members' growth is Ratis's samples for its metrics, which are kept in reservoirs of a fixed size.
+
+Loaded, it averaged 4,005 commits/s, but not steadily. The other work starved it in the first third of the measured phase, and it then caught up: half of the commits
+were over 11 s late. Descriptors were flat everywhere. Class histograms and thread names were taken every two minutes beside the run.
+
+| live heap, MB: lowest of the first five samples, and of the last five | verdict | what the histograms show |
+| --- | --- | --- |
+| Ledger members: 256 to 277, 251 to 271, 306 to 333 | grows | The request ids were level, at 162 to 168 MB. The rest is recent log records, whose count follows the rate: on one member 117,000 to 150,000 writes in the warm-up, 95,000 while starved, 207,000 while catching up, and 130,000 at the end |
+| Stores: 95 to 102; 96 to 100; 99 to 101 | the first grows | Its byte arrays were 73 MB in the warm-up, 71 while starved, 80 while catching up and 74 at the end. Deaths that wait for the cleaner rose with the purge lag, and levelled with it |
+| Collectors: 74 to 77, 73 to 77, 73 to 77 | flat, narrowly | Mostly byte arrays, which were still rising slowly. Probably the cache of rows had not filled |
+| Gateways: 27.5 to 27.6, 26.9 to 27.6 | flat | HTTP/2's header tables fill for 25 minutes, and then stay at 28,400 entries |
+
+One follower's threads went from 50 to 56, which also failed. They are Ratis's pool for appends, which has no limit but ends idle threads: 1 or 2 when idle, and 10 to 21
+under load on that member, with no trend.
+
+So nothing here looks like a leak, but the run does not prove that. The check assumes a steady rate, and its lowest early samples fell where the rate was lowest.
+No limit was changed. It needs another hour, on cores of its own. If the pool still fails it then, give the pool a fixed size above the 16 appends that may be in flight.
+
+The purge lag rose to 6 minutes during the load. It stayed there, and did not fall, in the last six minutes, when little else ran on those cores.
