@@ -11,7 +11,7 @@ aged objects took minutes while about 10 cores were busy. Any failed call, or th
 | Hand the coordinator's first marks to the workers | no | What it has visited depends on timing, so the next coordinator's would leave a hole among the kept marks. The flood starts again from its seeds, which wastes about 100,000 rows |
 
 The end is found by counting. A sender is busy until its batch is acknowledged, and the receiver counts a change before it acknowledges. So two polls that find all idle
-with the same counts have a moment between them at which nothing was on its way. The mutants `spread_unchanged` and `spread_acknowledged` raise the safety alarm at seeds 212 and 1,246.
+with the same counts have a moment between them at which nothing was on its way. The mutants `spread_unchanged` and `spread_acknowledged` each raise the safety alarm within 3,000 seeds.
 
 **Old marks and a new horizon.** Our first plan was to take marks over as they are. But the next sweep's horizon is the floor at its own start. With a short window that can lie
 past a commit that linked a marked object, and the set then has an outside referrer and no recent use, which is an alarm. We considered watching every use for marked rows. It is
@@ -54,6 +54,7 @@ A search that ends at an anchor overruns it further: 115,000 rows against 53,000
 
 **What is left.**
 - None of this has run on separate machines.
+- No test needs the rule that old marks never keep a candidate: 2,000 seeds were clean without it. It rests on the argument above.
 - The coordinator still gathers the members, as words of 64 ids, and condemns them. It also holds up to a million referents that have other referrers.
 - A coordinator that dies between its first Condemn and the Close leaves a set that blocks its successor for a lease of 10 s. The marks are kept meanwhile.
 - Walks along hints, and descents through a condemned set, do not spread.

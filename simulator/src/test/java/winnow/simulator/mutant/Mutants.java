@@ -232,6 +232,7 @@ final class Mutants {
               "spread_acknowledged",
               swap(
                   "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
+          new Mutant("spread_presumed", never(SPREAD_FLOOD, "!presumed.without(dead).isEmpty()")),
           new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
@@ -364,6 +365,19 @@ final class Mutants {
               SHARED_WALK,
               "appendsToAListWithATailPointerDoNotEachWalkIt",
               "rows an append"),
+          new Told(
+              new Mutant(
+                  "count_queued_only",
+                  swap(
+                      "collector/limit/OrphanCount", "search.queuedMembers()", "search.members()")),
+              SWEEP_LIMIT,
+              "countingReadsNoMemberAgain",
+              "less than"),
+          new Told(
+              new Mutant("count_few_partitions", never(CAUSES, "cause.partitions().length > 0")),
+              SWEEP_LIMIT,
+              "anOrdinarySweepAsksOnlyThePartitionsThatItsCommitTouched",
+              "unexpected"),
           new Told(
               new Mutant(
                   "spread_resend",
