@@ -28,6 +28,19 @@ versions are replaced by many different ones, and a body is a fifth of a page.
 The short waits double the work on this stream. On skewed edits of 20,000 documents at 250 commits/s, the mean wait fell from 7.0 to 3.5 s, the bytes moved rose from 1.29 to 1.43 for each
 byte freed, and the punches from 16,000 to 30,000.
 
+## Fewer visits
+
+With the short waits a visit began whenever any region was ripe, and each costs two saves. Commits felt that. `bench editorial` at 300 commits/s, on six
+crowded cores of a shared machine, one run each while its load was falling:
+
+| | 90% back | the commit call's p50; p99 | the stores' cores |
+| --- | --- | --- | --- |
+| Waits of 2 to 15 s | 10.8 s | 11; 47 ms | 0.7 |
+| Waits of 0.25 to 2 s | 3.7 s | 15; 62 ms | 0.9 |
+| **and a second between visits, while the cleaner keeps up** | 5.7 s | 11; 56 ms | 0.7 |
+
+At 500 commits/s the second row's cores were overloaded in two runs of two, and those of the code before plans were not. The pause is kept, since commits come first. The tables above are without it.
+
 ## The disk's budget
 
 Work that is not yet due spreads itself over 70% of the time that is left, within 60% of one thread. Work that is due may keep two calls at the disk, and gives way when commits slow down or the lane

@@ -37,6 +37,7 @@ public final class Cleaner {
   private final Planner planner;
   private final BooleanSupplier pinned;
   private long deathsVisitedMs;
+  private boolean keepsUp;
 
   public Cleaner(Replica replica, Contents contents, Planner planner, BooleanSupplier pinned) {
     this.replica = replica;
@@ -104,7 +105,11 @@ public final class Cleaner {
     return true;
   }
 
+  /** Each visit costs two saves and some fsyncs, so a cleaner that keeps up makes few of them. */
   private boolean freeDeaths() {
+    if (keepsUp && replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs() / 2) {
+      return false;
+    }
     List<Deaths.Dead> due = deaths.due(tuning.regionsAVisit());
     if (due.isEmpty() || pinned.getAsBoolean()) {
       return false;
@@ -116,6 +121,7 @@ public final class Cleaner {
             .free(
                 List.copyOf(byRegion.keySet()),
                 region -> Objects.requireNonNull(byRegion.get(region)).ranges());
+    keepsUp = visited == due.size() && visited < tuning.regionsAVisit() && !deaths.isFull();
     deaths.done(due.subList(0, visited));
     deathsVisitedMs = replica.loop().millis();
     return true;

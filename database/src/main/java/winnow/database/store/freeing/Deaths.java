@@ -139,7 +139,7 @@ public final class Deaths {
     removed = firstNeeded;
   }
 
-  private boolean isFull() {
+  boolean isFull() {
     return waitingRanges >= tuning.maxRanges() || waiting.size() >= tuning.maxRegions();
   }
 
