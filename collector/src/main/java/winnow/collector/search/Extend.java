@@ -72,6 +72,8 @@ final class Extend {
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
     if (!reply.aside().without(findings.members).isEmpty()) {
+      // Marks that were taken over may hold that part, and would bring every later attempt here.
+      findings.spread.forEach(spread -> spread.dismiss(false));
       throw new Unavailable("another sweep has reclaimed and released part of this set");
     }
     findings.members.addAll(reply.visited());

@@ -3,6 +3,7 @@ package winnow.server.api;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import winnow.database.gateway.Database;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
@@ -23,8 +24,12 @@ final class Previews {
     List<Subtree> all = new ArrayList<>(pending.subtrees());
     for (Status.Sweep sweep : database.status().sweeps()) {
       if (sweep.horizon() > since && sweep.tops() > 0 && sweep.dueInMs() > 0) {
-        all.removeIf(subtree -> subtree.top() == sweep.top());
-        all.add(describe(database, sweep));
+        describe(database, sweep)
+            .ifPresent(
+                exact -> {
+                  all.removeIf(subtree -> subtree.top() == exact.top());
+                  all.add(exact);
+                });
       }
     }
     all.sort(Comparator.comparingLong(Subtree::objects).reversed());
@@ -56,16 +61,25 @@ final class Previews {
     return reply.build();
   }
 
-  /** A former parent is named only if linking the top there would undo the whole detach. */
-  private static Subtree describe(Database database, Status.Sweep sweep) {
-    Detachment how = database.explain(sweep.top()).detachment();
+  /**
+   * Nothing, unless the set still hangs from what one commit dropped: one that was found from a use
+   * lies above its candidate too. A former parent is named only if linking the top there would undo
+   * the whole detach.
+   */
+  private static Optional<Subtree> describe(Database database, Status.Sweep sweep) {
+    var explanation = database.explain(sweep.top());
+    Detachment how = explanation.detachment();
     boolean dropped = how.cause() == Cause.DROPPED || how.cause() == Cause.CUT_OFF;
-    if (dropped && sweep.tops() > 1) {
+    boolean relinked = explanation.fate() == ExplainCalls.Fate.REACHABLE;
+    if (relinked || !dropped || how.top() != sweep.top() || how.commit() != sweep.horizon()) {
+      return Optional.empty();
+    }
+    if (sweep.tops() > 1) {
       how = new Detachment(Cause.DROPPED, how.top(), how.parent(), how.commit());
     } else if (how.cause() == Cause.DROPPED
         && database.explain(how.parent()).fate() == ExplainCalls.Fate.REACHABLE) {
       how = how.withReachableParent();
     }
-    return new Subtree(how, sweep.objects(), sweep.bytes(), sweep.horizon(), true);
+    return Optional.of(new Subtree(how, sweep.objects(), sweep.bytes(), sweep.horizon(), true));
   }
 }

@@ -201,8 +201,7 @@ public final class SpreadFlood {
   }
 
   private Followed ranOut(Gathering all) {
-    IdSet presumed = isUpward() ? all.presumed : all.aside;
-    if (!presumed.without(dead).isEmpty()) {
+    if (isUpward() && !all.presumed.without(dead).isEmpty()) {
       dismiss(false);
       throw new Unavailable("part of this set hangs from objects that are not known to be dead");
     }
