@@ -17,7 +17,7 @@ END
 printf 'cores = 2\nmemory-mib = 1024\n' >run/node.conf
 export NODE_CONFIG=run/node.conf GRACE_SECONDS=3 PARTITIONS=4
 run=(fleet --size 50000 --objects 20000 --rate 100 --connections 10 --warm-up 1s --duration 8s --patience 5s
-  --kill leader,coordinator,store --kill-every 3s)
+  --kill "leader,coordinator,store" --kill-every 3s)
 
 ip link set lo up
 for machine in {1..8}; do
