@@ -49,6 +49,24 @@ Sets of 0.1.0 have no horizon, and a `NewLeader` ends exactly those. So the reco
 An Execute rewrote a row for each block on every copy, in one step. Now the set itself counts as reclaimed, and is folded into the rows at the following ticks. Folding by a background task would have been simpler to pace, but the index names its batches of dead rows in
 `Release` records, so all copies must cut them alike. For the same reason an Execute that 0.1.0 wrote is still taken whole on replay.
 
+## What it gains by itself
+
+The starting point is `7bb693c` with the benchmark of `8312efc`. The other side is `68cbb60`, which adds early sweeps and changes neither the store nor the index.
+They ran alternately, three times each, alone on a 32-core machine, at 4,000 commits/s:
+`burst --size 5000000 --objects 200000 --window 60s --warm-up 20s --duration 10s --patience 60s --no-audit`.
+
+| 5M aged | starting point | early sweeps |
+| --- | --- | --- |
+| reclaimed, s after the window | 32.4, 29.5, 33.7 | 0.30, 0.25, 0.29 |
+| time to space, s | 76.5, 78.4, 77.0 | 40.3, 43.3, 42.5 |
+| ready, s after the detach | | 39.2, 37.6, 36.1 |
+| CPU inside the window, µs for each dead object | 0.8, −1.1, −6.1 (noise) | 20.2, 17.3, 17.6 |
+| commit p99 inside the window, against paused | 1.09, 0.98, 1.06 | 1.49, 1.18, 1.23 |
+| the same, from the detach until purged | 1.53, 1.29, 1.51 | 1.60, 1.59, 1.46 |
+
+The host withheld CPU in the starting point's third run and in the other's second. The search's half minute has moved into the window, and its harm to commits with it.
+What remained was the stores' work, which [planning-space.md](planning-space.md) moves there too.
+
 ## What the seeds found
 
 Six of the first 500 seeds hung. A deposed leader had answered a renewal with a record from before the Close; witnesses refuse to report before the Close, and nothing asked the ledger again. A coordinator now never goes below what its own copy has applied.
@@ -58,6 +76,13 @@ The first 100,000 seeds with early sweeps, at `68cbb60`, had 12 failures of thre
 - Six hung. The fix above covered a renewal's answer that was too old, and I had not thought of one that was too new: a leader answered with a record that it had appended and that never committed. Witnesses waited for that TID for ever. Renewals had skipped the wait for the commit to save a round trip, a few times a minute. Now they wait like every other step.
 - Five threw. A late copy of a Condemn reopened a set that had ended, and the coordinator took it for its closed one.
 - One found hidden lag, older than early sweeps. While ticks were behind with moving candidates, those that were due at once got the present as their time, and stood in the list before older ones. The lag is read from the first in the list.
+
+The next 100,000, at `52cd824`, had two.
+
+- Seed 114 never ended a search. It took over the marks of a [spread search](spread-search.md), among them objects that another sweep had reclaimed since. The check in Extend refused them, and the failure counted as an interruption, which keeps marks for the next attempt. That check now drops them.
+- In seed 3617 a new store replayed the log hardly faster than it grew. A clock had jumped ahead and back, so TIDs rose by one, five minutes of log looked like 4 ms, and the copy lingered between pulls. It now pulls again at once after any answer that was cut short. Whether a copy counts as behind is still judged from TIDs.
+
+`chaos --seed 711 --burst 200000` found wrong answers from `preview`, which listed an early set as exactly counted after it had been re-linked, or under top 0. It now lists one only while `explain` agrees on its top and its commit.
 
 ## What a review found that the seeds did not
 
