@@ -17,8 +17,7 @@ import winnow.runtime.Promise;
  *
  * <p>The share falls by a fifth at each tick that finds commits slower than usual, the lane behind
  * the log, or its timers late, which is how it notices a crowded machine. It climbs back by steps.
- * Work that prepares for a deadline or is past one keeps more than the least, and work that nears
- * the 10-minute promise, or a disk that is filling, gets more whatever that costs.
+ * Work that nears the 10-minute promise, or a disk that is filling, gets more whatever that costs.
  */
 final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
@@ -38,8 +37,6 @@ final class Pacer {
   private static final double USUAL_SHARE = 0.6;
   private static final double STEP = 0.02;
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
-  private static final double EARLY_SHARE = 0.3;
-  private static final double USUAL_AT_MS = 3_000;
   private static final double FLAT_OUT_AT_MS = 480_000;
 
   /** The status calls a lag a risk from the first of these, and an alert fires at the second. */
@@ -65,7 +62,6 @@ final class Pacer {
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
   private long latenessNanos;
   private long clockMs;
-  private boolean behind;
   private boolean diskFilling;
 
   Pacer(Loop loop, int lanes, Counters counters) {
@@ -80,7 +76,6 @@ final class Pacer {
       return;
     }
     clockMs = tick.clockMs();
-    this.behind = behind;
     long micros = tick.commitMicros();
     boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
     diskQueues =
@@ -124,15 +119,7 @@ final class Pacer {
   }
 
   private double urgency(long overdueMs) {
-    return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, assured(overdueMs), 1);
-  }
-
-  /** What work with a deadline keeps under strain, unless the lane cannot follow the log. */
-  private double assured(long overdueMs) {
-    if (behind) {
-      return 0;
-    }
-    return overdueMs < 0 ? EARLY_SHARE : USUAL_SHARE * Math.min(1, overdueMs / USUAL_AT_MS);
+    return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, 0, 1);
   }
 
   private double diskShare(long overdueMs) {

@@ -53,17 +53,6 @@ class PacerTest {
   }
 
   @Test
-  void workWithADeadlineKeepsMoreUnlessTheLaneIsBehind() {
-    long usual = slicesInASecond(0);
-    tick(20, SLOW_MICROS, false);
-    assertThat(slicesInASecond(-60_000)).isBetween(usual / 3, usual * 3 / 4);
-    assertThat(slicesInASecond(3_000)).isGreaterThan(usual * 9 / 10);
-
-    tick(1, SLOW_MICROS, true);
-    assertThat(slicesInASecond(3_000)).isLessThan(usual / 4);
-  }
-
-  @Test
   void lateTimersShrinkIt() {
     long usual = slicesInASecond(0);
 

@@ -232,7 +232,8 @@ final class Mutants {
               "spread_acknowledged",
               swap(
                   "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
-          new Mutant("spread_presumed", never(SPREAD_FLOOD, "!presumed.without(dead).isEmpty()")),
+          new Mutant(
+              "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")),
           new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
 
   /** Rules about time, disks and answers. */
