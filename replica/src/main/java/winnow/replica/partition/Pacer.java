@@ -35,6 +35,10 @@ final class Pacer {
   private static final long CROWDED_LATENESS_NANOS = 3_000_000;
   private static final double LEAST_SHARE = 0.1;
   private static final double USUAL_SHARE = 0.6;
+
+  /** At the least share, one-core machines cannot prepare a large set inside its window. */
+  private static final double EARLY_SHARE = 0.3;
+
   private static final double STEP = 0.02;
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
   private static final double FLAT_OUT_AT_MS = 480_000;
@@ -62,6 +66,7 @@ final class Pacer {
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
   private long latenessNanos;
   private long clockMs;
+  private boolean behind;
   private boolean diskFilling;
 
   Pacer(Loop loop, int lanes, Counters counters) {
@@ -76,6 +81,7 @@ final class Pacer {
       return;
     }
     clockMs = tick.clockMs();
+    this.behind = behind;
     long micros = tick.commitMicros();
     boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
     diskQueues =
@@ -119,7 +125,8 @@ final class Pacer {
   }
 
   private double urgency(long overdueMs) {
-    return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, 0, 1);
+    double least = overdueMs < 0 && !behind ? EARLY_SHARE : 0;
+    return diskFilling ? 1 : Math.clamp(overdueMs / FLAT_OUT_AT_MS, least, 1);
   }
 
   private double diskShare(long overdueMs) {

@@ -53,6 +53,16 @@ class PacerTest {
   }
 
   @Test
+  void workInsideAWindowKeepsMoreUnlessTheLaneIsBehind() {
+    long usual = slicesInASecond(0);
+    tick(20, SLOW_MICROS, false);
+    assertThat(slicesInASecond(-60_000)).isBetween(usual / 3, usual * 3 / 4);
+
+    tick(1, SLOW_MICROS, true);
+    assertThat(slicesInASecond(-60_000)).isLessThan(usual / 4);
+  }
+
+  @Test
   void lateTimersShrinkIt() {
     long usual = slicesInASecond(0);
 
