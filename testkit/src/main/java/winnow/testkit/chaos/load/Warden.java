@@ -12,6 +12,8 @@ import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
+import winnow.v1.TicketReply;
+import winnow.v1.TicketRequest;
 import winnow.v1.WinnowGrpc;
 
 /** An operator who pauses reclaiming, takes holds and lengthens the window, one at a time. */
@@ -47,10 +49,16 @@ final class Warden {
     }
   }
 
+  /** Without a ticket, a repeat could add a second pause, which a bare resume does not end. */
   private void pause() {
-    wire.call(OperatorGrpc.getPauseMethod(), PauseRequest.newBuilder().setReason(REASON).build());
-    watch(aWhile());
-    resume();
+    if (wire.call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance())
+        instanceof TicketReply reply) {
+      wire.call(
+          OperatorGrpc.getPauseMethod(),
+          PauseRequest.newBuilder().setReason(REASON).setTicket(reply.getTicket()).build());
+      watch(aWhile());
+      resume();
+    }
   }
 
   private void holdAndRelease() {
