@@ -38,7 +38,7 @@ Every run passed its check against the model, and its audit.
 ## Timed against it
 
 Five sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The third, of `cbfb801` on a shared machine, had the bytes back 2.3 times sooner. The last, of `15ea7dc`, is in
-[performance.md](../docs/performance.md#against-the-baseline), with the command. `editorial` was not compared alternately.
+[the last section](#the-last-comparison-for-010), with the command. `editorial` was not compared alternately.
 
 | | baseline | `e721fb9`, 3M (median, worst) | baseline | `6883484`, 5M (each run) |
 | --- | --- | --- | --- | --- |
@@ -82,3 +82,24 @@ The comparison was repeated after each late fix, three alternating runs each. Fr
 | `826b1ea`; the host withheld 1.5 cores in three of the runs | 30.9, 32.0, 39.8; 12.0, 10.5, 16.3 | 11.8, 10.8, 12.9; 2.7, 2.1, 3.8 | 17.5, 17.8, 26.0; 21.5, 22.0, 22.6 |
 | `c5b232b` | 33.9, 34.4, 33.7; 12.5, 10.0, 10.5 | 12.5, 12.0, 11.0; 2.6, 2.1, 2.4 | 19.9, 20.6, 18.7; 24.4, 23.2, 24.1 |
 | `0feb47d` | 33.5, 32.9, 37.0; 13.5, 11.0, 11.4 | 13.0, 12.0, 9.9; 2.5, 2.7, 2.2 | 18.5, 19.2, 24.2; 22.0, 23.8, 23.1 |
+
+## The last comparison for 0.1.0
+
+The baseline, `95146a0`, and `190ad06` ran alternately, three times each, with nothing else on the machine. The baseline's
+generator was given today's JVM flags in `WINNOW_JAVA_OPTS`. Cells list the runs in order. The host withheld 1.9 cores during our second, and 1.4 during the baseline's third.
+
+```sh
+./winnow bench burst --size 5000000 --parents --objects 200000 --window 3s --warm-up 20s --duration 8s --no-audit
+```
+
+| 5M burst with parent pointers | baseline | `190ad06` | gain at the median |
+| --- | --- | --- | --- |
+| **90% of the bytes back, s** | 32.0, 35.2, 33.3 | 12.5, 36.1, 12.6 | 2.7× |
+| all reclaimed, s | 13.1, 10.6, 14.7 | 2.7, 5.5, 2.5 | 4.8× |
+| purged, s | 19.5, 20.9, 19.5 | 23.6, 48.1, 26.9 | **0.7×** |
+| commit p99 with reclaiming paused, ms | 78, 281, 226 | 21, 27, 19 | 11× |
+| commit p99 while reclaiming, ms | 456, 108, 614 | 35, 46, 26 | 13× |
+| ordinary orphans while purging, p99, s | 17.4, 13.1, 20.0 | 0.55, 0.62, 0.56 | 31× |
+
+Purging is slower because it gives way to commits. The baseline's figure is also that of its fastest copies, and ours that of the slowest. The latency gains are larger than the code alone earns, since the
+baseline nearly filled the machine. In [a faster hour](#on-a-faster-machine) they were 3.5×, 1.4× and 7.6×.

@@ -67,6 +67,19 @@ They ran alternately, three times each, alone on a 32-core machine, at 4,000 com
 The host withheld CPU in the starting point's third run and in the other's second. The search's half minute has moved into the window, and its harm to commits with it.
 What remained was the stores' work, which [planning-space.md](planning-space.md) moves there too.
 
+`68cbb60` then alternated in the same way with `92dc56a`, which adds that, the spread search and the new index together. The host withheld two or three cores in all six runs.
+
+| 5M aged | `68cbb60` | `92dc56a` |
+| --- | --- | --- |
+| time to space, s | 36.1, 37.5, 50.2 | 39.5, 1.4, 37.9 |
+| the same, stores alone | 24.9, 36.4, 46.3 | 8.0, 1.1, 12.5 |
+| index rows read for each dead object | 19.3, 22.2, 27.6 | 3.2, 3.3, 3.2 |
+| CPU for each dead object, µs | 189, 206, 277 | 82, 64, 68 |
+| commit p99 from the detach until purged, against paused | 2.5, 1.9, 4.6 | 2.5, 1.7, 4.4 |
+
+The median of the number that matters did not move. The stores give their space back four times sooner, and I expected the total to follow. My reading is that the lazy removal of headers and index rows writes
+more than the 10% margin before compaction takes it away; the runs do not say which role grew.
+
 ## What the seeds found
 
 Six of the first 500 seeds hung. A deposed leader had answered a renewal with a record from before the Close; witnesses refuse to report before the Close, and nothing asked the ledger again. A coordinator now never goes below what its own copy has applied.

@@ -49,3 +49,34 @@ The wrong guess was that the lag might be growing without end.
 **A visit now stops repacking after 5 s.** In a later fault run the lag reached 361 s on a machine that had lost 41% of its CPU, with exports pinning its files two thirds of the time
 ([finding 21](promise-check.md)). In one gap between exports that store repacked for 34 s before its first punch, since a visit took up to 256 regions, each waiting for a turn on the loop.
 `SpaceTest` has such a gap, in which nothing used to come back. This gives a starved store no more time, so it may not lower that lag by much.
+
+## An assured share for work with a deadline
+
+**Problem.** On one-core machines the share sits at its floor. Sixteen collectors that searched a 6M aged set worked for 13.3 s and rested for 103 s in ten seconds between them
+(`5fc3ab1`; the counters `background_work_us` and `background_rest_us`). Their machines were half idle, and a 180 s window was too short to prepare in.
+
+**What was tried.** Work inside a window kept at least 30%, and work that was due rose to 60% within 3 s, whatever the strain. That patch ran on `6c47bde`. Each cell is one run,
+and the two sides had different machines, some of which were twice as slow as the rest.
+
+| aged, 4,000 commits/s | the floor of 10% | the assured share |
+| --- | --- | --- |
+| 16 machines, 6M, 180 s window: the climb over the set | 91 s | 50 s |
+| reclaimed, as the benchmark saw it | 115 s | 256 s |
+| sweeps that had to be tried again, by about 15 minutes after the start | 17,000 | 151,000 |
+| 64 machines, 50M, 10-minute window: commit p99 before the detach; paused | 81 ms; 54 ms | 250 ms; 53 ms |
+| reclaimed | 43 s (`92dc56a`): the set was not yet closed 50 s before the window's end | 0.8 s |
+
+The 16-machine runs had two-core ledger members, and both leaders were saturated, so they show less than they seem to.
+
+**Why the share for due work lost.** After the Execute, the purge took its 60% on machines that could not spare it. On 64 machines, eleven collectors fell over 40 s behind the log. Seven were neighbours, and so held
+every copy of some partitions. Ordinary sweeps touch partitions at random, so nearly all of them then failed: 840 a second were tried again, and 10 were executed. Each attempt read its rows
+afresh, unpaced, 690,000 a second in all. The reclaim lag was 456 s and still growing when the run was stopped.
+
+`789d84d` has the assured share with one more rule, that a lane which is behind the log loses it. It was not run on separate machines, and `64fc3be` takes it out.
+
+**Kept** (`8fc67fb`): the 30% inside the window, unless the lane is behind, and nothing for due work. Each half has been run on 64 machines, and the two together have not.
+
+**Wrong guess.** I took idle machines to mean spare capacity, but the slowest three neighbours decide.
+
+**Still open.** The storm of retries does not depend on this patch: the run without it had one too. Quick sweeps and early probes are not paced, a failed one keeps nothing, and the share still rises with the work's age on a lane
+that is behind the log.

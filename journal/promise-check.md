@@ -643,3 +643,86 @@ The first `rescue` among them was stopped by hand as the disk filled.
 | `Cohort` again (2a450f6) | As strict, judged likewise, by reading. It looked for marked bodies before the stores' first save. It now waits 30 s for one, and fails as before if none comes |
 | `DanglingReferenceTest` (3f006f2) | As strict, judged likewise. It predates finding 11's fix, and now waits out a new index's window. Both assertions are unchanged |
 | The mutant `pin_while_copied` (f421215) | As strict, judged by a model that did not write it. 20,000 seeds no longer caught it, so it now has a story. On seeds 1 to 10 the real code passes and the mutant fails |
+
+## The fifteenth run: on 07f828e, with faults in early sweeps, freeing, a copy and a build
+
+This check was model-run, by a model that had written none of the system. It made one run, after a rehearsal on 6c47bde whose load met no fault. The record was not kept.
+**The six numbered promises were kept. One promise of the manual was broken: a preview overstated a subtree (finding 24).** So the checker exited with 1.
+
+**Layout.** Three ledger members of 2 cores, five storage machines of 3, two gateways of 4, and 8 cores for the clients, all virtual machines. There were 20 partitions and a 60 s window.
+The flags were `--seed 346483 --rate 4600 --burst 500000 --duration 12m`, with exports. The seed was picked beforehand for its short pauses and holds, since each of those ends all early sets.
+
+**Rate.** The run made 2,575,470 commits in 721 s, or 3,570/s. **That is short of the 4,000/s that the check was meant to hold.** The first 550 s held 4,190/s, faults included. After the ledger lost power,
+the rate was about 2,000 to 3,200/s even while the status was healthy, and it did not recover before the load ended. The cause was not found. Cold JVMs on 2-core members may be it, since one was at 100% just after
+its start, but an index build had also just ended. Commits stopped for 18.8 s when the ledger lost power, 32.8 s when every server did (the longest in the manual is 22 s), 5.0 s when the storage machines did, and otherwise for at most 2.4 s.
+
+### The promises
+
+| from | promise | verdict |
+| --- | --- | --- |
+| 1 | Nothing reachable inside the window is deleted or unreadable | Kept, in 42M observations. The soonest sight of a reclaimed object was 0.30 s after its window |
+| 2 | A commit that references a deleted object is refused | Kept. All 49,164 that named a reclaimed or uncreated id were refused |
+| 3 | An acknowledged commit survives, and is analysed once | Kept. 42,191 requests had an unanswered attempt, and none had two outcomes |
+| 4 | The collector resumes: nothing skipped, no double delete | Kept. All 5,362,244 orphans went and were counted once, and 520,161 objects stayed. The audits that finished were clean |
+| 5 | Orphans go within 10 minutes, or the status says so | Kept. The latest sight of an orphan was 139 s after its window. The stores ended with 452 MB on disk for 415 MB of bodies |
+| 6 | No file holds a reclaimed or expired body after 10 minutes | Kept at the end of the run; see below |
+| manual | `preview` tells the truth | **Broken,** in 1 of 16,758 rows |
+| manual | Pauses, holds and longer windows keep what they should; `explain` is true; an export is one snapshot; the Java client fails no call | Kept. 15 exports were checked |
+| manual | The cluster heals by itself | The status showed health after each fault or group of faults |
+| changelog | A large detach is swept inside its window, and goes as that ends | Kept. Four of the five bursts were listed with their size 8 to 10 s after the detach, and went within about 2 s of the due time that the status gave. On the clients' clock that was 0.6 to 3.6 s after the window, and 38 s for the fifth, which met the outage of every server and a lengthened window. The fourth was detached during the build. A hold ended its early set, and it went 5 s after the hold |
+| changelog | A condemned set outlives elections, its coordinator and its witnesses | Kept. Those four sets kept their ids through every fault below, even the power loss of every server |
+| changelog | A large search is shared, and outlives any collector | Searches were spread, but **the loss of a worker went untested**: `search_shares_replaced` stayed 0, as a search took about a second. One search was resumed, after the ledger's power loss |
+| changelog | Stores prepare a set's space, and return it within seconds; everyday garbage waits 3 s at most | Faults during both did no harm. **The times went untested**: exports, which stop freeing, ran often. The purge and erasure lags peaked at 107 s, and the status showed them |
+| changelog | Each pause stands by itself, and a hold can start at a TID | Kept, in a script after the run. Two pauses and such a hold outlasted a power loss of the ledger and the storage machines. A bare `resume` was refused. After both pauses the older orphan went, and the newer stayed until the hold was released |
+| changelog | An index build is safe under faults | The build ended about 45 s after the order, through three faults. Nothing was reclaimed, and the promise showed as suspended, until a window had passed |
+
+### The faults
+
+Times are seconds from the start of the client, whose own clock is 2 s behind. Bursts were detached at about 122, 242, 362, 482 and 602 s. Killed nodes started again after 1 to 6 s.
+
+| time | fault | what it met |
+| --- | --- | --- |
+| 70 | A gateway is killed | |
+| 136, 142 | A collector is killed, and then the leader | The first burst's closed set |
+| 160 | Every collector is killed | The same set |
+| 187 | A store is killed | Its freeing, just after the Execute |
+| 252 | A collector is killed | The second set, before its bytes were counted |
+| 266 | A storage machine loses power | That set, while stores prepare it |
+| 285 to 295 | The leader and a storage machine are cut off | The same set |
+| 307 | Every storage machine loses power | Its freeing, within a second of the status showing the Execute |
+| 382 | A storage machine loses its disk. Its link is held to 100 Mbit/s until 423 s | The third set |
+| 398 | Another store is killed | The copying of partitions |
+| 410 | The emptied machine loses power | Its copying. The third set was executed before that had ended |
+| 453 to 461 | The leader and a storage machine cannot send to the others | A pause |
+| 478 | `winnow rebuild` | |
+| 482, 485, 490 | A collector is killed, then the leader, and a storage machine loses power | The build |
+| 552 | Every ledger member loses power | The fourth set |
+| 622 | The leader freezes for 6 s | The fifth set |
+| 647 to 650 | Every server loses power | The same set |
+| 703, 704 | Two stores are killed | Its freeing |
+
+No node stopped by itself, and no status showed an alarm or a lost body. Two exports gave up, each after every store had lost power, which the manual allows. The first took 60 s to do so.
+
+### Erasure
+
+`chaos --url` does not search files, so a script did. It looked in every file of every node, logs included, for the mark at the start of each body, and then read each id that it had found.
+About a minute after the last orphan went, the stores held 1,560,381 marks, against 1,560,483 for three copies of the live objects. None was of a reclaimed object, and no store had two versions of one. The gateways and ledger members held
+none. As a control, a search of one store just after the load found 87,623 bodies that were reclaimed by the time it read their ids.
+It cannot see the rest of a body whose first 16 bytes are gone or split.
+
+### Finding
+
+24. **`preview` gives one top the size of a whole early set.** Between 187 and 198 s it listed object 134781 with 33,340 objects, as counted exactly, which is more than the orphans below it. `Borrower` drops seven boxes
+    with 33,333 cards in one commit, which makes 33,340, and a box holds at most 5,000. The status listed an early set of that size under the same top, each time that the boxes were dropped. So the set of one commit's several tops seems to be shown under one
+    of them. That is an inference from the numbers: the code that makes the row was not traced. Nothing was deleted wrongly. But the manual says that relinking `TOP` undoes the detach, and here that would save one box of seven.
+
+### Not covered
+
+A kill of the leader at a seal was planned, but its trigger never fired.
+The run had no clock jump, full or slow disk, damage, drain, emptied ledger member, fifth member, relay, largest commit, import, sweep limit or upgrade from 0.1.0. It did not use the default window, and no orphan was
+old enough to be 10 minutes overdue. Commits after 07f828e were not run.
+
+Finding 24 was as inferred. `preview` now gives an early set's count only if the set has one top. The check has not been repeated since.
+
+Two ten-minute runs on one machine at `07f828e` never ended, through a fault of the test. Its operator repeated a `pause` without a ticket, which added a second pause, and then sent a bare
+`resume`, which is refused while two stand. It now takes a ticket (`0dcee2b`).

@@ -23,7 +23,7 @@ final class Previews {
     ExplainCalls.Pending pending = database.preview(since, candidates);
     List<Subtree> all = new ArrayList<>(pending.subtrees());
     for (Status.Sweep sweep : database.status().sweeps()) {
-      if (sweep.horizon() > since && sweep.tops() > 0 && sweep.dueInMs() > 0) {
+      if (sweep.horizon() > since && sweep.tops() == 1 && sweep.dueInMs() > 0) {
         describe(database, sweep)
             .ifPresent(
                 exact -> {
@@ -62,9 +62,9 @@ final class Previews {
   }
 
   /**
-   * Nothing, unless the set still hangs from what one commit dropped: one that was found from a use
-   * lies above its candidate too. A former parent is named only if linking the top there would undo
-   * the whole detach.
+   * Nothing, unless the set still hangs from the one object that a commit dropped: one that was
+   * found from a use lies above its candidate too. A former parent is named only if linking the top
+   * there would undo the whole detach.
    */
   private static Optional<Subtree> describe(Database database, Status.Sweep sweep) {
     var explanation = database.explain(sweep.top());
@@ -74,9 +74,7 @@ final class Previews {
     if (relinked || !dropped || how.top() != sweep.top() || how.commit() != sweep.horizon()) {
       return Optional.empty();
     }
-    if (sweep.tops() > 1) {
-      how = new Detachment(Cause.DROPPED, how.top(), how.parent(), how.commit());
-    } else if (how.cause() == Cause.DROPPED
+    if (how.cause() == Cause.DROPPED
         && database.explain(how.parent()).fate() == ExplainCalls.Fate.REACHABLE) {
       how = how.withReachableParent();
     }
