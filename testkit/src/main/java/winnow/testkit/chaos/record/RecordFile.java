@@ -39,6 +39,8 @@ import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
+import winnow.v1.TicketReply;
+import winnow.v1.TicketRequest;
 
 /** The record on disk: gzip of a format line, then the entries in the order in which they ended. */
 public final class RecordFile {
@@ -74,7 +76,9 @@ public final class RecordFile {
           ExplainRequest.getDefaultInstance(),
           ExplainReply.getDefaultInstance(),
           PreviewRequest.getDefaultInstance(),
-          PreviewReply.getDefaultInstance());
+          PreviewReply.getDefaultInstance(),
+          TicketRequest.getDefaultInstance(),
+          TicketReply.getDefaultInstance());
 
   private RecordFile() {}
 
