@@ -78,5 +78,6 @@ afresh, unpaced, 690,000 a second in all. The reclaim lag was 456 s and still gr
 
 **Wrong guess.** I took idle machines to mean spare capacity, but the slowest three neighbours decide.
 
-**Still open.** The storm of retries does not depend on this patch: the run without it had one too. Quick sweeps and early probes are not paced, a failed one keeps nothing, and the share still rises with the work's age on a lane
+**Still open.** The storm of retries does not depend on this patch: the run without it had one too. Ten minutes after its window, its reclaim lag was 519 s, 200,000 sweeps
+had been tried again, and three neighbouring stores were too far behind the log to take commits. Quick sweeps and early probes are not paced, a failed one keeps nothing, and the share still rises with the work's age on a lane
 that is behind the log.
