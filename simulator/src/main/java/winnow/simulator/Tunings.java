@@ -163,7 +163,12 @@ final class Tunings {
         dice.oneOf(
             standard.purging(),
             new StoreTuning.Purging(
-                upTo(dice, 4), upTo(dice, 4), upTo(dice, 2), upTo(dice, 4), upTo(dice, 4))),
+                upTo(dice, 4),
+                upTo(dice, 4),
+                upTo(dice, 2),
+                upTo(dice, 4),
+                upTo(dice, 4),
+                dice.oneOf(1L, 5_000L))),
         dice.oneOf(
             standard.cleaning(),
             new StoreTuning.Cleaning(

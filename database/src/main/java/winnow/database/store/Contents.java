@@ -28,10 +28,10 @@ public record Contents(
     Wakeup cleaner) {
 
   static Contents open(Replica replica, StoreTuning tuning) {
-    Totals totals = new Totals(replica.rows(), replica.counters());
     Space space = new Space(replica.rows());
+    Totals totals = new Totals(replica.rows(), replica.counters(), space);
     Wakeup cleaner = new Wakeup();
-    Deaths deaths = new Deaths(replica, totals, tuning.cleaning(), cleaner);
+    Deaths deaths = new Deaths(replica, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
     return new Contents(
         tuning,

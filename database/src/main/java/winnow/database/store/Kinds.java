@@ -32,6 +32,7 @@ public final class Kinds {
 
   public static final char TO_PURGE = 'p';
   public static final char TO_PURGE_IN_BULK = 'q';
+  public static final char TO_PURGE_AT_LEISURE = 'l';
   public static final char TO_PRUNE = 'r';
   public static final char TO_CLEAN = 's';
 

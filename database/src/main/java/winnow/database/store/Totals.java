@@ -2,6 +2,7 @@ package winnow.database.store;
 
 import java.util.Arrays;
 import winnow.database.store.segments.Region;
+import winnow.database.store.segments.Space;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -23,7 +24,7 @@ public final class Totals {
   /** Objects that are not purged. */
   public long objects;
 
-  /** The bytes of all bodies that a header or an old version points to. */
+  /** The bytes that the regions' maps name. */
   public long liveBytes;
 
   /** The bytes of the rows that were removed since the table was last compacted. */
@@ -48,13 +49,13 @@ public final class Totals {
   private final Gauge liveBytesGauge;
   private byte[] written = {};
 
-  public Totals(Rows rows, Counters counters) {
+  public Totals(Rows rows, Counters counters, Space space) {
     this.rows = rows;
     objectsGauge = new Gauge(counters, "store_objects");
     liveBytesGauge = new Gauge(counters, "store_live_bytes");
     byte[] row = rows.get(KEY);
     if (row != null && new Decoder(row).number() == FORMAT_BEFORE_ERASURE) {
-      upgrade(new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"));
+      upgrade(new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"), space);
     } else if (row != null) {
       read(new Decoder(row).requireFormat(FORMAT, "this store"));
     }
@@ -74,10 +75,11 @@ public final class Totals {
   }
 
   /** That format knew neither what was left in the files, nor how large the removed rows were. */
-  private void upgrade(Decoder in) {
+  private void upgrade(Decoder in, Space space) {
     end = in.number();
     objects = in.number();
-    liveBytes = in.number();
+    in.number(); // The live bytes, without those that had died and were still to be freed.
+    liveBytes = end - space.freedBytes();
     in.number(); // The bytes in use, which the file system is now asked for.
     removedRowBytes = in.number() > 0 ? Long.MAX_VALUE / 2 : 0;
     scrubFrom = in.number();

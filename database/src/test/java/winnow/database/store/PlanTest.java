@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.database.store.objects.HeaderPage;
 
 class PlanTest {
   private static final int IDS = 24_000;
@@ -52,6 +53,26 @@ class PlanTest {
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
     stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void headersAmongSurvivorsCountAsPurgedAtOnceAndLeaveTheTableLaterEvenAfterARestart() {
+    log.execute(prepare());
+    stores.world.runUntil(() -> stores.counter("store_purged_objects") == IDS / 4);
+    assertThat(headers()).isGreaterThan(IDS * 9 / 10);
+
+    stores.world.runFor(1_500);
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.settle();
+
+    assertThat(headers()).isEqualTo(log.objects.size());
+    assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
+  }
+
+  private int headers() {
+    return HeaderPage.scan(stores.replica().rows(), _ -> true, 0, IDS).size();
   }
 
   @Test

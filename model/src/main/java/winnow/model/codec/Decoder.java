@@ -102,6 +102,16 @@ public final class Decoder {
     return Arrays.copyOfRange(buffer, at - length, at);
   }
 
+  /** Passes over what {@link #numbers} would read. */
+  public void skipNumbers() {
+    for (int left = count(); left > 0; at++) {
+      if (at == buffer.length) {
+        throw new Malformed("a list of numbers is cut short at byte " + at);
+      }
+      left -= buffer[at] >= 0 ? 1 : 0;
+    }
+  }
+
   /** Passes over bytes that {@link #count} has vouched for. */
   public void skip(int bytes) {
     at += bytes;

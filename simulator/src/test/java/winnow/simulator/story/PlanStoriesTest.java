@@ -60,7 +60,7 @@ class PlanStoriesTest {
   @Test
   void whatIsRescuedAtTheLastMomentKeepsItsBody() {
     StoreTuning usual = StoreTuning.STANDARD;
-    var oneIdASlice = new StoreTuning.Purging(32_768, 1_024, 1, 256, 32);
+    var oneIdASlice = new StoreTuning.Purging(32_768, 1_024, 1, 256, 32, 250);
     story.world.tune(
         new StoreTuning(
             usual.planning(), oneIdASlice, usual.cleaning(), usual.reading(), usual.checking()));

@@ -24,18 +24,21 @@ final class Catalog {
   private final List<Known> buckets;
   private final RandomGenerator random;
 
-  /** Commits empty buckets under the holder. */
+  /** Commits empty buckets under the holder, a node at a time. */
   Catalog(Session session, Known holder, int size, RandomGenerator random) {
     this.random = random;
     nodes = session.fresh(Math.ceilDiv(size, BUCKETS_A_NODE));
     buckets = new ArrayList<>(session.fresh(size));
-    var change = new Change();
-    for (int i = 0; i < size; i++) {
-      change.write(buckets.get(i), Bodies.Sizes.BUCKET);
-      change.write(nodes.get(i / BUCKETS_A_NODE), Bodies.Sizes.BUCKET).add(buckets.get(i).id());
+    for (int node = 0; node < nodes.size(); node++) {
+      var change = new Change();
+      int first = node * BUCKETS_A_NODE;
+      for (Known bucket : buckets.subList(first, Math.min(size, first + BUCKETS_A_NODE))) {
+        change.write(bucket, Bodies.Sizes.BUCKET);
+        change.write(nodes.get(node), Bodies.Sizes.BUCKET).add(bucket.id());
+      }
+      change.write(holder, Bodies.Sizes.BUCKET).add(nodes.get(node).id());
+      change.commit(session);
     }
-    change.write(holder, Bodies.Sizes.BUCKET).addElements(0, Known.ids(nodes));
-    change.commit(session);
     Collections.shuffle(buckets, random);
   }
 

@@ -9,7 +9,6 @@ import java.util.function.LongUnaryOperator;
 import winnow.database.store.Backlog;
 import winnow.database.store.Kinds;
 import winnow.database.store.StoreTuning;
-import winnow.database.store.Totals;
 import winnow.database.store.segments.Ranges;
 import winnow.database.store.segments.Region;
 import winnow.replica.Replica;
@@ -55,7 +54,7 @@ public final class Deaths {
   }
 
   private final Replica replica;
-  private final Totals totals;
+
   private final StoreTuning.Cleaning tuning;
   private final Wakeup cleaner;
   private final Backlog<Ranges> backlog;
@@ -70,11 +69,11 @@ public final class Deaths {
   private long removed;
   private long sorted;
 
-  public Deaths(Replica replica, Totals totals, StoreTuning.Cleaning tuning, Wakeup cleaner) {
+  public Deaths(Replica replica, StoreTuning.Cleaning tuning, Wakeup cleaner) {
     this.cleaner = cleaner;
     this.tuning = tuning;
     this.replica = replica;
-    this.totals = totals;
+
     backlog = new Backlog<>(replica.rows(), Kinds.TO_CLEAN, Ranges.class);
   }
 
@@ -95,7 +94,7 @@ public final class Deaths {
   public void add(Ranges bodies) {
     if (bodies.count() > 0) {
       backlog.add(sourcesSettledMs(replica.time().clockMs()), bodies);
-      totals.liveBytes -= bodies.bytes();
+
       cleaner.signal();
     }
   }

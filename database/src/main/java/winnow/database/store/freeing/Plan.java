@@ -24,6 +24,8 @@ final class Plan {
   /** The spared ids none of whose addresses the plan would free. */
   private final IdSet excluded;
 
+  private final IdSet amongSurvivors = new IdSet();
+
   private final long madeMs;
   private long nextId;
   private long dueMs;
@@ -70,6 +72,11 @@ final class Plan {
   void found(long lastId, Ranges addresses) {
     condemned.add(addresses);
     nextId = lastId + 1;
+  }
+
+  /** The ids that were found on pages of headers that stay mostly alive. */
+  IdSet amongSurvivors() {
+    return amongSurvivors;
   }
 
   boolean hasFoundAll() {

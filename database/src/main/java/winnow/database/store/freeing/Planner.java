@@ -7,6 +7,7 @@ import java.util.Optional;
 import winnow.database.store.Contents;
 import winnow.database.store.Slice;
 import winnow.database.store.StoreTuning;
+import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.segments.Ranges;
@@ -24,6 +25,10 @@ public final class Planner {
   private final StoreTuning tuning;
   private final List<Plan> plans = new ArrayList<>();
   private final Wakeup wakeup = new Wakeup();
+
+  /** The {@link Plan#amongSurvivors} of freed plans, until the purge comes to them. */
+  private final IdSet erased = new IdSet();
+
   private long lastFreedDueMs;
   private long restEndsMs;
 
@@ -60,10 +65,21 @@ public final class Planner {
   /** The set's space is back. The node's other partitions may need a little longer for theirs. */
   void freed(Plan plan) {
     plans.remove(plan);
+    erased.addAll(plan.amongSurvivors().without(plan.set().spared()));
     lastFreedDueMs = plan.dueMs();
     restEndsMs =
         replica.time().clockMs()
             + Math.min(tuning.planning().longestRestMs(), plan.set().members() / IDS_A_MS_OF_REST);
+  }
+
+  /** Those of the ids whose bodies are gone, and whose headers are in no hurry. */
+  IdSet erasedAmong(IdSet ids) {
+    return ids.and(erased);
+  }
+
+  void purged(IdSet ids) {
+    erased.removeAll(ids);
+    plans.forEach(plan -> plan.amongSurvivors().removeAll(ids));
   }
 
   /** The most urgent first. */
@@ -124,15 +140,30 @@ public final class Planner {
       Ranges.Builder addresses = new Ranges.Builder();
       do {
         contents.headers().expect(ids, next);
-        long page = HeaderPage.numberOf(ids[next]);
-        for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
-          if (!plan.set().spared().contains(ids[next])) {
-            addNewest(ids[next], addresses);
-          }
-        }
+        next = findOnPage(plan, ids, next, addresses);
       } while (next < ids.length && slice.hasRoom());
       plan.found(ids[next - 1], addresses.build());
     }
+  }
+
+  /** Looks up the ids that share a page with the first, and returns where the others begin. */
+  private int findOnPage(Plan plan, long[] ids, int first, Ranges.Builder addresses) {
+    HeaderPage page = contents.headers().page(ids[first]);
+    int end = first;
+    while (end < ids.length && HeaderPage.numberOf(ids[end]) == page.number()) {
+      end++;
+    }
+    boolean survivesMostly = page.count() > 2 * (end - first);
+    for (int i = first; i < end; i++) {
+      Body body = page.body(ids[i]);
+      if (body != null && !plan.set().spared().contains(ids[i])) {
+        addresses.add(body.address(), body.end());
+        if (survivesMostly && !page.isWide(ids[i])) {
+          plan.amongSurvivors().add(ids[i]);
+        }
+      }
+    }
+    return end;
   }
 
   /** A spared object may have been written since it was found, so its old versions count too. */

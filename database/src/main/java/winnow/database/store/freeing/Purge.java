@@ -1,6 +1,8 @@
 package winnow.database.store.freeing;
 
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import winnow.database.store.Backlog;
 import winnow.database.store.Contents;
 import winnow.database.store.Kinds;
@@ -17,6 +19,10 @@ import winnow.replica.Replica;
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
  * nothing here: an object is reclaimed a window after its last write, when those are due for
  * pruning anyway. A {@link Plan} may have freed a body already, and freeing it again does nothing.
+ *
+ * <p>Removing a few headers from a page writes all the others again, and the table grows until it
+ * is compacted. After a burst that is most of the table. So where a plan has erased the bodies,
+ * such headers count as purged at once, and go at leisure. The reclaimed ids hide them meanwhile.
  */
 public final class Purge {
   private static final long GATHER_MS = 250;
@@ -27,7 +33,11 @@ public final class Purge {
   private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> everyday;
   private final Backlog<IdSet> bulk;
+  private final Backlog<IdSet> atLeisure;
   private final LongAdder purged;
+
+  /** Counted once the last has gone, so that they call for one compaction and not for many. */
+  private long removedAtLeisure;
 
   public Purge(Replica replica, Contents contents, Planner planner) {
     this.planner = planner;
@@ -36,6 +46,7 @@ public final class Purge {
     tuning = contents.tuning().purging();
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
+    atLeisure = new Backlog<>(replica.rows(), Kinds.TO_PURGE_AT_LEISURE, IdSet.class);
     purged = replica.counters().get("store_purged_objects");
     contents.deaths().comeFrom(everyday::settledMs);
     contents.deaths().comeFrom(bulk::settledMs);
@@ -44,6 +55,7 @@ public final class Purge {
   public void start() {
     everyday.workOff(replica.loop(), () -> turn(everyday));
     bulk.workOff(replica.loop(), this::bulkTurn);
+    atLeisure.workOff(replica.loop(), this::leisureTurn);
   }
 
   public void add(IdSet reclaimed) {
@@ -75,33 +87,66 @@ public final class Purge {
     while (items < backlog.size() && gathered.size() < tuning.bulkIds()) {
       gathered.addAll(backlog.get(items++).work());
     }
-    long[] ids = gathered.toArray();
-    for (int next = 0; next < ids.length; ) {
-      next = purgeSome(ids, next, dueMs);
+    IdSet erased = planner.erasedAmong(gathered);
+    remove(
+        gathered.without(erased),
+        () -> Slice.await(replica, dueMs, tuning.pagesASlice()),
+        removed -> {
+          countPurged(removed);
+          contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
+        });
+    if (!erased.isEmpty()) {
+      atLeisure.add(dueMs, erased);
+      countPurged(erased.size());
     }
     backlog.removeOldest(items);
+    planner.purged(gathered);
+  }
+
+  /** It stops resting if these headers could outnumber the living. */
+  private void leisureTurn() {
+    IdSet ids = atLeisure.get(0).work();
+    remove(
+        ids,
+        () -> {
+          if (atLeisure.size() * ids.size() < contents.totals().objects) {
+            replica.loop().sleep(tuning.leisureMs());
+          }
+          return Slice.await(replica, replica.time().clockMs(), tuning.pagesASlice());
+        },
+        removed -> removedAtLeisure += removed);
+    atLeisure.removeOldest(1);
+    if (atLeisure.size() == 0) {
+      contents.totals().removedRowBytes += removedAtLeisure * Totals.HEADER_BYTES;
+      removedAtLeisure = 0;
+    }
   }
 
   /** A header and its body go in one step, so an item that a crash cut short can be done again. */
-  private int purgeSome(long[] ids, int next, long dueMs) {
-    Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
-    Ranges.Builder bodies = new Ranges.Builder();
-    int removed = 0;
-    do {
-      contents.headers().expect(ids, next);
-      long page = HeaderPage.numberOf(ids[next]);
-      for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
-        Header header = contents.headers().remove(ids[next]);
-        if (header != null) {
-          bodies.add(header.body().address(), header.body().end());
-          removed++;
+  private void remove(IdSet reclaimed, Supplier<Slice> slices, LongConsumer onRemoved) {
+    long[] ids = reclaimed.toArray();
+    for (int next = 0; next < ids.length; ) {
+      Slice slice = slices.get();
+      Ranges.Builder bodies = new Ranges.Builder();
+      int removed = 0;
+      do {
+        contents.headers().expect(ids, next);
+        long page = HeaderPage.numberOf(ids[next]);
+        for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
+          Header header = contents.headers().remove(ids[next]);
+          if (header != null) {
+            bodies.add(header.body().address(), header.body().end());
+            removed++;
+          }
         }
-      }
-    } while (next < ids.length && slice.hasRoom());
-    contents.deaths().add(bodies.build());
-    contents.totals().objects -= removed;
-    contents.totals().removedRowBytes += (long) removed * Totals.HEADER_BYTES;
-    purged.add(removed);
-    return next;
+      } while (next < ids.length && slice.hasRoom());
+      contents.deaths().add(bodies.build());
+      onRemoved.accept(removed);
+    }
+  }
+
+  private void countPurged(long objects) {
+    contents.totals().objects -= objects;
+    purged.add(objects);
   }
 }

@@ -155,6 +155,7 @@ final class Visit {
 
   private void putMap(Region before, Region after) {
     replica.rows().put(Space.key(after.number()), after.encode());
+    contents.totals().liveBytes -= before.liveBytes() - after.liveBytes();
     wipe.addChange(before, after);
     returnedBytes += Math.max(0, before.pageBytes() - after.pageBytes());
     changed = true;

@@ -94,7 +94,8 @@ public final class Headers {
     return previous;
   }
 
-  private HeaderPage page(long id) {
+  /** The page that has the id. It is valid until the next call. */
+  public HeaderPage page(long id) {
     long number = HeaderPage.numberOf(id);
     if (!isCached(number)) {
       fetch(number);

@@ -66,6 +66,17 @@ public final class Space {
     return lengths;
   }
 
+  /** The size of all addresses that have ever been freed. It reads every map. */
+  public long freedBytes() {
+    long bytes = 0;
+    try (KeyValueReader.Scan scan = rows.scan(key(0), Keys.after(Kinds.REGIONS))) {
+      while (scan.next()) {
+        bytes += Region.BYTES - Region.decode(0, scan.value()).liveBytes();
+      }
+    }
+    return bytes;
+  }
+
   /** Whether the segment is full and all of it is dead. */
   private boolean isEmptied(long segment) {
     long first = segment * REGIONS_A_SEGMENT;
