@@ -74,7 +74,7 @@ final class Plan {
     nextId = lastId + 1;
   }
 
-  /** The ids that were found on pages of headers that stay mostly alive. */
+  /** The ids that were found on pages of headers that have others too. */
   IdSet amongSurvivors() {
     return amongSurvivors;
   }

@@ -153,12 +153,12 @@ public final class Planner {
     while (end < ids.length && HeaderPage.numberOf(ids[end]) == page.number()) {
       end++;
     }
-    boolean survivesMostly = page.count() > 2 * (end - first);
+    boolean hasSurvivors = page.count() > end - first;
     for (int i = first; i < end; i++) {
       Body body = page.body(ids[i]);
       if (body != null && !plan.set().spared().contains(ids[i])) {
         addresses.add(body.address(), body.end());
-        if (survivesMostly && !page.isWide(ids[i])) {
+        if (hasSurvivors && !page.isWide(ids[i])) {
           plan.amongSurvivors().add(ids[i]);
         }
       }

@@ -20,8 +20,10 @@ public final class Headers {
   private static final int READ_AHEAD_PAGES = 64;
 
   private static final int MISSES_IN_ORDER = 6;
-  private static final int MAX_STEP_PAGES = 8;
-  private static final int DENSE_IDS = 128;
+  private static final int MAX_STEP_PAGES = 3;
+
+  /** A look-up costs about as much as scanning three pages. */
+  private static final int PAGES_WORTH_A_SCAN = READ_AHEAD_PAGES / 3;
 
   private final Rows rows;
   private final Totals totals;
@@ -64,9 +66,18 @@ public final class Headers {
    */
   public void expect(long[] ids, int next) {
     long number = HeaderPage.numberOf(ids[next]);
-    if (!isCached(number)
-        && next + DENSE_IDS < ids.length
-        && HeaderPage.numberOf(ids[next + DENSE_IDS]) < number + READ_AHEAD_PAGES) {
+    if (isCached(number)) {
+      return;
+    }
+    int wanted = 1;
+    for (int i = next + 1; i < ids.length && wanted < PAGES_WORTH_A_SCAN; i++) {
+      long page = HeaderPage.numberOf(ids[i]);
+      if (page >= number + READ_AHEAD_PAGES) {
+        return;
+      }
+      wanted += page == HeaderPage.numberOf(ids[i - 1]) ? 0 : 1;
+    }
+    if (wanted == PAGES_WORTH_A_SCAN) {
       readAhead(number);
     }
   }
