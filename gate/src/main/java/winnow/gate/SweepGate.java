@@ -47,7 +47,7 @@ public final class SweepGate {
     final long startedAt;
     final BitSet partitions = new BitSet();
     long dueSinceMs;
-    long leaseUntilMs;
+    long heardAtMs;
     long sealUntilMs;
     long bodyBytes;
 
@@ -115,7 +115,8 @@ public final class SweepGate {
   /** Lifts the seals and ends the sweeps whose time is up. Call it about ten times a second. */
   public void expire() {
     for (Sweep sweep : List.copyOf(open.values())) {
-      if (loop.millis() >= sweep.leaseUntilMs) {
+      long leaseMs = sweep.set.close().isPresent() ? SweepStep.CLOSED_LEASE_MS : SweepStep.LEASE_MS;
+      if (loop.millis() - sweep.heardAtMs >= leaseMs) {
         end(sweep);
       } else if (loop.millis() >= sweep.sealUntilMs) {
         unseal(sweep);
@@ -192,8 +193,7 @@ public final class SweepGate {
       return refuse(Reason.NO_ROOM);
     }
     IdSet ids = asked.without(set.condemned());
-    List<Sweep> holders =
-        open.values().stream().filter(other -> !other.set.membersAmong(ids).isEmpty()).toList();
+    List<Sweep> holders = holdersOf(ids);
     Optional<Sweep> inTheWay = holders.stream().filter(holder -> !yields(holder, sweep)).min(AGE);
     if (inTheWay.isPresent()) {
       return refuse(mayWaitFor(inTheWay.get(), sweep) ? Reason.YOUNGER_HOLDS : Reason.OLDER_HOLDS);
@@ -202,6 +202,18 @@ public final class SweepGate {
     open.put(set.sweep(), sweep);
     notePartitions(sweep, ids);
     return append(sweep, new SweepRecord.Condemn(set.sweep(), ids, set.horizon()));
+  }
+
+  /** Ends those whose coordinator seems to have died before the Close, and returns the others. */
+  private List<Sweep> holdersOf(IdSet ids) {
+    List<Sweep> holders =
+        open.values().stream().filter(other -> !other.set.membersAmong(ids).isEmpty()).toList();
+    holders.stream().filter(this::isAbandoned).forEach(this::end);
+    return holders.stream().filter(holder -> !isAbandoned(holder)).toList();
+  }
+
+  private boolean isAbandoned(Sweep sweep) {
+    return sweep.set.close().isEmpty() && loop.millis() - sweep.heardAtMs >= SweepStep.SILENCE_MS;
   }
 
   /**
@@ -227,18 +239,15 @@ public final class SweepGate {
       return new Outcome.Accepted(set.closedAt());
     }
     sweep.partitions.set(close.handover().owner());
-    Outcome closed =
-        append(
-            sweep,
-            new SweepRecord.Close(
-                set.sweep(),
-                set.horizon(),
-                close.objects(),
-                log.dueMs(set.horizon()),
-                partitions(sweep),
-                close.handover()));
-    renew(sweep);
-    return closed;
+    return append(
+        sweep,
+        new SweepRecord.Close(
+            set.sweep(),
+            set.horizon(),
+            close.objects(),
+            log.dueMs(set.horizon()),
+            partitions(sweep),
+            close.handover()));
   }
 
   private Outcome seal(Sweep sweep, long after) {
@@ -314,8 +323,7 @@ public final class SweepGate {
   }
 
   private void renew(Sweep sweep) {
-    boolean closed = sweep.set.close().isPresent();
-    sweep.leaseUntilMs = loop.millis() + (closed ? SweepStep.CLOSED_LEASE_MS : SweepStep.LEASE_MS);
+    sweep.heardAtMs = loop.millis();
   }
 
   private boolean isDue(Sweep sweep) {

@@ -36,6 +36,9 @@ final class Watch {
   private static final long LONGEST_RETRY_MS = 800;
   private static final int CALLS_AT_ONCE = 64;
 
+  /** A question about referrers goes to every partition, so it should be about many. */
+  private static final long BATCHES_A_QUESTION = 4;
+
   private final Replica replica;
   private final Index index;
   private final Copies copies;
@@ -101,11 +104,14 @@ final class Watch {
   private void examine(Reading reading, Viewpoint view) {
     int batch = index.limits().condemnIds();
     while (examinedThrough < set.condemned().last()) {
-      requireOpen();
       IdBits referrers = new IdBits();
-      set.condemned()
-          .slice(examinedThrough + 1, batch, batch)
-          .forEach(id -> examine(id, reading, referrers));
+      while (examinedThrough < set.condemned().last()
+          && referrers.size() < BATCHES_A_QUESTION * batch) {
+        requireOpen();
+        set.condemned()
+            .slice(examinedThrough + 1, batch, batch)
+            .forEach(id -> examine(id, reading, referrers));
+      }
       outsiders.addAll(findOutsiders(referrers.toSet().without(set.condemned()), view));
     }
   }

@@ -51,9 +51,18 @@ final class Reclamations {
             replica.partition(), approval, candidates.and(members), scout.copies().asked());
     running.add(scout.sweep());
     try {
+      long beganMs = replica.loop().millis();
       OptionalLong closedAt = Condemnation.run(scout, members, handover);
       if (closedAt.isEmpty()) {
         return false;
+      }
+      if (members.size() > scout.limits().quickRows()) {
+        LOG.info(
+            "sweep {} searched for {} ms, and condemned {} objects in {} ms",
+            scout.sweep(),
+            searchMs,
+            members.size(),
+            replica.loop().millis() - beganMs);
       }
       replica.awaitPosition(closedAt.getAsLong());
     } finally {

@@ -8,11 +8,10 @@ import winnow.runtime.Unavailable;
 
 /** One coordinator's steps for one set, and the lease that keeps the set open meanwhile. */
 final class Steps {
-  private static final long RENEW_MS = SweepStep.LEASE_MS / 4;
-
   private final Replica replica;
   private final long sweep;
   private final long committed;
+  private final long renewMs;
   private long newest;
   private boolean over;
 
@@ -22,6 +21,7 @@ final class Steps {
     this.sweep = sweep;
     this.committed = committed;
     newest = committed;
+    renewMs = (committed == 0 ? SweepStep.SILENCE_MS : SweepStep.LEASE_MS) / 4;
     renewLater();
   }
 
@@ -69,7 +69,7 @@ final class Steps {
     replica
         .loop()
         .after(
-            RENEW_MS,
+            renewMs,
             () -> {
               if (!over) {
                 sendAside(new SweepStep.Renew(0));

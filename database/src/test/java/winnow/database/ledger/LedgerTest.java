@@ -161,6 +161,17 @@ class LedgerTest {
   }
 
   @Test
+  void onlyASetThatIsNotClosedGivesWayOnceItsCoordinatorIsSilent() {
+    condemn(1, 1, x);
+    close(2, x + 1);
+    ledger.world.runFor(SweepStep.SILENCE_MS);
+
+    condemn(3, 1, x);
+    assertRefused(1, new SweepStep.Renew(0), Reason.ENDED);
+    assertRefused(3, new SweepStep.Condemn(3, 1, IdSet.of(x + 1)), Reason.OLDER_HOLDS);
+  }
+
+  @Test
   void anEarlySetIsSealedOnlyOnceTheFloorHasReachedItsHorizon() {
     long horizon = commit(x);
     condemn(1, horizon, x);

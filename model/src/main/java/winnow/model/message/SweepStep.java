@@ -13,6 +13,9 @@ public record SweepStep(long sweep, Step step) implements Request<Outcome> {
   /** A set that is still being condemned is ended if its sweep sends nothing for this long. */
   public static final long LEASE_MS = 10_000;
 
+  /** It is ended after this long already, if another sweep asks for some of its ids. */
+  public static final long SILENCE_MS = 2_000;
+
   /** A closed set waits longer, since another coordinator can finish it. */
   public static final long CLOSED_LEASE_MS = 60_000;
 

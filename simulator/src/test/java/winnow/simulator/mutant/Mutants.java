@@ -85,7 +85,7 @@ final class Mutants {
   private static final List<Mutant> SEALS =
       List.of(
           new Mutant("newest_evidence", never(GATE, "execute.evidenceAt() != set.newestRecord()")),
-          new Mutant("hold_lease", never(GATE, "loop.millis() >= sweep.leaseUntilMs")),
+          new Mutant("hold_lease", never(GATE, "loop.millis() - sweep.heardAtMs >= leaseMs")),
           new Mutant(
               "holds",
               never(GATE, "inTheWay.isPresent()"),

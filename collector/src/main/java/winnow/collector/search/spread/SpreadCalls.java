@@ -22,14 +22,20 @@ final class SpreadCalls {
 
   record Enlisted(long worker) {}
 
-  /** Keeps the worker going. It carries the plan until the worker has confirmed that. */
-  record Poll(int partition, long worker, List<Plan> plan) implements Request<Report> {}
+  /**
+   * Keeps the worker going. It carries the plan until the worker has confirmed that.
+   *
+   * @param mostWaiting the greatest {@link Report#waiting} of the poll before
+   */
+  record Poll(int partition, long worker, List<Plan> plan, long mostWaiting)
+      implements Request<Report> {}
 
   /**
    * How a worker is doing, under the plan of this sweep and version.
    *
    * @param changes rises whenever it is given more to do
    * @param idle it has nothing to visit, and all that it sent has been acknowledged
+   * @param waiting ids that it has yet to visit, or is visiting
    * @param unreachable the workers that it cannot deliver to
    * @param halted empty, or one reply that says why the flood must end early
    */
@@ -38,6 +44,7 @@ final class SpreadCalls {
       long version,
       long changes,
       boolean idle,
+      long waiting,
       long depth,
       long[] unreachable,
       List<Followed> halted) {}

@@ -43,6 +43,7 @@ public final class SpreadFlood {
   private boolean running = true;
   private int partitionsReplaced;
   private long depth;
+  private long mostWaiting;
 
   /**
    * In a fiber: takes over the flood that an earlier sweep began from the same ids, or else enlists
@@ -140,7 +141,7 @@ public final class SpreadFlood {
     List<Plan> news = planConfirmed ? List.of() : List.of(plan);
     List<Promise<Report>> replies = new ArrayList<>();
     for (Plan.Contact worker : plan.workers()) {
-      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news);
+      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting);
       replies.add(roster.fork(() -> roster.call(worker.address(), request)));
     }
     IdSet lost = IdSet.of(seeds.unreachable());
@@ -156,6 +157,7 @@ public final class SpreadFlood {
       lost.addAll(IdSet.of(report.unreachable()));
       depth = Math.max(depth, report.depth());
     }
+    mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
     planConfirmed = lost.isEmpty();
     if (!planConfirmed) {
       replace(lost);

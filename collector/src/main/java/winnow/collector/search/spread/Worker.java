@@ -29,6 +29,19 @@ final class Worker {
    */
   private static final int WALK_DIVISOR = 8;
 
+  /**
+   * It lets work gather until it has this fraction of the busiest worker's. The flood cannot end
+   * before that one does, and a small step reads as many blocks and sends as many batches as a
+   * large one.
+   */
+  private static final int GATHER_DIVISOR = 4;
+
+  /** For how long it believes what a poll said of the other workers. */
+  private static final long NEWS_MS = 1_000;
+
+  /** With plenty to do, it goes on for this long for each batch that it last sent. */
+  private static final long MS_A_BATCH = 4;
+
   private final Replica replica;
   private final Limits limits;
   private final long id;
@@ -50,6 +63,8 @@ final class Worker {
   private long polledAtMs;
   private long changes;
   private long depth;
+  private long mostWaiting;
+  private long visiting;
   private boolean resting = true;
   private boolean walking;
   private boolean broken;
@@ -75,20 +90,24 @@ final class Worker {
         .filter(own -> own.walker().run() != run || resting);
   }
 
-  SpreadCalls.Report poll(List<Plan> offered) {
-    offered.stream()
+  SpreadCalls.Report poll(SpreadCalls.Poll poll) {
+    poll.plan().stream()
         .filter(newer -> plan == null || newer.version() > plan.version())
         .forEach(this::obey);
     Plan current = Objects.requireNonNull(plan);
     polledAtMs = replica.loop().millis();
     resting = false;
-    outbox.flush(depth);
+    mostWaiting = poll.mostWaiting();
+    if (!walking) {
+      outbox.flush(depth);
+    }
     wake();
     return new SpreadCalls.Report(
         current.walker().sweep(),
         current.version(),
         changes,
         !walking && !hasWork() && outbox.isIdle(),
+        waiting() + visiting,
         depth,
         outbox.unreachable(),
         halted);
@@ -159,6 +178,16 @@ final class Worker {
     return inboxes.values().stream().anyMatch(inbox -> !inbox.isEmpty());
   }
 
+  private long waiting() {
+    return inboxes.values().stream().mapToLong(Inbox::size).sum();
+  }
+
+  private boolean hasEnoughForAStep() {
+    boolean informed = replica.loop().millis() - polledAtMs < NEWS_MS;
+    long enough = Math.min(mostWaiting / GATHER_DIVISOR, 2L * limits.followRows());
+    return waiting() > (informed ? enough : 0);
+  }
+
   private boolean isActive() {
     long unpolledMs = replica.loop().millis() - polledAtMs;
     return !resting
@@ -168,7 +197,7 @@ final class Worker {
   }
 
   private void wake() {
-    if (!walking && isActive() && hasWork()) {
+    if (!walking && isActive() && hasEnoughForAStep()) {
       walking = true;
       replica.loop().spawn(this::walk);
     }
@@ -176,11 +205,15 @@ final class Worker {
 
   private void walk() {
     try {
-      while (isActive() && hasWork()) {
+      for (long flushAtMs = 0; isActive() && hasEnoughForAStep(); ) {
         step(Objects.requireNonNull(plan));
+        boolean plenty = waiting() >= limits.spreading().orderedIds() && hasEnoughForAStep();
+        if (plenty && replica.loop().millis() < flushAtMs) {
+          continue;
+        }
         int messages = outbox.flush(depth);
-        long waiting = inboxes.values().stream().mapToLong(Inbox::size).sum();
-        if (messages > 2 && waiting < limits.followRows()) {
+        flushAtMs = replica.loop().millis() + MS_A_BATCH * messages;
+        if (messages > 2 && !plenty) {
           // Otherwise each small batch that arrives would cause a smaller one to every worker.
           replica.loop().sleep(messages / 2);
         }
@@ -195,16 +228,19 @@ final class Worker {
     int budget = Inbox.budget(visited.size(), inboxes.size(), limits);
     List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
     List<Promise<Followed>> replies = new ArrayList<>();
+    long before = waiting();
     for (Inbox inbox : asked) {
       var request = inbox.take(current.view(), current.walker(), current.name().along(), budget);
       replies.add(replica.network().call(address, request, Copies.BACKGROUND_TIMEOUT_MS));
     }
+    visiting = before - waiting();
     for (int i = 0; i < asked.size(); i++) {
       Followed reply = replies.get(i).await();
       asked.get(i).answered(reply);
       absorb(reply, current);
       replica.loop().giveWay();
     }
+    visiting = 0;
   }
 
   private void absorb(Followed reply, Plan current) {

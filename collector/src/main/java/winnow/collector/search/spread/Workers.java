@@ -27,7 +27,7 @@ public final class Workers {
     int partition = replica.partition();
     network.serve(SpreadCalls.Find.class, partition, all::find);
     network.serve(SpreadCalls.Enlist.class, partition, all::enlist);
-    network.serve(SpreadCalls.Poll.class, partition, ask -> all.get(ask.worker()).poll(ask.plan()));
+    network.serve(SpreadCalls.Poll.class, partition, ask -> all.get(ask.worker()).poll(ask));
     network.serve(SpreadCalls.Deliver.class, partition, all::deliver);
     network.serve(SpreadCalls.Fetch.class, partition, ask -> all.get(ask.worker()).fetch(ask));
     network.serve(SpreadCalls.Dismiss.class, partition, all::dismiss);
