@@ -90,7 +90,9 @@ final class IndexPartition implements PartitionState<Share> {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    index.close();
+  }
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {
     replica.awaitPosition(request.need());

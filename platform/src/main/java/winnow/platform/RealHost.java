@@ -1,7 +1,11 @@
 package winnow.platform;
 
+import com.google.common.base.Suppliers;
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.Thread.UncaughtExceptionHandler;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.platform.disk.FolderDisk;
 import winnow.platform.net.Address;
@@ -38,6 +43,12 @@ public final class RealHost implements Host, AutoCloseable {
       int lanes,
       long tablesBytes,
       UncaughtExceptionHandler onFatal) {}
+
+  /** Each reading covers the time since the last, which the kernel counts in steps of 10 ms. */
+  private static final Supplier<Double> MACHINE_LOAD =
+      Suppliers.memoizeWithExpiration(
+          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+          Duration.ofMillis(250));
 
   private final int lanes;
   private final UncaughtExceptionHandler onFatal;
@@ -77,6 +88,11 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Heap heap() {
     return Heap.ofThisJvm();
+  }
+
+  @Override
+  public double machineLoad() {
+    return MACHINE_LOAD.get();
   }
 
   @Override

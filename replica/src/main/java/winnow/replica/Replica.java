@@ -10,6 +10,9 @@ import winnow.runtime.Network;
 
 /** One copy of one partition, as its {@link PartitionState} sees it. All of it is on one loop. */
 public interface Replica {
+  /** How far off the deadline is of work for which nothing waits. */
+  long LAZY_MS = 600_000;
+
   int partition();
 
   int partitions();
@@ -67,7 +70,8 @@ public interface Replica {
    * In a fiber: called between slices of background work, of a millisecond or two each. It waits as
    * long as the node's background budget demands.
    *
-   * @param overdueMs how long the work has been waiting, on the log's clock
+   * @param overdueMs how long ago the work's deadline passed, on the log's clock. It is negative
+   *     before
    */
   void pace(long overdueMs);
 
@@ -81,6 +85,12 @@ public interface Replica {
    * In a fiber: like {@link #pace}, but runs a slice that waits for the disk, and counts that wait.
    */
   <T> T paceDisk(long overdueMs, Supplier<T> slice);
+
+  /**
+   * In a fiber: runs work that rewrites much of the table, and ends with a compaction. A lane's
+   * copies take turns at it, which bounds the extra disk space.
+   */
+  void rewriteAlone(Runnable rewrite);
 
   /**
    * In a fiber: waits until the node has room for an answer of this size, and then makes it. Throws

@@ -7,6 +7,9 @@ public interface Host {
 
   Heap heap();
 
+  /** The part of the machine's processor time that was lately in use, by any process: 0 to 1. */
+  double machineLoad();
+
   /** Starts a loop. Code that uses it must itself start with {@link Loop#execute} or spawn. */
   Loop newLoop(String name);
 

@@ -61,6 +61,12 @@ final class Program implements Host {
     return new Heap(machine.heapBytes());
   }
 
+  /** Work takes no time in this world. */
+  @Override
+  public double machineLoad() {
+    return 0;
+  }
+
   @Override
   public Loop newLoop(String name) {
     SeededLoop loop = new SeededLoop(this, scheduler, random.split());

@@ -59,7 +59,7 @@ public final class ReclaimHistory implements Index.Departures {
   }
 
   @Override
-  public void recordApplied() {
+  public void batchEnded() {
     save(tops, noted.stream().filter(run -> run.lost() > 0).toList());
     save(branches, noted.stream().filter(run -> run.lost() == 0).toList());
     noted.clear();

@@ -8,7 +8,8 @@ import winnow.runtime.Keys;
  * it. A compaction rewrites the partition, so it waits until enough has gone to be worth that.
  */
 final class Compaction {
-  static final long CHECK_MS = 5_000;
+  /** Purging has stopped once no row has gone for so long. */
+  private static final long QUIET_MS = 5_000;
 
   /** Once purging has stopped, one removed row in this many is enough. */
   private static final int QUIET_RATIO = 100;
@@ -21,6 +22,7 @@ final class Compaction {
   private final Replica replica;
   private final Census census;
   private long removedAtLastCheck;
+  private long lastRemovalMs;
   private long lastRunMs;
 
   Compaction(Replica replica, Census census) {
@@ -30,19 +32,26 @@ final class Compaction {
   }
 
   /** In a fiber. */
-  void check() {
-    long removed = census.removed();
-    boolean quiet = removed == removedAtLastCheck;
-    removedAtLastCheck = removed;
-    boolean rested = replica.loop().millis() - lastRunMs >= BUSY_PAUSE_MS;
-    int ratio = quiet ? QUIET_RATIO : rested ? BUSY_RATIO : 0;
-    if (removed * ratio > census.rows()) {
-      replica.awaitSaved();
-      replica.pace(0);
-      replica.rows().compact(Keys.of('a'), Keys.after('z'));
-      census.compacted(removed);
-      lastRunMs = replica.loop().millis();
-      replica.counters().get("index_compactions").increment();
+  void runIfWorthIt() {
+    long nowMs = replica.loop().millis();
+    if (census.removed() != removedAtLastCheck) {
+      removedAtLastCheck = census.removed();
+      lastRemovalMs = nowMs;
     }
+    boolean rested = nowMs - lastRunMs >= BUSY_PAUSE_MS;
+    int ratio = nowMs - lastRemovalMs >= QUIET_MS ? QUIET_RATIO : rested ? BUSY_RATIO : 0;
+    if (census.removed() * ratio > census.rows()) {
+      replica.rewriteAlone(this::run);
+    }
+  }
+
+  /** In a fiber. */
+  void run() {
+    long removed = census.removed();
+    replica.awaitSaved();
+    replica.rows().compact(Keys.of('a'), Keys.after('z'));
+    census.compacted(removed);
+    lastRunMs = replica.loop().millis();
+    replica.counters().get("index_compactions").increment();
   }
 }

@@ -8,11 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
+import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
-/** The reclaimed objects whose rows must stay until their references are released, in batches. */
+/** A queue of reclaimed objects whose rows are still there, in batches. */
 public final class DeadRows {
   /**
    * Objects that one Execute reclaimed.
@@ -23,24 +25,33 @@ public final class DeadRows {
 
   private record Saved(Batch batch, IdSet ids) {}
 
-  private static final char KIND = 'x';
+  /** The queue of rows that must stay until their references are released. */
+  static final char UNRELEASED = 'x';
+
+  /** The queue of rows that only have to be removed. */
+  static final char RELEASED = 'y';
+
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   private final Rows stored;
+  private final Gauge gauge;
+  private final char kind;
   private final int batchSize;
   private final Long2ObjectLinkedOpenHashMap<Batch> batches = new Long2ObjectLinkedOpenHashMap<>();
 
-  DeadRows(Rows stored, int batchSize) {
-    this.stored = stored;
+  DeadRows(Replica replica, char kind, int batchSize) {
+    this.kind = kind;
+    stored = replica.rows();
+    gauge = new Gauge(replica.counters(), "index_dead_rows");
     this.batchSize = batchSize;
     List<Batch> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = stored.scan(Keys.of(KIND), Keys.after(KIND))) {
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
       while (scan.next()) {
         found.add(CODEC.decode(scan.value()).batch());
       }
     }
     found.sort(Comparator.comparingLong(Batch::executedAt));
-    found.forEach(batch -> batches.put(batch.name(), batch));
+    found.forEach(this::hold);
   }
 
   /** Oldest first. */
@@ -48,27 +59,44 @@ public final class DeadRows {
     return Collections.unmodifiableCollection(batches.values());
   }
 
-  /** Empty once the batch is purged. */
+  /** Empty once the batch has left this queue. */
   public IdSet ids(long name) {
-    byte[] value = stored.get(Keys.of(KIND, name));
+    byte[] value = stored.get(Keys.of(kind, name));
     return value == null ? new IdSet() : CODEC.decode(value).ids();
   }
 
   void add(long tid, long clockMs, IdSet reclaimed) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       IdSet ids = rest.take(batchSize);
-      Batch batch = new Batch(ids.next(0), tid, clockMs, (int) ids.size());
-      batches.put(batch.name(), batch);
-      stored.put(Keys.of(KIND, batch.name()), CODEC.encode(new Saved(batch, ids)));
+      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size()), ids);
     }
   }
 
-  /** Forgets a batch and returns its ids. */
-  IdSet remove(long name) {
-    IdSet ids = ids(name);
-    if (batches.remove(name) != null) {
-      stored.delete(Keys.of(KIND, name));
+  /** Does nothing if the batch has left already. */
+  void moveTo(DeadRows other, long name) {
+    Batch batch = batches.get(name);
+    if (batch != null) {
+      other.put(batch, ids(name));
+      remove(name);
     }
-    return ids;
+  }
+
+  void remove(long name) {
+    gauge.add(-batches.remove(name).size());
+    stored.delete(Keys.of(kind, name));
+  }
+
+  void close() {
+    gauge.show(0);
+  }
+
+  private void hold(Batch batch) {
+    batches.put(batch.name(), batch);
+    gauge.add(batch.size());
+  }
+
+  private void put(Batch batch, IdSet ids) {
+    hold(batch);
+    stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));
   }
 }

@@ -18,7 +18,8 @@ import winnow.replica.Rows;
 
 /**
  * One partition of the reference index. At the replica's position it equals the graph, plus the
- * references of dead objects that are not yet released. Apart from hints, only the log changes it.
+ * references of dead objects that are not yet released. Apart from hints and the removal of dead
+ * rows, only the log changes it.
  */
 public final class Index {
   /** Hears how objects leave the index. Its calls may not wait. */
@@ -30,8 +31,8 @@ public final class Index {
 
     void purged(Row row);
 
-    /** Follows the releases and purges of one record. */
-    void recordApplied();
+    /** Follows the releases of one record, or the purges of one batch of dead rows. */
+    void batchEnded();
   }
 
   private final Replica replica;
@@ -43,6 +44,7 @@ public final class Index {
   private final LinkEditor referrers;
   private final CandidateQueue queue;
   private final DeadRows dead;
+  private final DeadRows released;
   private final Consumer<Row> beforeUse;
   private final Departures departures;
 
@@ -63,8 +65,9 @@ public final class Index {
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     queue = new CandidateQueue(replica, limits);
-    dead = new DeadRows(stored, limits.purgeIds());
-    replica.loop().repeat(Compaction.CHECK_MS, new Compaction(replica, census)::check);
+    dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
+    released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
+    new RowRemoval(replica, dead, released, census, this::purge, departures::batchEnded).start();
   }
 
   /** Null if the object was never created, or is purged. */
@@ -102,8 +105,8 @@ public final class Index {
       case Share.Suspects suspects -> suspect(tid, suspects.ids());
       case Share.Releases releases -> {
         release(tid, releases.references());
-        Arrays.stream(releases.purged()).forEach(batch -> dead.remove(batch).forEach(this::purge));
-        departures.recordApplied();
+        Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
+        departures.batchEnded();
       }
       case Share.Settled settled -> queue.settle(settled.position());
     }
@@ -124,6 +127,11 @@ public final class Index {
     if (row != null && referrers().contains(id, row.referrers(), referrer)) {
       rows.put(row.withHint(referrer));
     }
+  }
+
+  public void close() {
+    dead.close();
+    released.close();
   }
 
   public void flush() {

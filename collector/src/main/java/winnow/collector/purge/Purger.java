@@ -24,21 +24,18 @@ import winnow.replica.Replica;
  * Releases the references of this partition's dead objects, while this copy leads it.
  *
  * <p>Only references to survivors go through the log: a dead referent's row is about to go anyway.
- * The last record of a round tells every copy to drop the rows. Until then they stay, so a round
- * that is cut short is simply made again, by this copy or the next.
+ * The last record of a round tells every copy that the rows may go. Until then they stay, so a
+ * round that is cut short is simply made again, by this copy or the next.
  */
 public final class Purger {
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
 
-  private static final int REMOVALS_A_SLICE = 4_096;
+  /** Leaves most of the promised ten minutes for the sweeps of what is released. */
+  private static final long DEADLINE_MS = 240_000;
 
-  /** Removal frees little, so at first a large sweep's leaves most of each slice to commits. */
-  private static final int UNHURRIED_REMOVALS_A_SLICE = 512;
-
-  private static final long UNHURRIED_MS = 120_000;
-
-  private static final int COPIES = 3;
+  /** About as many releases as three copies apply in one slice, when their blocks are cold. */
+  private static final int RELEASES_A_SLICE = 32;
 
   private final Replica replica;
   private final Index index;
@@ -92,7 +89,7 @@ public final class Purger {
     Round(List<DeadRows.Batch> batches) {
       this.batches = batches;
       long executedAt = batches.getLast().executedAt();
-      view = new Viewpoint(executedAt, 0, true, batches.getFirst().clockMs());
+      view = new Viewpoint(executedAt, 0, true, batches.getFirst().clockMs() + DEADLINE_MS);
     }
 
     void run() {
@@ -102,19 +99,14 @@ public final class Purger {
       }
       long[] names = batches.stream().mapToLong(DeadRows.Batch::name).toArray();
       replica.awaitPosition(release(names));
-      payForRemoval();
     }
 
     /**
-     * Copies remove the rows as they apply the record, outside their budgets. A node leads a third
-     * of its partitions, so charging the leader for all three copies comes to the same.
+     * Copies apply releases with the log, outside their budgets. Each node releases about as much
+     * as it receives, so charging the sender comes to the same.
      */
-    private void payForRemoval() {
-      int rows = batches.stream().mapToInt(DeadRows.Batch::size).sum();
-      boolean late = replica.time().clockMs() - view.dueMs() > UNHURRIED_MS;
-      boolean small = batches.getFirst().size() < batchSize;
-      int each = late || small ? REMOVALS_A_SLICE : UNHURRIED_REMOVALS_A_SLICE;
-      for (int slice = 0; slice < rows * COPIES / each; slice++) {
+    private void payFor(int releases) {
+      for (int slice = 0; slice < releases / RELEASES_A_SLICE; slice++) {
         replica.pace(replica.time().clockMs() - view.dueMs());
       }
     }
@@ -149,6 +141,7 @@ public final class Purger {
         if (to > from || finished.length > 0) {
           var record =
               new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished);
+          payFor(to - from);
           tid = replica.cluster().submit(record);
         }
         from = to;

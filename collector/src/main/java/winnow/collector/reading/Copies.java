@@ -43,6 +43,8 @@ public final class Copies {
   /** For each partition, the copies that have been chosen for this coordinator's requests. */
   private final Map<Integer, Set<String>> chosen = new TreeMap<>();
 
+  private long calls;
+
   public Copies(Replica replica, Limits limits) {
     this(
         replica,
@@ -66,6 +68,11 @@ public final class Copies {
   /** Differs for each copy that coordinates, and each time that it starts. */
   public long run() {
     return run;
+  }
+
+  /** How many requests it has sent. */
+  public long calls() {
+    return calls;
   }
 
   /** Notes that the search relies on rows of this copy. */
@@ -100,7 +107,7 @@ public final class Copies {
     List<String> others = up(partition).filter(copy -> !searched.contains(copy)).toList();
     Optional<String> fresh =
         others.stream()
-            .filter(copy -> shunnedForMs(copy) == 0)
+            .filter(copy -> shunnedForMs(copy, replica.loop().millis()) == 0)
             .findFirst()
             .or(() -> serving(partition, others).findFirst());
     if (fresh.isPresent()) {
@@ -116,14 +123,34 @@ public final class Copies {
     return pair;
   }
 
+  /** If a copy fails, the next is asked, until each has had its turn. */
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
-    String address = choose(request.partition());
-    noteAsked(request.partition(), address);
-    return ask(address, request, view);
+    Promise<R> answer = new Promise<>();
+    askInTurn(byPreference(request.partition()), request, view, answer);
+    return answer;
+  }
+
+  private <R> void askInTurn(
+      List<String> addresses, Request<R> request, Viewpoint view, Promise<R> answer) {
+    noteAsked(request.partition(), addresses.getFirst());
+    Promise<R> reply = ask(addresses.getFirst(), request, view);
+    reply.whenDone(
+        () -> {
+          try {
+            answer.complete(reply.await());
+          } catch (Unavailable e) {
+            if (addresses.size() == 1) {
+              answer.fail(e);
+            } else {
+              askInTurn(addresses.subList(1, addresses.size()), request, view, answer);
+            }
+          }
+        });
   }
 
   public <R> Promise<R> ask(String address, Request<R> request, Viewpoint view) {
     long timeout = view.background() ? BACKGROUND_TIMEOUT_MS : quickTimeoutMs;
+    calls++;
     Promise<R> reply = replica.network().call(address, request, timeout);
     reply.whenDone(
         () -> {
@@ -153,9 +180,17 @@ public final class Copies {
 
   /** The address of the copy to ask. */
   public String choose(int partition) {
-    return up(partition)
-        .min(Comparator.comparingLong(this::shunnedForMs))
-        .orElseThrow(() -> new Unavailable("no copy of index partition " + partition + " is up"));
+    return byPreference(partition).getFirst();
+  }
+
+  private List<String> byPreference(int partition) {
+    long now = replica.loop().millis();
+    List<String> copies =
+        up(partition).sorted(Comparator.comparingLong(copy -> shunnedForMs(copy, now))).toList();
+    if (copies.isEmpty()) {
+      throw new Unavailable("no copy of index partition " + partition + " is up");
+    }
+    return copies;
   }
 
   /**
@@ -178,8 +213,7 @@ public final class Copies {
         .map(node -> node.member().address());
   }
 
-  private long shunnedForMs(String copy) {
-    long now = replica.loop().millis();
+  private long shunnedForMs(String copy, long now) {
     return Math.max(0, shunnedUntil.getOrDefault(copy, now) - now);
   }
 }

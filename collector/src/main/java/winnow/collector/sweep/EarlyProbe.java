@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
+import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
@@ -75,9 +76,14 @@ final class EarlyProbe {
     if (candidates.size() >= large) {
       return true;
     }
-    Search search = new Search(scouts.forProbe(due));
-    return !search.confirm(candidates).isEmpty()
-        || !search.extend(large)
-        || search.members().size() >= large;
+    Scout scout = scouts.forProbe(due);
+    Search search = new Search(scout);
+    try {
+      return !search.confirm(candidates).isEmpty()
+          || !search.extend(large)
+          || search.members().size() >= large;
+    } finally {
+      scouts.payFor(scout, candidates.size(), -Replica.LAZY_MS);
+    }
   }
 }

@@ -14,6 +14,9 @@ import winnow.replica.Replica;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
 record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
+  private static final int CALLS_A_SLICE = 16;
+  private static final int CANDIDATES_A_SLICE = 64;
+
   /** For candidates that are due. The horizon is the floor. */
   Scout forDue(Job job, Backlog.Ticket ticket) {
     var view =
@@ -47,6 +50,17 @@ record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
   Scout forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
     var view = new Viewpoint(replica.position(), close.horizon(), false, close.dueMs());
     return make(view, close.sweep(), close.horizon(), close.horizon(), isOpen);
+  }
+
+  /**
+   * In a fiber: a quick search is not paced while it runs, and most of its work is done by the
+   * copies that it asks. Each node answers about as much as it asks, so this one pays afterwards.
+   */
+  void payFor(Scout scout, long candidates, long overdueMs) {
+    long slices = scout.copies().calls() / CALLS_A_SLICE + candidates / CANDIDATES_A_SLICE;
+    for (long slice = 0; slice < slices; slice++) {
+      replica.pace(overdueMs);
+    }
   }
 
   private boolean isUnused(long id, long horizon) {

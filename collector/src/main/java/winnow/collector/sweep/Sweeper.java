@@ -190,9 +190,14 @@ public final class Sweeper {
     free.removeAll(busy);
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
-      leftOver.addAll(
-          new Sweep(scouts.forDue(job, task.ticket()), job.only(free), approvals, reclamations)
-              .run());
+      Scout scout = scouts.forDue(job, task.ticket());
+      Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      leftOver.addAll(sweep.run());
+      if (!job.thorough()) {
+        // Failures come from overload as often as not, so their age buys them no haste.
+        long overdueMs = replica.time().clockMs() - scout.view().dueMs();
+        scouts.payFor(scout, free.size(), sweep.wasInterrupted() ? -Replica.LAZY_MS : overdueMs);
+      }
     }
     return leftOver;
   }

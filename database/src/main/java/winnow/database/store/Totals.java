@@ -7,6 +7,7 @@ import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
 import winnow.runtime.Counters;
+import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 
 /** The partition's running figures, saved with its rows. */

@@ -233,6 +233,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public void rewriteAlone(Runnable rewrite) {
+    rewrite.run();
+  }
+
+  @Override
   public <T> T withMemory(long bytes, Supplier<T> answer) {
     memoryAsked += bytes;
     loop.sleep(1);

@@ -6,11 +6,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
+import winnow.replica.pacing.Pacer;
 import winnow.replica.routing.Routes;
 import winnow.replica.stream.Pieces;
 import winnow.replica.stream.Upstream;
@@ -25,7 +27,7 @@ import winnow.runtime.Network;
  */
 public final class Lane<S> {
   private static final long DISK_CHECK_MS = 1_000;
-  private static final long COPY_TURN_POLL_MS = 20;
+  private static final long TURN_POLL_MS = 20;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
   private static final long NODE_CACHE_BYTES = 96 << 20;
   private static final long LEAST_UNSAVED_BYTES = 2 << 20;
@@ -44,6 +46,7 @@ public final class Lane<S> {
   private final Follower<S> catchingUp;
   private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
   private boolean copying;
+  private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
   public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind) {
@@ -54,7 +57,7 @@ public final class Lane<S> {
     this.routes = new Routes(host, loop, membership);
     this.kind = kind;
     this.pieces = new Pieces<>(kind);
-    this.pacer = new Pacer(loop, host.lanes(), host.counters());
+    this.pacer = new Pacer(loop, host.lanes(), host::machineLoad, host.counters());
     this.current = follower(this::adjustPace);
     this.catchingUp = follower(this::promoteIfServing);
     loop.repeat(DISK_CHECK_MS, () -> pacer.observe(host.disk()));
@@ -84,13 +87,26 @@ public final class Lane<S> {
   /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
   <T> T inCopyTurn(Supplier<T> copy) {
     while (copying) {
-      loop.sleep(COPY_TURN_POLL_MS);
+      loop.sleep(TURN_POLL_MS);
     }
     copying = true;
     try {
       return copy.get();
     } finally {
       copying = false;
+    }
+  }
+
+  /** In a fiber of the copy. If the copy is stopped meanwhile, its turn is over. */
+  void rewriteAlone(LocalReplica<S> replica, Runnable rewrite) {
+    while (rewriting != null && !rewriting.isStopped()) {
+      replica.loop().sleep(TURN_POLL_MS);
+    }
+    rewriting = replica;
+    try {
+      rewrite.run();
+    } finally {
+      rewriting = null;
     }
   }
 

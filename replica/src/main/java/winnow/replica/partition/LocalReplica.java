@@ -325,6 +325,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public void rewriteAlone(Runnable rewrite) {
+    lane.rewriteAlone(this, rewrite);
+  }
+
+  @Override
   public <T> T withMemory(long bytes, Supplier<T> answer) {
     return lane.memory().inTurn(this, bytes, answer);
   }

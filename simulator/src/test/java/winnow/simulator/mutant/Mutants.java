@@ -134,10 +134,7 @@ final class Mutants {
           new Mutant("queue_on_release", drop(INDEX, "queue.add(tid, 0, queued);")),
           new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
           new Mutant(
-              "durable_release",
-              drop(
-                  "collector/index/DeadRows",
-                  "found.forEach(batch -> batches.put(batch.name(), batch));")),
+              "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
           new Mutant(
               "block_delta_removed", drop("collector/index/Block", "store.removeDelta(bound);")),
           new Mutant("block_delta_read", never("collector/index/Block", "delta.seek(id)")),

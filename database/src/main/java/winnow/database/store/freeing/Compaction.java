@@ -1,9 +1,9 @@
 package winnow.database.store.freeing;
 
 import winnow.database.store.Contents;
-import winnow.database.store.Gauge;
 import winnow.database.store.Totals;
 import winnow.replica.Replica;
+import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 
 /**

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import winnow.database.store.Contents;
-import winnow.database.store.Slice;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
@@ -14,6 +13,7 @@ import winnow.database.store.segments.Ranges;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
 
 /** Keeps a {@link Plan} for each large set, from its Close until its space is back. */
 public final class Planner {

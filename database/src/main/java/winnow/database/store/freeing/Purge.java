@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import winnow.database.store.Backlog;
 import winnow.database.store.Contents;
 import winnow.database.store.Kinds;
-import winnow.database.store.Slice;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
 import winnow.database.store.objects.Header;
@@ -14,6 +13,7 @@ import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.segments.Ranges;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
 
 /**
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need

@@ -11,7 +11,6 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import winnow.database.store.Contents;
 import winnow.database.store.Kinds;
-import winnow.database.store.Slice;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.segments.Ranges;
 import winnow.database.store.segments.Region;
@@ -20,6 +19,7 @@ import winnow.database.store.segments.Segments;
 import winnow.database.store.segments.Space;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
 import winnow.runtime.Keys;
 
 /**

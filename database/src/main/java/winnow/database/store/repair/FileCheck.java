@@ -3,9 +3,9 @@ package winnow.database.store.repair;
 import java.util.HashSet;
 import java.util.Set;
 import winnow.database.store.Contents;
-import winnow.database.store.Gauge;
 import winnow.database.store.segments.SegmentFiles;
 import winnow.replica.Replica;
+import winnow.runtime.Gauge;
 
 /**
  * Holds the files against the rows without reading them. It finds a file that is missing or short

@@ -50,7 +50,7 @@ public final class Scrub {
     Totals totals = contents.totals();
     long left = LEAST_OBJECTS_A_TURN + totals.objects * tuning.pauseMs() / PASS_MS;
     do {
-      replica.pace(0);
+      replica.pace(-Replica.LAZY_MS);
       int most = (int) Math.min(left, tuning.bodiesASlice());
       Batch batch = currentBodies(totals.scrubFrom, most);
       totals.scrubFrom = batch.next().map(key -> Keys.number(key, 0)).orElse(0L);

@@ -1,4 +1,4 @@
-package winnow.replica.partition;
+package winnow.replica.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +17,8 @@ class PacerTest {
 
   private final World world = new World(1);
   private final SlowLoop loop = new SlowLoop(world.host("a").newLoop("lane"));
-  private final Pacer pacer = new Pacer(loop, 2, new Counters());
+  private final Pacer pacer = new Pacer(loop, 2, () -> this.machineLoad, new Counters());
+  private double machineLoad;
   private long clockMs;
 
   @Test
@@ -25,9 +26,9 @@ class PacerTest {
     long usual = slicesInASecond(0);
 
     tick(20, SLOW_MICROS, false);
-    assertThat(slicesInASecond(0)).isBetween(usual / 10, usual / 4);
+    assertThat(slicesInASecond(0)).isBetween(usual / 12, usual / 8);
 
-    tick(40, HEALTHY_MICROS, false);
+    tick(50, HEALTHY_MICROS, false);
     assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
   }
 
@@ -44,36 +45,45 @@ class PacerTest {
   void thePromiseAndAFillingDiskOutrankCommitLatency() {
     long usual = slicesInASecond(0);
     tick(20, SLOW_MICROS, false);
-    assertThat(slicesInASecond(480_000)).isGreaterThan(usual);
+    assertThat(slicesInASecond(480_000)).isGreaterThan(usual * 9 / 10);
 
     world.machine("a").disk().fill(1 << 20);
     pacer.observe(world.machine("a").disk());
 
-    assertThat(slicesInASecond(0)).isGreaterThan(usual);
+    assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
   }
 
   @Test
-  void workInsideAWindowKeepsMoreUnlessTheLaneIsBehind() {
+  void lateWorkDoesNotOutrankTheLog() {
     long usual = slicesInASecond(0);
-    tick(20, SLOW_MICROS, false);
-    assertThat(slicesInASecond(-60_000)).isBetween(usual / 3, usual * 3 / 4);
-
-    tick(1, SLOW_MICROS, true);
-    assertThat(slicesInASecond(-60_000)).isLessThan(usual / 4);
+    tick(20, HEALTHY_MICROS, true);
+    assertThat(slicesInASecond(480_000)).isLessThan(usual / 8);
   }
 
   @Test
-  void lateTimersShrinkIt() {
+  void workTakesMoreAsItsDeadlineNears() {
+    double usual = slicesInASecond(0);
+    assertThat(slicesInASecond(-600_000) / usual).isBetween(0.13, 0.17);
+    assertThat(slicesInASecond(-180_000) / usual).isBetween(0.45, 0.55);
+    assertThat(slicesInASecond(-60_000) / usual).isBetween(0.95, 1.05);
+  }
+
+  @Test
+  void aMachineWithoutIdleTimeShrinksIt() {
     long usual = slicesInASecond(0);
+    machineLoad = 0.7;
+    tick(20, HEALTHY_MICROS, false);
+    assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
+    machineLoad = 0.95;
+    tick(20, HEALTHY_MICROS, false);
+    assertThat(slicesInASecond(0)).isLessThan(usual / 8);
+  }
 
-    loop.timersLateByMs = 5;
-    for (int i = 0; i < 20; i++) {
-      slicesInASecond(0);
-      tick(1, HEALTHY_MICROS, false);
-    }
-    loop.timersLateByMs = 0;
-
-    assertThat(slicesInASecond(0)).isLessThan(usual / 4);
+  @Test
+  void theRestsOfLazyWorkDoNotDelayWorkThatIsDue() {
+    long usual = slicesInASecond(0);
+    loop.repeat(0, () -> pacer.pace(-600_000));
+    assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
   }
 
   @Test
@@ -82,26 +92,23 @@ class PacerTest {
       loop.repeat(
           0,
           () -> {
-            pacer.pace(0);
+            pacer.pace(-150_000);
             loop.busyNanos += 30_000_000;
           });
     }
-
     assertThat(busyShare()).isBetween(0.55, 0.65);
   }
 
   @Test
-  void briefSlicesLeaveGapsAndStillGetTheLeastShareUnderStrain() {
+  void briefSlicesAreChargedWhatTheyTakeAndGetTheLeastShareUnderStrain() {
     loop.repeat(
         0,
         () -> {
-          pacer.paceBriefly(0);
+          pacer.paceBriefly(-300_000);
           loop.busyNanos += 500_000;
         });
     assertThat(busyShare()).isBetween(0.25, 0.35);
-
     tick(20, SLOW_MICROS, false);
-
     assertThat(busyShare()).isBetween(0.09, 0.11);
   }
 
@@ -165,11 +172,10 @@ class PacerTest {
         });
   }
 
-  /** A loop on which work takes time, and timers can be late. */
+  /** A loop on which work takes time. */
   private static final class SlowLoop implements Loop {
     final Loop inner;
     long busyNanos;
-    long timersLateByMs;
 
     SlowLoop(Loop inner) {
       this.inner = inner;
@@ -197,7 +203,7 @@ class PacerTest {
 
     @Override
     public Timer after(long millis, Runnable task) {
-      return inner.after(millis + timersLateByMs, task);
+      return inner.after(millis, task);
     }
 
     @Override

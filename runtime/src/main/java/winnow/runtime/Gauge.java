@@ -1,7 +1,6 @@
-package winnow.database.store;
+package winnow.runtime;
 
 import java.util.concurrent.atomic.LongAdder;
-import winnow.runtime.Counters;
 
 /** One partition's part of a figure that the node sums over its partitions. */
 public final class Gauge {
@@ -10,6 +9,10 @@ public final class Gauge {
 
   public Gauge(Counters counters, String name) {
     sum = counters.get(name);
+  }
+
+  public void add(long change) {
+    show(shown + change);
   }
 
   public void show(long value) {

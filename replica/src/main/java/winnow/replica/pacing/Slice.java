@@ -1,4 +1,4 @@
-package winnow.database.store;
+package winnow.replica.pacing;
 
 import winnow.replica.Replica;
 import winnow.runtime.Loop;

@@ -1,0 +1,88 @@
+package winnow.collector.index;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import winnow.model.IdSet;
+import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
+
+/**
+ * Removes the rows of dead objects whose references are released. Nothing waits for that, so each
+ * copy does it in its own time, and a slow one still keeps up with the log.
+ */
+final class RowRemoval {
+  private static final long CHECK_MS = 1_000;
+  private static final int ROWS_A_STEP = 32;
+  private static final int STEPS_A_SLICE = 64;
+
+  /** A removal is worth a compaction of its own if it takes so many rows, and one in so many. */
+  private static final int LARGE_ROWS = 16_384;
+
+  private static final int LARGE_SHARE = 20;
+
+  private final Replica replica;
+  private final DeadRows unreleased;
+  private final DeadRows released;
+  private final Census census;
+  private final Compaction compaction;
+  private final LongConsumer removeRow;
+  private final Runnable afterBatch;
+
+  RowRemoval(
+      Replica replica,
+      DeadRows unreleased,
+      DeadRows released,
+      Census census,
+      LongConsumer removeRow,
+      Runnable afterBatch) {
+    this.replica = replica;
+    this.unreleased = unreleased;
+    this.released = released;
+    this.census = census;
+    this.removeRow = removeRow;
+    this.afterBatch = afterBatch;
+    compaction = new Compaction(replica, census);
+  }
+
+  void start() {
+    replica.loop().repeat(CHECK_MS, this::turn);
+  }
+
+  private void turn() {
+    List<DeadRows.Batch> batches = ofWhollyReleasedSets();
+    long rows = batches.stream().mapToLong(DeadRows.Batch::size).sum();
+    if (rows > LARGE_ROWS && rows * LARGE_SHARE > census.rows()) {
+      replica.rewriteAlone(
+          () -> {
+            remove(batches);
+            compaction.run();
+          });
+    } else {
+      remove(batches);
+      compaction.runIfWorthIt();
+    }
+  }
+
+  /** A set's releases change the same blocks as its removal, which then rewrites each only once. */
+  private List<DeadRows.Batch> ofWhollyReleasedSets() {
+    long before =
+        unreleased.batches().stream()
+            .mapToLong(DeadRows.Batch::executedAt)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return released.batches().stream().filter(batch -> batch.executedAt() < before).toList();
+  }
+
+  private void remove(List<DeadRows.Batch> batches) {
+    for (DeadRows.Batch batch : batches) {
+      for (IdSet rest = released.ids(batch.name()); !rest.isEmpty(); ) {
+        Slice slice = Slice.await(replica, batch.clockMs() + Replica.LAZY_MS, STEPS_A_SLICE);
+        do {
+          rest.take(ROWS_A_STEP).forEach(removeRow);
+        } while (!rest.isEmpty() && slice.hasRoom());
+      }
+      released.remove(batch.name());
+      afterBatch.run();
+    }
+  }
+}

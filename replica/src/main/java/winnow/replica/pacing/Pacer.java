@@ -1,0 +1,147 @@
+package winnow.replica.pacing;
+
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import winnow.model.log.Notice;
+import winnow.runtime.Counters;
+import winnow.runtime.Disk;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/**
+ * Gives a lane's background work its share of time. Work comes in slices, and says how far it is
+ * from its deadline. Its share is the lesser of two things.
+ *
+ * <ul>
+ *   <li>What the deadline needs. That is little while it is far off, and everything once it is
+ *       near.
+ *   <li>What can be spared. That rises by steps, and falls by a fifth at each tick that shows harm:
+ *       commits are slower than usual, the lane is behind the log, or the machine has no idle time.
+ * </ul>
+ *
+ * <p>Work that is minutes late gets more than can be spared, but never while the lane is behind the
+ * log. A disk that is filling lifts every limit.
+ */
+public final class Pacer {
+  /** A slice is charged at least this, because its work may be on another thread. */
+  private static final long SLICE_NANOS = 1_500_000;
+
+  private static final double LEAST_SHARE = 0.1;
+  private static final double STEP = 0.02;
+  private static final long ALWAYS_HEALTHY_MICROS = 10_000;
+
+  /** On a busier machine, requests spend most of their time waiting for a core. */
+  private static final double MOST_MACHINE_LOAD = 0.85;
+
+  /** Work needs all the time from so long before its deadline, and half from twice as long. */
+  private static final double NEEDS_ALL_AHEAD_MS = 90_000;
+
+  private static final double FLAT_OUT_AT_MS = 480_000;
+
+  /** The status calls a lag a risk from the first of these, and an alert fires at the second. */
+  private static final double DISK_HURRIES_AT_MS = 60_000;
+
+  private static final double DISK_FLAT_OUT_AT_MS = 120_000;
+
+  /** How many calls at once the disk gets for due work. Four would quadruple others' fsyncs. */
+  private static final double MOST_DISK_QUEUES = 2;
+
+  /** The same for work that is not yet due. */
+  private static final double MOST_EARLY_DISK_QUEUES = 0.6;
+
+  private final int lanes;
+  private final DoubleSupplier machineLoad;
+  private final Queues loopQueues;
+  private final Queues diskQueues;
+  private double spareLoop = 1;
+  private double spareDiskQueues = MOST_DISK_QUEUES;
+  private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
+  private long clockMs;
+  private boolean behind;
+  private boolean diskFilling;
+
+  /** Work that is due waits apart, so that the long rests of the other work do not delay it. */
+  private record Queues(Turns due, Turns early) {
+    Queues(Loop loop, Counters counters, String name) {
+      this(new Turns(loop, counters, name), new Turns(loop, counters, name));
+    }
+
+    Turns of(long overdueMs) {
+      return overdueMs < 0 ? early : due;
+    }
+  }
+
+  public Pacer(Loop loop, int lanes, DoubleSupplier machineLoad, Counters counters) {
+    this.lanes = lanes;
+    this.machineLoad = machineLoad;
+    loopQueues = new Queues(loop, counters, "background");
+    diskQueues = new Queues(loop, counters, "background_disk");
+  }
+
+  public void observe(Notice.Tick tick, boolean behind) {
+    if (tick.clockMs() <= clockMs) {
+      return;
+    }
+    clockMs = tick.clockMs();
+    this.behind = behind;
+    long micros = tick.commitMicros();
+    boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
+    spareDiskQueues = adjusted(spareDiskQueues, MOST_DISK_QUEUES, harmed);
+    spareLoop = adjusted(spareLoop, 1, harmed || machineLoad.getAsDouble() > MOST_MACHINE_LOAD);
+    // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
+    usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
+  }
+
+  public void observe(Disk disk) {
+    diskFilling = disk.freeBytes() < Math.min(disk.totalBytes() / 10, 8L << 30);
+  }
+
+  /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
+  public void pace(long overdueMs) {
+    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), SLICE_NANOS, Promise.of(true));
+  }
+
+  /** In a fiber: like {@link #pace}, for a short slice that does all its work on the loop. */
+  public void paceBriefly(long overdueMs) {
+    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), 0, Promise.of(true));
+  }
+
+  /**
+   * In a fiber: runs a slice that waits for the disk. The lanes have one disk between them, so they
+   * divide the share.
+   */
+  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+    Promise<Boolean> ended = new Promise<>();
+    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs), 0, ended);
+    try {
+      return slice.get();
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private static double adjusted(double spare, double most, boolean harmed) {
+    return Math.clamp(harmed ? spare * 0.8 : spare + most * STEP, LEAST_SHARE, most);
+  }
+
+  private double loopShare(long overdueMs) {
+    double late = behind ? 0 : overdueMs / FLAT_OUT_AT_MS;
+    return share(Math.min(needed(overdueMs), spareLoop), late);
+  }
+
+  /** A slow disk's lag settles where lateness gives it the time that it needs. */
+  private double diskShare(long overdueMs) {
+    double queues =
+        overdueMs < 0 ? Math.min(MOST_EARLY_DISK_QUEUES, spareDiskQueues) : spareDiskQueues;
+    double hurry = (overdueMs - DISK_HURRIES_AT_MS) / (DISK_FLAT_OUT_AT_MS - DISK_HURRIES_AT_MS);
+    return share(queues / lanes, Math.max(hurry, overdueMs / FLAT_OUT_AT_MS));
+  }
+
+  private static double needed(long overdueMs) {
+    return NEEDS_ALL_AHEAD_MS / Math.max(NEEDS_ALL_AHEAD_MS, -overdueMs);
+  }
+
+  private double share(double harmless, double late) {
+    return diskFilling ? 1 : Math.min(1, Math.max(harmless, late));
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides when a lane's background work may use the processor and the disk. */
+package winnow.replica.pacing;
