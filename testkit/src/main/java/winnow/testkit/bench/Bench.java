@@ -31,6 +31,9 @@ import winnow.v1.StatusReply;
 
 /** One run: the cluster, the model, and the steps that scenarios share. */
 final class Bench {
+  /** More than the editors' own orphans leave in all copies of the index at any moment. */
+  private static final int USUAL_DEAD_ROWS = 100_000;
+
   private static final int COPIES = 3;
   private static final Duration LAST_WINDOW = Duration.ofSeconds(1);
 
@@ -184,7 +187,10 @@ final class Bench {
         });
   }
 
-  /** Waits until no store has work left from what is reclaimed now, and reports that time. */
+  /**
+   * Waits until no store or collector has work left from what is reclaimed now, and reports that
+   * time.
+   */
   void awaitPurged(long windowEnd) {
     WinnowClient client = cluster.client();
     long reclaimed = System.nanoTime();
@@ -194,9 +200,19 @@ final class Bench {
         Time.PROMISE,
         () -> "the stores have not purged: " + client.status().getSummary(),
         () -> client.status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
+    Time.await(
+        Time.PROMISE,
+        () -> "the index still has " + deadRows() + " rows of reclaimed objects",
+        () -> deadRows() < USUAL_DEAD_ROWS);
     Duration after = Time.since(windowEnd);
     report.add("purged", after);
     report.figure("purged_s", after);
+  }
+
+  private long deadRows() {
+    return cluster.client().status().getNodesList().stream()
+        .mapToLong(node -> node.getCountersOrDefault("index_dead_rows", 0))
+        .sum();
   }
 
   /** How many stores hold each body. */
