@@ -138,7 +138,7 @@ public final class Pacer {
   }
 
   private static double needed(long overdueMs) {
-    return NEEDS_ALL_AHEAD_MS / Math.max(NEEDS_ALL_AHEAD_MS, -overdueMs);
+    return NEEDS_ALL_AHEAD_MS / Math.max(NEEDS_ALL_AHEAD_MS, (double) -overdueMs);
   }
 
   private double share(double harmless, double late) {
