@@ -20,6 +20,7 @@ final class RatisTuning {
 
   static final int CACHED_SEGMENTS = 16;
 
+  private static final int APPENDS_IN_FLIGHT = 16;
   private static final int ELECTION_MIN_MS = 500;
   private static final int ELECTION_MAX_MS = 900;
 
@@ -43,7 +44,10 @@ final class RatisTuning {
     GrpcConfigKeys.Server.setHost(properties, address.getHost());
     GrpcConfigKeys.Server.setPort(properties, address.getPort());
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
-    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 16);
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, APPENDS_IN_FLIGHT);
+    // A follower's pool has no limit by default. This leaves room for heartbeats beside the appends.
+    RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
+    RaftServerConfigKeys.ThreadPool.setServerSize(properties, APPENDS_IN_FLIGHT + 4);
     Log.Appender.setBufferByteLimit(properties, APPEND_BYTES);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms," + Integer.MAX_VALUE / 2);
