@@ -76,6 +76,11 @@ final class ChaosCommand implements Runnable {
   boolean jumpClocks;
 
   @Option(
+      names = "--fail-reads",
+      description = "Lets the nodes' disks give read errors. Needs root and strace.")
+  boolean failReads;
+
+  @Option(
       names = "--burst",
       paramLabel = "N",
       description =
@@ -159,7 +164,7 @@ final class ChaosCommand implements Runnable {
     try (Namespaces network = cutLinks && !where.isElsewhere() ? new Namespaces() : null;
         Volume volume = ownDisk && !where.isElsewhere() ? new Volume(where.scratch) : null;
         Clocks clocks = jumpClocks && !where.isElsewhere() ? new Clocks(where.scratch) : null) {
-      var rig = new Rig(network, volume, clocks);
+      var rig = new Rig(network, volume, clocks, failReads);
       var chaos = new Chaos(seed, new Mix(rate, burst, live, largest), duration, deck(rig));
       if (volume != null) {
         where.scratch = volume.folder();
@@ -181,7 +186,8 @@ final class ChaosCommand implements Runnable {
       throw new IllegalArgumentException(
           "this cluster allows only the faults "
               + possible
-              + ". Others need --cut-links, --own-disk, --jump-clocks or --relays, and no --url.");
+              + ". Others need --cut-links, --own-disk, --jump-clocks, --fail-reads or"
+              + " --relays, and no --url.");
     }
     return faults.isEmpty()
         ? possible.stream().filter(fault -> fault != Fault.LOSE_FOR_GOOD).toList()

@@ -4,30 +4,49 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Spoils this process's system calls on some real files, until it is closed. One may run at a time.
+ * Spoils a process's system calls on some real files, until it is closed. A process can have one at
+ * a time.
  */
 public final class Strace implements AutoCloseable {
   private final Process process;
+  private final CompletableFuture<Long> failedCalls;
 
   private Strace(Process process) {
     this.process = process;
+    failedCalls =
+        CompletableFuture.supplyAsync(
+            () -> process.errorReader().lines().filter(it -> it.endsWith("(INJECTED)")).count(),
+            Thread::startVirtualThread);
   }
 
-  /** {@code calls} and {@code fault} are as in strace's option {@code inject}. */
+  /** In this process. {@code calls} and {@code fault} are as in strace's option {@code inject}. */
   public static Strace inject(String calls, String fault, List<Path> files) throws IOException {
-    List<String> command = new ArrayList<>(List.of("strace", "-f", "-o", "/dev/null"));
+    return inject(ProcessHandle.current(), calls, fault, files);
+  }
+
+  public static Strace inject(ProcessHandle victim, String calls, String fault, List<Path> files)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of("strace", "-f", "--failed-only", "--quiet=exit,path-resolution"));
+    command.addAll(List.of("-e", "signal=none"));
     command.addAll(List.of("-e", "trace=" + calls, "-e", "inject=" + calls + ":" + fault));
     files.forEach(file -> command.addAll(List.of("-P", file.toString())));
-    command.addAll(List.of("-p", String.valueOf(ProcessHandle.current().pid())));
+    command.addAll(List.of("-p", String.valueOf(victim.pid())));
     Process process = new ProcessBuilder(command).start();
     String said = String.valueOf(process.errorReader().readLine());
     if (!said.contains("attached")) {
       throw new IOException("strace did not attach: " + said);
     }
-    Thread.startVirtualThread(() -> process.errorReader().lines().forEach(_ -> {}));
     return new Strace(process);
+  }
+
+  /** Closes it, and returns how many calls it made fail. */
+  public long end() {
+    close();
+    return failedCalls.join();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package winnow.testkit.chaos.fault;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,10 +15,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import winnow.world.real.Strace;
 
-/** What can happen to a stopped node's folder. */
+/** What can happen to a node's folder. */
 public final class Disks {
   private static final int FILES_DAMAGED = 4;
   private static final int BYTES_DAMAGED = 8;
@@ -88,19 +89,32 @@ public final class Disks {
     }
   }
 
-  /** The files under a folder whose names match, and which are not empty. */
-  private static List<Path> shuffledFiles(Path folder, String names, RandomGenerator random)
-      throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
-      List<Path> files =
-          all.filter(
-                  file ->
-                      file.getFileName().toString().matches(names) && file.toFile().length() > 0)
-              .sorted()
-              .collect(Collectors.toCollection(ArrayList::new));
-      Collections.shuffle(files, random);
-      return files;
+  /** Makes one in so many reads and listings of the present files whose names match give EIO. */
+  static Strace failReads(ProcessHandle node, Path folder, String names, int every) {
+    try {
+      // With no path at all, strace would fail the reads of sockets too.
+      List<Path> paths = new ArrayList<>(List.of(folder));
+      paths.addAll(files(folder, names));
+      String fault = "error=EIO:when=%d+%d".formatted(every, every);
+      return Strace.inject(node, "read,pread64,getdents64", fault, paths);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot fail reads in " + folder + ": " + e, e);
     }
+  }
+
+  private static List<Path> shuffledFiles(Path folder, String names, RandomGenerator random) {
+    List<Path> files = new ArrayList<>(files(folder, names));
+    Collections.shuffle(files, random);
+    return files;
+  }
+
+  /** What is under a folder, matches the names and is not empty. Its node may be running. */
+  private static List<Path> files(Path folder, String names) {
+    return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+        .filter(file -> file.getName().matches(names) && file.length() > 0)
+        .map(File::toPath)
+        .sorted()
+        .toList();
   }
 
   /** Passes over zeros, which are mostly holes and unused space. */

@@ -32,6 +32,9 @@ public enum Fault {
   DAMAGE_SEGMENT,
   LOSE_SEGMENTS,
   DAMAGE_THEN_REPLACE_STORES,
+  FAIL_READS,
+  FAIL_READS_AT_START,
+  FAIL_READS_AND_REPLACE_STORES,
   DAMAGE_TABLE,
   DAMAGE_WAL,
   DAMAGE_RAFT_LOG,
@@ -91,6 +94,9 @@ public enum Fault {
       case DAMAGE_SEGMENT -> harm.damage(".*\\.seg", Role.STORE);
       case LOSE_SEGMENTS -> harm.loseSegments();
       case DAMAGE_THEN_REPLACE_STORES -> harm.damageThenReplaceStores();
+      case FAIL_READS -> harm.failReads();
+      case FAIL_READS_AT_START -> harm.failReadsAtStart();
+      case FAIL_READS_AND_REPLACE_STORES -> harm.failReadsAndReplaceStores();
       case DAMAGE_TABLE -> harm.damage(".*\\.sst", Role.STORE, Role.COLLECTOR, Role.LEDGER);
       case DAMAGE_WAL -> harm.damage("[0-9]+\\.log", Role.STORE, Role.COLLECTOR, Role.LEDGER);
       case DAMAGE_RAFT_LOG -> harm.damage("log_.*", Role.LEDGER);

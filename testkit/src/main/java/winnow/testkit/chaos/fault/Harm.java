@@ -10,11 +10,17 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.testkit.Time;
+import winnow.world.real.Strace;
 
 /** The ways of harming nodes that faults are made of. */
 record Harm(Stage stage) {
   private static final int RANDOM_CUTS = 10;
   private static final List<Long> JUMP_SECONDS = List.of(7L, 900L, 86_400L, 400 * 86_400L);
+  private static final List<Integer> FAILING_EVERY = List.of(1, 3, 10, 30);
+
+  /** Long enough for a node to start, and to begin its copies. */
+  private static final Duration START = Duration.ofSeconds(8);
+
   private static final Duration GIVEN_UP_AFTER = Duration.ofMinutes(5);
 
   void kill(List<String> nodes) {
@@ -83,7 +89,7 @@ record Harm(Stage stage) {
   }
 
   void damage(String fileNames, Role... roles) {
-    List<String> nodes = Stream.of(roles).map(role -> stage.all(role).getFirst()).toList();
+    List<String> nodes = firstOf(roles);
     // How many draws it takes depends on the files, and must not change the faults that follow.
     SplittableRandom random = stage.random.split();
     stage.kill(nodes);
@@ -94,7 +100,7 @@ record Harm(Stage stage) {
 
   /** One of a store's segment files goes missing, and another loses its second half. */
   void loseSegments() {
-    List<String> store = List.of(stage.all(Role.STORE).getFirst());
+    List<String> store = firstOf(Role.STORE);
     SplittableRandom random = stage.random.split();
     whileDead(store, () -> Disks.loseSegments(stage.folder(store.getFirst()), random));
   }
@@ -102,12 +108,28 @@ record Harm(Stage stage) {
   /** Damage that nobody has read must not spread as each other store is emptied in its turn. */
   void damageThenReplaceStores() {
     damage(".*\\.seg", Role.STORE);
-    for (String store : stage.all(Role.STORE).stream().skip(1).toList()) {
-      stage.awaitHealth();
-      stage.kill(List.of(store));
-      Disks.wipe(stage.folder(store));
-      stage.start(List.of(store));
-    }
+    replaceOtherStores(() -> {});
+  }
+
+  /** The disks of a running store, collector and ledger member fail some reads, for a while. */
+  void failReads() {
+    List<String> nodes = firstOf(Role.STORE, Role.COLLECTOR, Role.LEDGER);
+    stage.begin(nodes);
+    whileReadsFail(nodes, ".*", stage::linger);
+  }
+
+  /** A start reads what a running node never does, such as its logs and manifests. */
+  void failReadsAtStart() {
+    List<String> nodes = firstOf(Role.STORE, Role.COLLECTOR, Role.LEDGER);
+    whileDead(nodes, () -> {});
+    whileReadsFail(nodes, ".*", () -> Time.sleep(START));
+  }
+
+  /** A new copy must not take what its peer cannot read for a body, or for nothing there. */
+  void failReadsAndReplaceStores() {
+    List<String> source = firstOf(Role.STORE);
+    stage.begin(source);
+    replaceOtherStores(() -> whileReadsFail(source, ".*\\.seg", () -> Time.sleep(START)));
   }
 
   void restartInTurn() {
@@ -172,6 +194,37 @@ record Harm(Stage stage) {
     stage.begin(lost);
     lost.forEach(stage::retire);
     Time.sleep(GIVEN_UP_AFTER);
+  }
+
+  private List<String> firstOf(Role... roles) {
+    return Stream.of(roles).map(role -> stage.all(role).getFirst()).toList();
+  }
+
+  private void replaceOtherStores(Runnable asEachStarts) {
+    for (String store : stage.all(Role.STORE).stream().skip(1).toList()) {
+      stage.awaitHealth();
+      stage.kill(List.of(store));
+      Disks.wipe(stage.folder(store));
+      stage.start(List.of(store));
+      asEachStarts.run();
+    }
+  }
+
+  /** Each thread's reads of the files whose names match fail at a fixed, seeded interval. */
+  private void whileReadsFail(List<String> nodes, String fileNames, Runnable meanwhile) {
+    Map<String, Strace> tracers = new LinkedHashMap<>();
+    try {
+      for (String node : nodes) {
+        int every = FAILING_EVERY.get(stage.random.nextInt(FAILING_EVERY.size()));
+        stage
+            .process(node)
+            .map(process -> Disks.failReads(process, stage.folder(node), fileNames, every))
+            .ifPresent(tracer -> tracers.put(node, tracer));
+      }
+      meanwhile.run();
+    } finally {
+      tracers.forEach((node, tracer) -> stage.report(tracer.end() + " reads failed on " + node));
+    }
   }
 
   private void whileDead(List<String> nodes, Runnable meanwhile) {

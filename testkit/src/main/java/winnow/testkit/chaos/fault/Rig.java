@@ -7,8 +7,12 @@ import org.jspecify.annotations.Nullable;
 import winnow.server.local.LocalCluster;
 
 /** What a local cluster is set up on, for the faults that need more than its processes. */
-public record Rig(@Nullable Namespaces network, @Nullable Volume volume, @Nullable Clocks clocks) {
-  public static final Rig NONE = new Rig(null, null, null);
+public record Rig(
+    @Nullable Namespaces network,
+    @Nullable Volume volume,
+    @Nullable Clocks clocks,
+    boolean strace) {
+  public static final Rig NONE = new Rig(null, null, null, false);
 
   public boolean allows(Fault fault) {
     return switch (fault) {
@@ -16,6 +20,7 @@ public record Rig(@Nullable Namespaces network, @Nullable Volume volume, @Nullab
           network != null;
       case POWER_LOSS, KILL_ALL_THEN_POWER_LOSS, FILL_DISK, EXHAUST_DISK -> volume != null;
       case JUMP_CLOCKS -> clocks != null;
+      case FAIL_READS, FAIL_READS_AT_START, FAIL_READS_AND_REPLACE_STORES -> strace;
       default -> true;
     };
   }

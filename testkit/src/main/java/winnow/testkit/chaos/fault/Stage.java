@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,7 @@ final class Stage {
   private final Set<String> retired = new HashSet<>();
   private final Set<String> emptied = ConcurrentHashMap.newKeySet();
   private final Set<String> silencedWhenEmpty = ConcurrentHashMap.newKeySet();
+  private final List<String> effects = new ArrayList<>();
   private String fault = "";
 
   Stage(TestCluster cluster, Wire wire, Recorder recorder, Rig rig, SplittableRandom random) {
@@ -69,10 +71,11 @@ final class Stage {
     fault = next + (amid.isPresent() ? " *" : "");
     try {
       List<String> leaving = amid.map(this::burstAndRebalance).orElse(List.of());
+      effects.clear();
       emptied.clear();
       silencedWhenEmpty.clear();
       next.strike(this);
-      recorder.note(Entry.Kind.REPAIRED, fault, "");
+      recorder.note(Entry.Kind.REPAIRED, fault, String.join(", ", effects));
       awaitHealth();
       // A drain must outlast any fault. But once it is done, a node that goes down joins as new.
       leaving.stream().filter(silencedWhenEmpty::contains).forEach(this::drain);
@@ -88,6 +91,15 @@ final class Stage {
   void begin(Object detail) {
     look();
     recorder.note(Entry.Kind.FAULT, fault, detail.toString());
+  }
+
+  /** Adds to what the record says of the fault when it is over. */
+  void report(String effect) {
+    effects.add(effect);
+  }
+
+  Optional<ProcessHandle> process(String node) {
+    return cluster.local().process(node);
   }
 
   List<String> all() {
@@ -134,8 +146,7 @@ final class Stage {
   /** All die at once, and have let go of their files when this returns. */
   void kill(List<String> nodes) {
     silence(nodes);
-    List<ProcessHandle> processes =
-        nodes.stream().flatMap(node -> cluster.local().process(node).stream()).toList();
+    List<ProcessHandle> processes = nodes.stream().flatMap(node -> process(node).stream()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
   }
@@ -148,9 +159,7 @@ final class Stage {
     silence(nodes);
     nodes.forEach(
         node ->
-            cluster
-                .local()
-                .process(node)
+            process(node)
                 .ifPresent(
                     process -> Command.run("kill", "-" + signal, Long.toString(process.pid()))));
   }
