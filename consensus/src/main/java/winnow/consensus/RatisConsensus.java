@@ -112,7 +112,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     this.settings = settings;
     member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
-    Participant participant = new RatisParticipant(loop, this::log, member);
+    Participant participant = new RatisParticipant(loop, this::log, member, addressing);
     rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
   }
 

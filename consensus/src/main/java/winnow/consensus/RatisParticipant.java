@@ -5,12 +5,13 @@ import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.Standing;
 import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Addressing;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The open log and the member's file, as the restart rule sees them. */
-record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member)
+record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member, Addressing addressing)
     implements Participant {
   private static final long COMMIT_TIMEOUT_MS = 3000;
 
@@ -24,6 +25,7 @@ record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member)
           long term = open.term();
           return new Standing(
               member.seat(),
+              addressing.database(),
               term,
               open.last(),
               member.condition(),
@@ -36,6 +38,11 @@ record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member)
   @Override
   public Place durable() {
     return Blocking.await(loop, log.get()::durable);
+  }
+
+  @Override
+  public void join(long database) {
+    addressing.join(database);
   }
 
   @Override

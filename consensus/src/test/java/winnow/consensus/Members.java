@@ -53,8 +53,12 @@ final class Members implements Closeable {
   private int serial;
 
   Members(Path root, int size) {
+    this(root, size, Secret.create(root));
+  }
+
+  private Members(Path root, int size, Secret secret) {
     this.root = root;
-    secret = Secret.create(root);
+    this.secret = secret;
     while (addresses.size() < size) {
       addresses.add(freeAddress());
     }
@@ -62,7 +66,11 @@ final class Members implements Closeable {
 
   /** All running and proven, with the one entry "first". */
   static Members started(Path root, int size) {
-    Members members = new Members(root, size);
+    return started(root, size, Secret.create(root));
+  }
+
+  static Members started(Path root, int size, Secret secret) {
+    Members members = new Members(root, size, secret);
     members.startAll();
     members.commit("first");
     members.awaitAgreement();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,39 @@ class WrongListTest {
 
       members.assertNoLeader();
       assertThat(members.node(stranger).entries()).containsExactly("first");
+    }
+  }
+
+  @Test
+  void anEmptyMemberIsNotAdmittedOnTheWordOfAnotherDatabasesLeader(@TempDir Path elsewhere)
+      throws IOException {
+    try (Members ours = Members.started(root, 3);
+        Members theirs = Members.started(elsewhere, 3, ours.secret)) {
+      // Our terms pass theirs, so that any of our logs would reach a bar that they set.
+      while (ours.node(ours.leader()).leadingTerm <= theirs.node(theirs.leader()).leadingTerm) {
+        ours.stopAll();
+        ours.startAll();
+      }
+      ours.commit("second");
+      ours.awaitAgreement();
+      List.of(0, 1, 2).forEach(member -> ours.node(member).join(1));
+      List.of(0, 1, 2).forEach(member -> theirs.node(member).join(2));
+      int replaced = theirs.leader();
+      int emptied = (replaced + 1) % 3;
+      ours.stop(replaced);
+      ours.stop(emptied);
+      ours.wipe(emptied);
+      List<String> mixed = new ArrayList<>(ours.addresses);
+      mixed.set(replaced, theirs.addresses.get(replaced));
+
+      ours.start(emptied, mixed);
+
+      ours.assertNoLeader();
+      ours.assertNoLeader();
+      ours.stop(emptied);
+      ours.startAll();
+      ours.commit("with the right list");
+      ours.awaitAgreement();
     }
   }
 }

@@ -13,6 +13,9 @@ public interface Participant {
   /** The end of what it has fsynced. */
   Place durable();
 
+  /** From now on it refuses the members of every other database. */
+  void join(long database);
+
   /** Durably raises its term and its epoch to at least these. */
   void fence(long term, long epochAbove);
 

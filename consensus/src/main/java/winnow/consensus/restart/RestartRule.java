@@ -113,7 +113,8 @@ public final class RestartRule {
       return;
     }
     Survey survey = Survey.take(network, members, new MemberCalls.Ask());
-    Optional<String> leader = survey.leader();
+    survey.agreedDatabase().ifPresent(participant::join);
+    Optional<String> leader = survey.trustedLeader();
     if (leader.isPresent()) {
       leaderlessSince = loop.millis();
     }
@@ -159,7 +160,7 @@ public final class RestartRule {
   }
 
   private void complain(Survey survey) {
-    if (survey.leader().isEmpty() && loop.millis() >= complainAt) {
+    if (survey.trustedLeader().isEmpty() && loop.millis() >= complainAt) {
       complainAt = loop.millis() + COMPLAIN_MS;
       LOG.warn(
           "the ledger has no leader, and this member cannot prove that its log is complete. Of {},"

@@ -5,11 +5,13 @@ import winnow.database.ledger.Consensus.Place;
 /**
  * One member's answer to "how far are you?".
  *
+ * @param database the TID at which its database was founded, or 0 while it knows of none
  * @param last the end of its log, or of its saved state if the log is empty
  * @param epochAbove the TID named by the newest forced recovery that it knows of, or 0
  */
 public record Standing(
     Seat seat,
+    long database,
     long term,
     Place last,
     Condition condition,

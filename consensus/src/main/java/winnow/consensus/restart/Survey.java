@@ -1,10 +1,14 @@
 package winnow.consensus.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import winnow.database.ledger.Consensus.Place;
 import winnow.model.message.Request;
 import winnow.runtime.Network;
@@ -18,7 +22,10 @@ import winnow.runtime.Network;
 record Survey(int members, Map<String, Standing> answers) {
   private static final long TIMEOUT_MS = 1000;
 
-  /** In a fiber. A member that was given another list of members does not count. */
+  /**
+   * In a fiber. A member that was given another list of members does not count, and nor does one of
+   * another database. An asker with no database yet goes by the majority.
+   */
   static Survey take(Network network, List<String> members, Request<Standing> question) {
     return take(network, members, members, question);
   }
@@ -30,7 +37,25 @@ record Survey(int members, Map<String, Standing> answers) {
     answers
         .entrySet()
         .removeIf(each -> !each.getValue().seat().equals(Seat.of(each.getKey(), members)));
-    return new Survey(members.size(), answers);
+    Survey survey = new Survey(members.size(), answers);
+    if (survey.databases().count() > 1) {
+      long agreed = survey.agreedDatabase().orElse(0);
+      answers.values().removeIf(answer -> answer.database() != 0 && answer.database() != agreed);
+    }
+    return survey;
+  }
+
+  /** The database that a majority of the members have. */
+  OptionalLong agreedDatabase() {
+    return databases().filter(this::isOfAMajority).findAny();
+  }
+
+  private LongStream databases() {
+    return answers.values().stream().mapToLong(Standing::database).filter(it -> it != 0).distinct();
+  }
+
+  private boolean isOfAMajority(long database) {
+    return count(answer -> answer.database() == database) >= majority();
   }
 
   int majority() {
@@ -62,6 +87,11 @@ record Survey(int members, Map<String, Standing> answers) {
         .filter(answer -> answer.getValue().leading())
         .max(Comparator.comparingLong(answer -> answer.getValue().term()))
         .map(Map.Entry::getKey);
+  }
+
+  /** The leader, unless it may be another database's that stands at a member's address. */
+  Optional<String> trustedLeader() {
+    return leader().filter(leader -> isOfAMajority(requireNonNull(answers.get(leader)).database()));
   }
 
   Place newest() {

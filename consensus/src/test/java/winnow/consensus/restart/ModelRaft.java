@@ -214,6 +214,7 @@ final class ModelRaft implements Participant {
   public Standing standing(boolean isProven) {
     return new Standing(
         Seat.of(self, history.members),
+        0,
         disk.term(),
         durable(),
         disk.condition(),
@@ -227,6 +228,9 @@ final class ModelRaft implements Participant {
     int last = disk.log().length - 1;
     return last < 0 ? Place.START : new Place(disk.log()[last], last);
   }
+
+  @Override
+  public void join(long database) {}
 
   @Override
   public void fence(long term, long epochAbove) {
