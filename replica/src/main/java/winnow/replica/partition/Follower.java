@@ -96,7 +96,7 @@ final class Follower<S> {
   }
 
   private boolean isEager() {
-    if (eagerPulls > 0 || upstream.wasCutShort()) {
+    if (eagerPulls > 0 || upstream.isBehind()) {
       return true;
     }
     return replicas.stream().anyMatch(replica -> replica.isAwaited() || !replica.isServing());

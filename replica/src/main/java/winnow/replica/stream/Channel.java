@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -189,6 +190,7 @@ final class Channel {
     long through = pull.after();
     long bytes = 0;
     int count = 0;
+    OptionalLong clockMs = OptionalLong.empty();
     for (SplitBatch batch : batches) {
       if (bytes >= tuning.answerBytes() || count++ == tuning.answerBatches()) {
         break;
@@ -205,8 +207,10 @@ final class Channel {
         bytes += take(batch.piece(pull.partitions()[i]), pieces);
       }
       through = batch.last();
+      clockMs = batch.clockMs().isPresent() ? batch.clockMs() : clockMs;
     }
-    return new StreamCalls.Records(through, head(), leading, pieces);
+    return new StreamCalls.Records(
+        through, head(), tail().lagMs(through, clockMs), leading, pieces);
   }
 
   private static int take(@Nullable Piece piece, List<Piece> pieces) {

@@ -2,6 +2,7 @@ package winnow.replica.stream;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class SplitBatch {
   private final long[] tids;
   private final boolean wakesAll;
   private final long bytes;
+  private final OptionalLong clockMs;
   private @Nullable Supplier<List<Piece>> splitter;
   private List<Piece> pieces = List.of();
   private int[] partitions = {};
@@ -35,14 +37,20 @@ final class SplitBatch {
     this.splitter = () -> splitter.apply(batch);
     boolean urgent = false;
     long weight = 200;
+    OptionalLong clock = OptionalLong.empty();
     for (int i = 0; i < tids.length; i++) {
       Entry entry = batch.entries().get(i);
       tids[i] = entry.tid();
-      urgent |= entry.record() instanceof Notice && !(entry.record() instanceof Notice.Tick);
+      if (entry.record() instanceof Notice.Tick tick) {
+        clock = OptionalLong.of(tick.clockMs());
+      } else {
+        urgent |= entry.record() instanceof Notice;
+      }
       weight += weigh(entry.record());
     }
     this.wakesAll = urgent;
     this.bytes = weight;
+    this.clockMs = clock;
   }
 
   long previous() {
@@ -51,6 +59,11 @@ final class SplitBatch {
 
   long last() {
     return tids[tids.length - 1];
+  }
+
+  /** The log's clock, if the batch has a tick. */
+  OptionalLong clockMs() {
+    return clockMs;
   }
 
   /** Roughly what the whole batch takes in memory. */

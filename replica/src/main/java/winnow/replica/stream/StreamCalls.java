@@ -65,10 +65,11 @@ public final class StreamCalls {
    * All that the partitions get up to {@code through}. Some of it may lie before their positions.
    *
    * @param head where the feed's log ends
+   * @param lagMs how far {@code through} is behind that, on the log's clock
    * @param leading whether the feed is the ledger's leader
    */
   @Tag(0)
-  public record Records(long through, long head, boolean leading, List<Piece> pieces)
+  public record Records(long through, long head, long lagMs, boolean leading, List<Piece> pieces)
       implements Answer {
     public long bytesFor(int partition) {
       long bytes = 0;
@@ -76,11 +77,6 @@ public final class StreamCalls {
         bytes += piece.partition() == partition ? piece.bytes().length : 0;
       }
       return bytes;
-    }
-
-    /** How far the puller still is behind. TIDs are near wall time, which is enough for pacing. */
-    public long lagMs() {
-      return (head - through) / 1_000;
     }
   }
 

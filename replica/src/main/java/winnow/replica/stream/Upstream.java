@@ -47,7 +47,6 @@ public final class Upstream {
   private String asked = "";
   private boolean hurried;
   private boolean behind;
-  private boolean cutShort;
 
   public Upstream(Loop loop, Network network, Membership membership, LedgerRoute ledger) {
     this.loop = loop;
@@ -59,11 +58,6 @@ public final class Upstream {
   /** Whether the last answer left much of the log still to be pulled. */
   public boolean isBehind() {
     return behind;
-  }
-
-  /** Whether it left any. After a clock has jumped back, TIDs make a long way look short. */
-  public boolean wasCutShort() {
-    return cutShort;
   }
 
   /** Makes the pull that is under way end as soon as the log has moved. */
@@ -154,7 +148,6 @@ public final class Upstream {
       if (records.through() > position) {
         avoidedUntil.remove(source);
         behind = records.lagMs() > BEHIND_MS;
-        cutShort = records.through() < records.head();
         return true;
       }
     }
