@@ -89,14 +89,14 @@ public final class Disks {
     }
   }
 
-  /** Makes one in so many reads and listings of the present files whose names match give EIO. */
-  static Strace failReads(ProcessHandle node, Path folder, String names, int every) {
+  /** Makes one in so many of these calls on the present files whose names match give EIO. */
+  static Strace failReads(ProcessHandle node, Path folder, String names, String calls, int every) {
     try {
       // With no path at all, strace would fail the reads of sockets too.
       List<Path> paths = new ArrayList<>(List.of(folder));
       paths.addAll(files(folder, names));
       String fault = "error=EIO:when=%d+%d".formatted(every, every);
-      return Strace.inject(node, "read,pread64,getdents64", fault, paths);
+      return Strace.inject(node, calls, fault, paths);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot fail reads in " + folder + ": " + e, e);
     }

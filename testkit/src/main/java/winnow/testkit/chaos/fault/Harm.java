@@ -16,7 +16,10 @@ import winnow.world.real.Strace;
 record Harm(Stage stage) {
   private static final int RANDOM_CUTS = 10;
   private static final List<Long> JUMP_SECONDS = List.of(7L, 900L, 86_400L, 400 * 86_400L);
-  private static final List<Integer> FAILING_EVERY = List.of(1, 3, 10, 30);
+  private static final List<Integer> FAILING_EVERY = List.of(1, 2, 3, 10);
+
+  /** Bodies and tables are read at an offset, logs in sequence, and folders are listed. */
+  private static final List<String> READS = List.of("pread64", "read", "getdents64");
 
   /** Long enough for a node to start, and to begin its copies. */
   private static final Duration START = Duration.ofSeconds(8);
@@ -115,21 +118,23 @@ record Harm(Stage stage) {
   void failReads() {
     List<String> nodes = firstOf(Role.STORE, Role.COLLECTOR, Role.LEDGER);
     stage.begin(nodes);
-    whileReadsFail(nodes, ".*", stage::linger);
+    whileReadsFail(nodes, ".*", String.join(",", READS), stage::linger);
   }
 
   /** A start reads what a running node never does, such as its logs and manifests. */
   void failReadsAtStart() {
     List<String> nodes = firstOf(Role.STORE, Role.COLLECTOR, Role.LEDGER);
     whileDead(nodes, () -> {});
-    whileReadsFail(nodes, ".*", () -> Time.sleep(START));
+    // One kind at a time, or a listing would always be the first to fail.
+    whileReadsFail(nodes, ".*", stage.anyOf(READS), () -> Time.sleep(START));
   }
 
   /** A new copy must not take what its peer cannot read for a body, or for nothing there. */
   void failReadsAndReplaceStores() {
     List<String> source = firstOf(Role.STORE);
     stage.begin(source);
-    replaceOtherStores(() -> whileReadsFail(source, ".*\\.seg", () -> Time.sleep(START)));
+    replaceOtherStores(
+        () -> whileReadsFail(source, ".*\\.seg", "pread64", () -> Time.sleep(START)));
   }
 
   void restartInTurn() {
@@ -211,14 +216,15 @@ record Harm(Stage stage) {
   }
 
   /** Each thread's reads of the files whose names match fail at a fixed, seeded interval. */
-  private void whileReadsFail(List<String> nodes, String fileNames, Runnable meanwhile) {
+  private void whileReadsFail(
+      List<String> nodes, String fileNames, String calls, Runnable meanwhile) {
     Map<String, Strace> tracers = new LinkedHashMap<>();
     try {
       for (String node : nodes) {
         int every = FAILING_EVERY.get(stage.random.nextInt(FAILING_EVERY.size()));
         stage
             .process(node)
-            .map(process -> Disks.failReads(process, stage.folder(node), fileNames, every))
+            .map(process -> Disks.failReads(process, stage.folder(node), fileNames, calls, every))
             .ifPresent(tracer -> tracers.put(node, tracer));
       }
       meanwhile.run();
