@@ -41,6 +41,10 @@ final class Graph {
     return living.get(id).refs();
   }
 
+  long bytes(long... ids) {
+    return Arrays.stream(ids).map(id -> living.get(id).size()).sum();
+  }
+
   IdSet garbage() {
     return living().without(reach(IdSet.of(Ids.ROOT)));
   }

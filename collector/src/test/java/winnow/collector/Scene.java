@@ -196,9 +196,14 @@ final class Scene {
     }
   }
 
+  /** The first node's copy. */
+  Replica replica(int partition) {
+    return replicas.get(NODES.getFirst()).get(partition);
+  }
+
   long[] referrers(long id, long from, int limit) {
     int partition = Ids.partition(id, PARTITIONS);
-    Replica replica = replicas.get(NODES.getFirst()).get(partition);
+    Replica replica = replica(partition);
     var request = new IndexCalls.GetReferrers(partition, ledger.position(), id, from, limit);
     return world
         .call(replica.loop(), () -> replica.cluster().askCopy(Role.COLLECTOR, request))

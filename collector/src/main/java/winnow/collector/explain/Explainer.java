@@ -48,11 +48,10 @@ final class Explainer {
       if (steady || atlas.isOutOfTime()) {
         Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
         Detachment detachment = ascent.detachment();
-        if (fate == Fate.DETACHED
-            && detachment.cause() == Cause.DROPPED
-            && Ascent.from(detachment.parent(), atlas, new IdSet(), ascent.found()).fate()
-                == Fate.REACHABLE) {
-          detachment = detachment.withReachableParent();
+        if (fate == Fate.DETACHED) {
+          detachment =
+              detachment.judgingParent(
+                  parent -> Ascent.from(parent, atlas, new IdSet(), ascent.found()).fate());
         }
         return new Explanation(fate, ascent.path(), detachment, ascent.lastUse(), 0);
       }

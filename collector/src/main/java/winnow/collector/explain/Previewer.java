@@ -9,8 +9,6 @@ import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
-import winnow.model.message.ExplainCalls.Cause;
-import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.replica.Replica;
@@ -73,19 +71,15 @@ final class Previewer {
     subtrees
         .subList(0, Math.min(subtrees.size(), ExplainCalls.MOST_SUBTREES))
         .replaceAll(
-            subtree -> {
-              Detachment detachment = subtree.detachment();
-              return subtree.counted()
-                      && detachment.cause() == Cause.DROPPED
-                      && classify(detachment.parent(), detached).fate() == Fate.REACHABLE
-                  ? new Subtree(
-                      detachment.withReachableParent(),
-                      subtree.objects(),
-                      subtree.bytes(),
-                      subtree.lastUse(),
-                      true)
-                  : subtree;
-            });
+            subtree ->
+                subtree.counted()
+                    ? new Subtree(
+                        subtree.detachment().judgingParent(id -> classify(id, detached).fate()),
+                        subtree.objects(),
+                        subtree.bytes(),
+                        subtree.lastUse(),
+                        true)
+                    : subtree);
   }
 
   private void examine(IdSet candidates) {

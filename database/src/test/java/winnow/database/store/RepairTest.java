@@ -89,6 +89,24 @@ class RepairTest {
   }
 
   @Test
+  void aMoveNeverMakesDamagePassForSound() {
+    stores.fill(100, 1_000);
+    stores.log.reclaim(LongStream.range(0, 100).filter(id -> id % 2 == 0));
+    Stream.of("b", "c").forEach(peer -> stores.world.machine(peer).crash());
+    damage("a");
+    stores.settle();
+
+    assertThat(stores.counter("store_rewritten_bytes"))
+        .as("all survivors but the newest")
+        .isEqualTo(49_000);
+    assertThatThrownBy(() -> stores.assertReadsAllBelow(100)).hasMessageContaining("object 3");
+
+    Stream.of("b", "c").forEach(stores::start);
+    stores.settle();
+    assertSoundAlone(100);
+  }
+
+  @Test
   void theScrubRepairsABodyThatNobodyReads() {
     stores.fill(200, 1_000);
     stores.disk().damage("files/0.seg", 150_500);

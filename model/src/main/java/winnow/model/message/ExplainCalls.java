@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** An operator's questions to the index. They only read. */
 public final class ExplainCalls {
@@ -48,8 +49,11 @@ public final class ExplainCalls {
       return new Detachment(Cause.UNKNOWN, top, 0, 0);
     }
 
-    public Detachment withReachableParent() {
-      return new Detachment(Cause.CUT_OFF, top, parent, commit);
+    /** A drop is the cut if the root still reaches the parent. Only then is its fate asked for. */
+    public Detachment judgingParent(LongFunction<Fate> fateOf) {
+      return cause == Cause.DROPPED && fateOf.apply(parent) == Fate.REACHABLE
+          ? new Detachment(Cause.CUT_OFF, top, parent, commit)
+          : this;
     }
   }
 

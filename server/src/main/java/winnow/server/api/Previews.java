@@ -74,10 +74,7 @@ final class Previews {
     if (relinked || !dropped || how.top() != sweep.top() || how.commit() != sweep.horizon()) {
       return Optional.empty();
     }
-    if (how.cause() == Cause.DROPPED
-        && database.explain(how.parent()).fate() == ExplainCalls.Fate.REACHABLE) {
-      how = how.withReachableParent();
-    }
+    how = how.judgingParent(parent -> database.explain(parent).fate());
     return Optional.of(new Subtree(how, sweep.objects(), sweep.bytes(), sweep.horizon(), true));
   }
 }

@@ -68,10 +68,20 @@ class MonitoringTest {
   @Test
   void aNewIndexSuspendsThePromise() {
     StatusReply status =
-        StatusReplies.of(ScriptedDatabase.status(0, true, "", true, List.of(), List.of()));
+        StatusReplies.of(ScriptedDatabase.status(0, true, "", true, "", List.of(), List.of()));
 
     assertThat(status.getPromiseKept()).isFalse();
     assertThat(status.getSummary()).contains("suspended", "new index");
+  }
+
+  @Test
+  void anAuditsFindingPutsThePromiseAtRiskAndOutranksLag() {
+    gateway.database.status =
+        ScriptedDatabase.status(90_000, false, "", false, "1 missed orphan", List.of(), List.of());
+
+    assertThat(gateway.get("/v1/status").text())
+        .contains("is at risk: the last audit found a fault.", "1 missed orphan");
+    assertThat(gateway.get("/metrics").text().lines()).contains("winnow_audit_findings 1.0");
   }
 
   private static String verdict(

@@ -36,6 +36,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final Semaphore stalledCalls = new Semaphore(0);
   volatile Refusal refusal;
   volatile boolean storesAreDown;
+  volatile List<ExplainCalls.Subtree> subtrees = List.of();
+  volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -50,7 +52,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       String pause,
       List<Status.Hold> holds,
       List<Status.Sweep> sweeps) {
-    return status(lagMs, healthy, pause, false, holds, sweeps);
+    return status(lagMs, healthy, pause, false, "", holds, sweeps);
   }
 
   static Status status(
@@ -58,6 +60,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       boolean healthy,
       String pause,
       boolean windowsRestarted,
+      String auditFindings,
       List<Status.Hold> holds,
       List<Status.Sweep> sweeps) {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
@@ -87,7 +90,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         nodes,
         holds,
         sweeps,
-        "",
+        auditFindings,
         "");
   }
 
@@ -159,17 +162,19 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ExplainCalls.Explanation explain(long id) {
-    return new ExplainCalls.Explanation(
-        ExplainCalls.Fate.REACHABLE,
-        new long[] {Ids.ROOT, id},
-        ExplainCalls.Detachment.unknown(Ids.ROOT),
-        0,
-        0);
+    return explanations.getOrDefault(
+        id,
+        new ExplainCalls.Explanation(
+            ExplainCalls.Fate.REACHABLE,
+            new long[] {Ids.ROOT, id},
+            ExplainCalls.Detachment.unknown(Ids.ROOT),
+            0,
+            0));
   }
 
   @Override
   public ExplainCalls.Pending preview(long since, int candidates) {
-    return new ExplainCalls.Pending(List.of(), true);
+    return new ExplainCalls.Pending(subtrees, true);
   }
 
   @Override

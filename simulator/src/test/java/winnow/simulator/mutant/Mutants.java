@@ -583,6 +583,16 @@ final class Mutants {
               "damageInOneStoreDoesNotSpreadWhenTheOthersAreReplacedInTurn",
               "every body is read"),
           new Told(
+              new Mutant("seal_unlinks", never(SWEEPS, "anySealed(write.undo().middle())")),
+              "SealStoriesTest",
+              "aCommitThatUnlinksASealedObjectWaits",
+              "the wait of an unlink"),
+          new Told(
+              new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
+              "SealStoriesTest",
+              "aLateRepeatOfASealHoldsUpNoCommit",
+              "the wait of a re-link"),
+          new Told(
               new Mutant(
                   "fsync_after_punch",
                   swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),

@@ -1,6 +1,7 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.LongSummaryStatistics;
@@ -60,7 +61,12 @@ class HoldStoriesTest {
     story.world.runFor(60_000);
 
     assertThat(story.present(x)).containsExactly(x);
-    assertThat(story.status().reclaimLagMs()).as("the wait before the hold").isLessThan(500);
+    long lagMs = story.status().reclaimLagMs();
+    assertThat(lagMs).as("the wait before the hold").isLessThan(500);
+    story.world.runFor(60_000);
+    assertThat(story.status().reclaimLagMs())
+        .as("the lag, a minute later")
+        .isCloseTo(lagMs, within(5L));
     story.order(new Order.ReleaseHold("legal"));
     story.settle();
     assertThat(story.present(x)).isEmpty();

@@ -23,9 +23,12 @@ class RegionTest {
   private static final long PARENT = 1;
   private static final long HUB = 2;
 
+  private static Region.Plan plan(Shape shape, Layout layout) {
+    return new Region.Plan(shape, 30_000, layout, 3, new Bodies(11, Bodies.Sizes.SMALL));
+  }
+
   private static Region region(Shape shape, Layout layout) {
-    return new Region.Plan(shape, 30_000, layout, 3, new Bodies(11, Bodies.Sizes.SMALL))
-        .at(layout.ids(11, FIRST_ID), PARENT, HUB);
+    return plan(shape, layout).at(layout.ids(11, FIRST_ID), PARENT, HUB);
   }
 
   /** The lengths of the runs in which consecutive objects of the subject have consecutive ids. */
@@ -42,21 +45,27 @@ class RegionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUBTREE")
+  @EnumSource
   void eachForestsTopReachesAllOfItAndNothingElse(Shape shape) {
-    for (Forest forest : region(shape, Layout.AGED).forests()) {
+    Region region = region(shape, Layout.AGED);
+    for (Forest forest : region.forests()) {
       var refs = new HashMap<Long, long[]>();
       for (long number = 0; number < forest.size(); number++) {
         refs.put(forest.id(number), forest.refs(number, forest.revision(number)));
       }
       var reached = new HashSet<>(Set.of(PARENT, HUB));
+      if (shape == Shape.SUBTREE && forest.equals(region.subject())) {
+        Forest live = region.neighbours();
+        LongStream.range(0, live.size()).map(live::id).forEach(reached::add);
+      }
+      long outside = reached.size();
       for (var next = new ArrayDeque<>(List.of(forest.top())); !next.isEmpty(); ) {
         long id = next.pop();
         if (reached.add(id)) {
           Arrays.stream(refs.get(id)).forEach(next::push);
         }
       }
-      assertThat(reached.size() - 2L).isEqualTo(forest.size());
+      assertThat(reached.size() - outside).isEqualTo(forest.size());
     }
   }
 
@@ -80,6 +89,7 @@ class RegionTest {
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SPARSE")
   void everyPositionHoldsAnObjectWithTheNextId(Layout layout) {
     Region region = region(Shape.TREE, layout);
+    assertThat(region.size()).isEqualTo(plan(Shape.TREE, layout).ids());
     for (long position = 0; position < region.size(); position++) {
       Region.Member member = region.at(position);
       assertThat(member.number()).isBetween(0L, member.forest().size() - 1);

@@ -1,0 +1,75 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.SweepStep;
+
+/** Sweeps whose Execute is lost, so that their seal stands until it lapses. */
+class SealStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void aLateRepeatOfASealHoldsUpNoCommit() {
+    long orphan = story.child(ROOT);
+    story.unlink(ROOT, orphan);
+    SweepStep seal = sealAndLoseTheRest();
+    story.world.runFor(SweepStep.SEAL_MS + 500);
+
+    story.forge(seal);
+
+    assertThat(millisOf(() -> story.link(ROOT, orphan)))
+        .as("the wait of a re-link")
+        .isLessThan(SweepStep.SEAL_MS / 4);
+  }
+
+  /**
+   * Witnesses may be at different positions past the seal. One could then miss the reference, and
+   * another the use that dropping it was.
+   */
+  @Test
+  void aCommitThatUnlinksASealedObjectWaits() {
+    long spared = story.child(ROOT);
+    long member = story.child(spared);
+    story.unlink(ROOT, spared);
+    SweepStep seal = sealAndLoseTheRest();
+    story.forge(new SweepStep(seal.sweep(), new SweepStep.Spare(IdSet.of(spared))));
+
+    assertThat(millisOf(() -> story.unlink(spared, member)))
+        .as("the wait of an unlink")
+        .isGreaterThan(SweepStep.SEAL_MS / 2);
+  }
+
+  /** Returns the request for the seal. From then on the ledger hears no collector's steps. */
+  private SweepStep sealAndLoseTheRest() {
+    List<SweepStep> seals = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .drop(
+            message -> {
+              if (!(message.request() instanceof SweepStep step)
+                  || !message.from().startsWith("collector")) {
+                return false;
+              }
+              boolean lost = !seals.isEmpty();
+              if (step.step() instanceof SweepStep.Seal) {
+                seals.add(step);
+              }
+              return lost;
+            });
+    story.runUntil(record -> record instanceof SweepRecord.Seal);
+    return seals.getFirst();
+  }
+
+  private long millisOf(Runnable commit) {
+    long start = story.world.millis();
+    commit.run();
+    return story.world.millis() - start;
+  }
+}
