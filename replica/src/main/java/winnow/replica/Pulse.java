@@ -25,6 +25,7 @@ final class Pulse {
   private final Network network;
   private final Membership membership;
   private final Cluster cluster;
+  private final DrainMark drainMark;
   private final long incarnation;
   private long sequence;
   private int relaysSkipped;
@@ -36,6 +37,7 @@ final class Pulse {
     this.network = host.network(loop);
     this.membership = membership;
     this.cluster = membership.cluster(loop);
+    this.drainMark = new DrainMark(host.disk(), loop, membership.peers().self().name());
     this.incarnation = loop.random().nextLong();
   }
 
@@ -53,6 +55,7 @@ final class Pulse {
                     membership.peers().self(),
                     incarnation,
                     ++sequence,
+                    drainMark.isSet(membership.topology()),
                     disk.space(),
                     disk.freeBytes(),
                     membership.progress(),

@@ -89,7 +89,10 @@ public final class Planner {
       if (known == null || known.member().role() == heartbeat.member().role()) {
         nodes.put(
             heartbeat.member().name(),
-            new Node(heartbeat.member(), true, known != null && known.draining()));
+            new Node(
+                heartbeat.member(),
+                true,
+                heartbeat.draining() || (known != null && known.draining())));
       }
     }
     if (last.equals(settled)

@@ -294,7 +294,8 @@ class LedgerTest {
     ledger.ask(
         new LedgerCalls.Heartbeats(
             List.of(
-                new Heartbeat(store, 1, 1, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
+                new Heartbeat(
+                    store, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
     ledger.world.runFor(2 * Heartbeat.INTERVAL_MS);
     int most = (2 << 20) - 200;
     long[] none = {};

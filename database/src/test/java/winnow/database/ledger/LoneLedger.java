@@ -61,6 +61,7 @@ final class LoneLedger {
         new Member(name, role, name, ""),
         1,
         world.millis(),
+        false,
         Heartbeat.Space.AMPLE,
         0,
         replicas,

@@ -198,6 +198,7 @@ class PlannerTest {
                     member,
                     1,
                     world.millis(),
+                    false,
                     Heartbeat.Space.AMPLE,
                     0,
                     IntStream.range(0, PARTITIONS)

@@ -8,6 +8,7 @@ import winnow.model.Member;
  *
  * @param incarnation random for each start of the node
  * @param sequence rises within an incarnation
+ * @param draining whether the node was ever told to drain since its folder was empty
  * @param space how near the disk is to its reserve
  * @param replicas the partitions that the node holds or is copying. A ledger member reports its
  *     copy of the log, as partition {@link Request#NODE}, serving once it is proven
@@ -16,6 +17,7 @@ public record Heartbeat(
     Member member,
     long incarnation,
     long sequence,
+    boolean draining,
     Space space,
     long freeBytes,
     List<Progress> replicas,

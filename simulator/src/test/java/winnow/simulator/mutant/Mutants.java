@@ -588,6 +588,12 @@ final class Mutants {
               "aCommitThatUnlinksASealedObjectWaits",
               "the wait of an unlink"),
           new Told(
+              new Mutant(
+                  "drain_mark", drop("replica/DrainMark", "set = !disk.list(FOLDER).isEmpty();")),
+              "OrderStoriesTest",
+              "aDrainedStoreIsNotFilledAgainUntilItsFolderIsEmptied",
+              "copies on the drained store"),
+          new Told(
               new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
               "SealStoriesTest",
               "aLateRepeatOfASealHoldsUpNoCommit",

@@ -129,6 +129,31 @@ class OrderStoriesTest {
     assertThat(copiesOf(draining)).isZero();
   }
 
+  @Test
+  void aDrainedStoreIsNotFilledAgainUntilItsFolderIsEmptied() {
+    story.folder(50, 1_000);
+    Node drained = story.fleet.nodes(Role.STORE).getFirst();
+    story.fleet.add(Role.STORE);
+    story.world.runFor(10_000);
+    story.order(new Order.Drain(drained.name()));
+    story.world.runFor(60_000);
+
+    afterAnAbsence(drained, () -> {});
+    assertThat(copiesOf(drained)).as("copies on the drained store").isZero();
+
+    afterAnAbsence(drained, drained::wipe);
+    assertThat(copiesOf(drained)).isPositive();
+  }
+
+  private void afterAnAbsence(Node node, Runnable meanwhile) {
+    node.machine().crash();
+    story.world.runFor(10_000);
+    assertThat(story.status().nodes()).noneMatch(each -> each.member().name().equals(node.name()));
+    meanwhile.run();
+    node.start();
+    story.world.runFor(30_000);
+  }
+
   private int copiesOf(Node node) {
     return story.status().nodes().stream()
         .filter(each -> each.member().name().equals(node.name()))

@@ -88,6 +88,7 @@ class RecoveryStoriesTest {
   }
 
   private Heartbeat heartbeat(Member member) {
-    return new Heartbeat(member, 7, 1, oldStore.machine().disk().space(), 0, List.of(), List.of());
+    return new Heartbeat(
+        member, 7, 1, false, oldStore.machine().disk().space(), 0, List.of(), List.of());
   }
 }

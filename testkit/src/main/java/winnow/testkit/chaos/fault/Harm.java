@@ -74,7 +74,7 @@ record Harm(Stage stage) {
     whileDead(
         nodes,
         () -> {
-          nodes.forEach(node -> Disks.wipe(stage.folder(node)));
+          nodes.forEach(node -> stage.changeFolder(node, Disks::wipe));
           stage.linger();
         });
   }
@@ -88,7 +88,7 @@ record Harm(Stage stage) {
     stage.linger();
     whileDead(
         Stream.concat(nodes.stream(), alsoKilled.stream()).distinct().toList(),
-        () -> nodes.forEach(node -> Disks.rollBack(stage.folder(node))));
+        () -> nodes.forEach(node -> stage.changeFolder(node, Disks::rollBack)));
   }
 
   void damage(String fileNames, Role... roles) {
@@ -209,7 +209,7 @@ record Harm(Stage stage) {
     for (String store : stage.all(Role.STORE).stream().skip(1).toList()) {
       stage.awaitHealth();
       stage.kill(List.of(store));
-      Disks.wipe(stage.folder(store));
+      stage.changeFolder(store, Disks::wipe);
       stage.start(List.of(store));
       asEachStarts.run();
     }

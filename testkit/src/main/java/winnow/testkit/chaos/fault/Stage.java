@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,7 +20,6 @@ import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
-import winnow.testkit.Parallel;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.Violation;
@@ -50,8 +49,7 @@ final class Stage {
   private final Recorder recorder;
   private final Rig rig;
   private final Set<String> retired = new HashSet<>();
-  private final Set<String> emptied = ConcurrentHashMap.newKeySet();
-  private final Set<String> silencedWhenEmpty = ConcurrentHashMap.newKeySet();
+  private final Set<String> withOtherFolder = new HashSet<>();
   private final List<String> effects = new ArrayList<>();
   private String fault = "";
 
@@ -72,13 +70,12 @@ final class Stage {
     try {
       List<String> leaving = amid.map(this::burstAndRebalance).orElse(List.of());
       effects.clear();
-      emptied.clear();
-      silencedWhenEmpty.clear();
+      withOtherFolder.clear();
       next.strike(this);
       recorder.note(Entry.Kind.REPAIRED, fault, String.join(", ", effects));
       awaitHealth();
-      // A drain must outlast any fault. But once it is done, a node that goes down joins as new.
-      leaving.stream().filter(silencedWhenEmpty::contains).forEach(this::drain);
+      // A drain must outlast any fault. But a node that has lost its folder may join as new.
+      leaving.stream().filter(withOtherFolder::contains).forEach(this::drain);
       leaving.forEach(this::retireWhenEmpty);
       recorder.note(Entry.Kind.RECOVERED, fault, "");
       return true;
@@ -89,7 +86,6 @@ final class Stage {
   }
 
   void begin(Object detail) {
-    look();
     recorder.note(Entry.Kind.FAULT, fault, detail.toString());
   }
 
@@ -145,7 +141,6 @@ final class Stage {
 
   /** All die at once, and have let go of their files when this returns. */
   void kill(List<String> nodes) {
-    silence(nodes);
     List<ProcessHandle> processes = nodes.stream().flatMap(node -> process(node).stream()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
@@ -156,7 +151,6 @@ final class Stage {
   }
 
   void signal(String signal, List<String> nodes) {
-    silence(nodes);
     nodes.forEach(
         node ->
             process(node)
@@ -166,12 +160,17 @@ final class Stage {
 
   /** Each link is a sender and a receiver. TCP needs both directions, so either may fall silent. */
   void cut(List<List<String>> links) {
-    silence(links.stream().flatMap(List::stream).toList());
     links.forEach(link -> network().cut(link.getFirst(), link.getLast()));
   }
 
   Path folder(String node) {
     return cluster.local().folder(node);
+  }
+
+  /** Empties a stopped node's folder, or puts an older one in its place. */
+  void changeFolder(String node, Consumer<Path> how) {
+    withOtherFolder.add(node);
+    how.accept(folder(node));
   }
 
   Namespaces network() {
@@ -264,7 +263,7 @@ final class Stage {
   private StatusReply awaitStatus(Predicate<StatusReply> wanted) {
     for (long start = System.nanoTime(); ; Time.sleep(POLL)) {
       restartStopped();
-      Optional<StatusReply> status = look();
+      Optional<StatusReply> status = wire.status();
       if (status.filter(wanted).isPresent()) {
         return status.get();
       }
@@ -278,40 +277,10 @@ final class Stage {
     }
   }
 
-  private Optional<StatusReply> look() {
-    Optional<StatusReply> status = wire.status();
-    status.stream()
-        .flatMap(seen -> seen.getNodesList().stream())
-        .filter(node -> node.getUp() && node.getDraining() && node.getCopies() == 0)
-        .forEach(node -> emptied.add(node.getName()));
-    return status;
-  }
-
-  /**
-   * The ledger may miss these nodes' heartbeats from now on, and anybody's if one is a relay. A
-   * node can report that it is empty with its last heartbeat, so the status is watched for as long
-   * as it still shows that one.
-   */
-  private void silence(List<String> nodes) {
-    boolean relay = nodes.stream().anyMatch(node -> node.startsWith(Role.RELAY.word()));
-    long start = System.nanoTime();
-    var _ =
-        Parallel.start(
-            () -> {
-              for (; Time.since(start).compareTo(STEADY) < 0; Time.sleep(POLL)) {
-                look();
-                emptied.stream()
-                    .filter(node -> relay || nodes.contains(node))
-                    .forEach(silencedWhenEmpty::add);
-              }
-            });
-  }
-
   private void restartStopped() {
     for (ClusterFile.Node node : cluster.local().file().nodes()) {
       if (!retired.contains(node.name()) && ProcessHandle.of(node.pid()).isEmpty()) {
         recorder.note(Entry.Kind.NODE_STOPPED, node.name(), lastWords(node));
-        silence(List.of(node.name()));
         start(List.of(node.name()));
       }
     }
