@@ -93,7 +93,7 @@ The first 100,000 seeds with early sweeps, at `68cbb60`, had 12 failures of thre
 The next 100,000, at `52cd824`, had two.
 
 - Seed 114 never ended a search. It took over the marks of a [spread search](spread-search.md), among them objects that another sweep had reclaimed since. The check in Extend refused them, and the failure counted as an interruption, which keeps marks for the next attempt. That check now drops them.
-- In seed 3617 a new store replayed the log hardly faster than it grew. A clock had jumped ahead and back, so TIDs rose by one, five minutes of log looked like 4 ms, and the copy lingered between pulls. It now pulls again at once after any answer that was cut short. Whether a copy counts as behind is still judged from TIDs.
+- In seed 3617 a new store replayed the log hardly faster than it grew. A clock had jumped ahead and back, so TIDs rose by one, five minutes of log looked like 4 ms, and the copy lingered between pulls. At first it pulled again at once after any answer that was cut short. Now the feed says how far behind a copy is by the ticks in the log, and trims its tail by them too. Before its first tick, it calls whatever it reads from disk far behind.
 
 `chaos --seed 711 --burst 200000` found wrong answers from `preview`, which listed an early set as exactly counted after it had been re-linked, or under top 0. It now lists one only while `explain` agrees on its top and its commit.
 

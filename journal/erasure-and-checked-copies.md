@@ -35,6 +35,8 @@ which makes the store read every body before it counts. Any other sign of damage
   are down after the same five minutes, and goes on asking.
 - The cleaner cannot check bodies, since it moves bytes without knowing whose they are. It need not: the checksum stays in the header.
   But a move could carry damaged bytes away from under their repair, so the two now take turns.
+  We looked at checking again later. It would need a map from addresses to headers, or a second checksum for each page, in a step that is already a third of a store's CPU in a burst. All that it would
+  buy is an earlier repair of one copy, so it was not built. `RepairTest` moves a damaged body with both peers down: it is still refused, and is repaired when they return.
 - Writing a repair to an unreadable page fails too, because the kernel first reads the page. So does the next append. A failed write now
   looks for unreadable pages and punches them. This is modelled in the simulated disk, and has not been tried on a failing device.
 

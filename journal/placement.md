@@ -23,3 +23,17 @@ loop in the seeded world said otherwise: at 4,000 commits/s it was busy for 563 
 1,940, of which 487 ms were tasks of about 15 ms, each of which holds up every commit. They were these rounds. A round that
 changes nothing, and asks about no copy's progress, now stands until a node changes; and the roster is a hash table. The large
 fleet then took 497 ms. These are single runs on a crowded machine, with Raft and sockets left out.
+
+## A drained node that starts again
+
+The ledger forgets a drained node once it is empty and silent, so one that a supervisor restarted came back as new and was filled again. The manual said to turn the supervisor off first. But `drain`
+had already said that the node could go, and after a power cut several such nodes could come to hold every copy of a partition.
+
+| option | verdict |
+| --- | --- |
+| The topology keeps the names of drained nodes | They pile up, and using a name again needs a new order |
+| The node refuses to start | `up` starts every node of a folder, and would fail from then on |
+| **The folder keeps a mark, and heartbeats repeat it** | Chosen. The planner needs one more condition, and emptying the folder undoes it |
+
+A node that is down from before its drain until it is forgotten has no mark. The fault runs got simpler and stricter: they used to drain again any node that fell silent once it was empty, and now
+only one whose folder they replaced.

@@ -23,7 +23,11 @@ said so, and that topology may need its vote.
 
 Raft's own port has no envelope, and two databases that share a secret have the same group id there. The id names a folder and is
 needed before the database exists, so appends and votes carry the database in a header field that Ratis uses only for clients.
-Not covered: a member with an empty folder can be admitted by another database's leader, if that one stands at an address in its list.
+
+A member with an empty folder has no database to put in an envelope, so another database's leader could vouch for it, or lend it a log to compare, by standing at an address in its list.
+On that leader's terms it then helped elect a member of its own ledger, which might have lacked commits. Now each answer names its database. A leader is trusted only if a majority
+share its database, and where the answers name two, only the majority's count. The member joins that database before it is admitted, so Raft's port refuses the other from then on.
+The price is that an empty member must reach a majority, and not just the leader. A database that is so new that its members have not applied its first record cannot be told from any other.
 
 ## Epochs
 

@@ -215,10 +215,7 @@ final class Mutants {
                   "return Math.min(NOT_BEHIND,")),
           new Mutant(
               "parent_reachable",
-              swap(
-                  "collector/explain/Explainer",
-                  "ascent.found()).fate() == Fate.REACHABLE",
-                  "ascent.found()).fate() != null")),
+              swap("model/message/ExplainCalls", "fateOf.apply(parent) == Fate.REACHABLE", "true")),
           new Mutant(
               "spread_unchanged",
               swap(SPREAD_FLOOD, "idle && changes.equals(before)", "idle"),
