@@ -77,7 +77,8 @@ final class Audit {
               comparison.indexMismatches().size(),
               comparison.replicaMismatches().size(),
               examples);
-      actOn(findings, tops, newIndex);
+      // Only its lowest object is sure to find a dead set. In a new index all rank the same.
+      actOn(findings, newIndex ? tops : missed, newIndex);
       return findings;
     }
   }

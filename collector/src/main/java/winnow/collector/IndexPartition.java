@@ -2,6 +2,7 @@ package winnow.collector;
 
 import winnow.collector.analyser.Share;
 import winnow.collector.bootstrap.HintSetter;
+import winnow.collector.bootstrap.RankStarter;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.Index;
@@ -14,7 +15,6 @@ import winnow.collector.reading.Copies;
 import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
-import winnow.collector.search.Stamps;
 import winnow.collector.sweep.Sweeper;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -42,13 +42,13 @@ final class IndexPartition implements PartitionState<Share> {
     HintSetter.serve(replica, index);
     commits = new CommitPartitions(limits.sweeping().commitPartitions());
     Causes.serve(replica, index, commits);
-    Stamps stamps = new Stamps(limits.searching());
-    SearchService.serve(replica, index, stamps);
+    RankStarter.watch(replica, index.era());
+    SearchService.serve(replica, index);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     Copies copies = new Copies(replica, limits);
     witness.serve(index, copies);
-    sweeper = new Sweeper(replica, index, copies, stamps, limits);
+    sweeper = new Sweeper(replica, index, copies, limits);
     purger = new Purger(replica, index, copies, limits);
   }
 

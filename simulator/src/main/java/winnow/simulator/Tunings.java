@@ -50,10 +50,8 @@ final class Tunings {
             new Limits.Searching(
                 dice.oneOf(1, 3, 10),
                 upTo(dice, 4),
-                dice.below(3),
-                upTo(dice, 4),
-                upTo(dice, 8),
-                upTo(dice, 4),
+                dice.oneOf(1, 3, 100),
+                dice.oneOf(1_000L, 1L << 36),
                 dice.oneOf(1L, 2_000L))),
         either(
             dice,

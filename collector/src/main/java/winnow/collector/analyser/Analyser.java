@@ -1,9 +1,11 @@
 package winnow.collector.analyser;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
@@ -26,17 +28,30 @@ public final class Analyser {
       case CollectorRecord.Release release -> splitRelease(release, partitions, shares);
       case CollectorRecord.Cursor cursor ->
           shares.add(cursor.partition(), new Share.Settled(cursor.position()));
+      case CollectorRecord.Rerank(long position, List<CollectorRecord.Lowered> lines) ->
+          byPartition(lines, CollectorRecord.Lowered::id, partitions)
+              .forEach((partition, own) -> shares.add(partition, new Share.Reranks(position, own)));
+      case CollectorRecord.StartRanks(long position) ->
+          IntStream.range(0, partitions)
+              .forEach(partition -> shares.add(partition, new Share.RanksStarted(position)));
       default -> throw new IllegalArgumentException("the index has no share of " + record);
     }
   }
 
+  private static <T> Map<Integer, List<T>> byPartition(
+      List<T> items, ToLongFunction<T> id, int partitions) {
+    return items.stream()
+        .collect(
+            Collectors.groupingBy(
+                item -> Ids.partition(id.applyAsLong(item), partitions),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
   private static void splitRelease(
       CollectorRecord.Release release, int partitions, ReplicaKind.Shares<Share> shares) {
-    Map<Integer, List<CollectorRecord.Released>> references = new TreeMap<>();
-    for (CollectorRecord.Released released : release.references()) {
-      int partition = Ids.partition(released.survivor(), partitions);
-      references.computeIfAbsent(partition, _ -> new ArrayList<>()).add(released);
-    }
+    Map<Integer, List<CollectorRecord.Released>> references =
+        byPartition(release.references(), CollectorRecord.Released::survivor, partitions);
     Map<Integer, IdSet> purged = IdSet.of(release.purged()).byPartition(partitions);
     purged.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));
     references.forEach(

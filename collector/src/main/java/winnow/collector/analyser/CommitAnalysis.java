@@ -99,6 +99,7 @@ final class CommitAnalysis {
         if (child != null && child.unvisited) {
           child.unvisited = false;
           child.parent = parent.id;
+          child.depth = parent.depth + 1;
           front.add(child);
         }
       }

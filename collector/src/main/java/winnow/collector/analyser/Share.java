@@ -24,4 +24,10 @@ public sealed interface Share {
 
   @Tag(3)
   record Settled(long position) implements Share {}
+
+  @Tag(4)
+  record Reranks(long position, List<CollectorRecord.Lowered> lines) implements Share {}
+
+  @Tag(5)
+  record RanksStarted(long position) implements Share {}
 }

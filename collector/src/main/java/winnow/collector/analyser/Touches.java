@@ -84,13 +84,14 @@ final class Touches {
     }
     ReferenceDiff referrers = new ReferenceDiff(sorted(gained), sorted(lost));
     if (own != null && own.isCreated()) {
-      return new Use(id, own.kind, own.size, own.referents, referrers, own.parent, false);
+      return new Use(
+          id, own.kind, own.size, own.referents, referrers, own.parent, false, own.depth);
     }
     long viaId = via == null ? id : via.id;
     boolean newborn = via != null && via.isCreated();
     return own == null
-        ? new Use(id, Use.Kind.REFERRED, 0, UNCHANGED, referrers, viaId, newborn)
-        : new Use(id, own.kind, own.size, own.referents, referrers, viaId, newborn);
+        ? new Use(id, Use.Kind.REFERRED, 0, UNCHANGED, referrers, viaId, newborn, 0)
+        : new Use(id, own.kind, own.size, own.referents, referrers, viaId, newborn, 0);
   }
 
   private static long[] sorted(LongArrayList ids) {

@@ -9,6 +9,7 @@ import winnow.model.ReferenceDiff;
  * @param via the likeliest of the new referrers to lead to the root; {@code id} if there is none
  * @param viaIsNewborn whether {@code via} was created holding the reference, as a child with a
  *     parent pointer is
+ * @param depth if it is created: how far it lies below an older object, or below its top
  */
 public record Use(
     long id,
@@ -17,7 +18,8 @@ public record Use(
     ReferenceDiff referents,
     ReferenceDiff referrers,
     long via,
-    boolean viaIsNewborn) {
+    boolean viaIsNewborn,
+    int depth) {
 
   /** How the commit used the object. The order is part of the stream's format. */
   public enum Kind {

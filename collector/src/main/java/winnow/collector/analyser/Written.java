@@ -16,6 +16,9 @@ final class Written {
   /** If it is created: the referrer by which a breadth-first pass came to it, or else itself. */
   long parent;
 
+  /** How many references that pass had followed by then. */
+  int depth;
+
   /** A created object that no such pass has come to yet. */
   boolean unvisited;
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -17,13 +19,15 @@ import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Unavailable;
 
 /**
- * Points the hints of a new index toward the root. A build can only guess them, and where children
- * refer back to their parents and ids carry no order, most guesses lead down.
+ * Gives the objects of a new index their supports, so that losing any other referrer costs no walk.
  *
- * <p>It goes down from the root a level at a time, and each object's hint becomes the referrer that
- * reached it first, or a later one that it refers back to: a parent outlives a passing link. The
- * {@link HintSetter copies} send the ids to each other; this only starts each level. Only speed
- * depends on hints, so it may leave objects out, and ends at a failure.
+ * <p>It goes down from the root a level at a time, and each object's support becomes the referrer
+ * that reached it first. A parent outlives a passing link, so an object that refers back to some
+ * other referrer is put off until the flood has nowhere else to go. The {@link HintSetter copies}
+ * send the ids to each other; this only starts each level.
+ *
+ * <p>It may leave objects out, and ends at a failure. But it must run only once for a build, since
+ * the supports of two floods could form a cycle.
  */
 final class HintFlood {
   private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);
@@ -42,6 +46,11 @@ final class HintFlood {
 
   private final List<String> walkers = new ArrayList<>();
   private final SortedSet<Integer> reached = new TreeSet<>();
+  private final List<Long> memories = new ArrayList<>();
+
+  /** For each level, the partitions that have put objects off there. */
+  private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
+
   private long levelIds;
 
   HintFlood(Fanout fanout, long marker, Limits limits) {
@@ -61,11 +70,17 @@ final class HintFlood {
       for (int partition = 0; partition < copies.size(); partition++) {
         awaitServing(partition, caughtUp);
       }
+      for (int partition = 0; partition < walkers.size(); partition++) {
+        var enlist = new HintSetter.Enlist(partition);
+        memories.add(HintSetter.ask(fanout.network(), walkers.get(partition), enlist).memory());
+      }
       int top = Ids.partition(Ids.ROOT, walkers.size());
       long[] root = {Ids.ROOT};
       HintSetter.ask(fanout.network(), walkers.get(top), new HintSetter.Reach(top, 0, root, root));
       reached.add(top);
-      for (int level = 0, narrow = 0; !reached.isEmpty() && narrow < narrowLevels; level++) {
+      for (int level = 0, narrow = 0;
+          !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels;
+          level++) {
         walk(level);
         narrow += levelIds < NARROW_IDS ? 1 : 0;
       }
@@ -109,19 +124,32 @@ final class HintFlood {
   }
 
   private void walk(int level) {
-    List<Integer> partitions = List.copyOf(reached);
+    int source = reached.isEmpty() ? ~putOff.firstKey() : level;
+    List<Integer> partitions =
+        List.copyOf(source < 0 ? putOff.pollFirstEntry().getValue() : reached);
     reached.clear();
     levelIds = 0;
-    fanout.forAllAtOnce(partitions, partition -> walk(level, partition));
+    fanout.forAllAtOnce(partitions, partition -> walk(source, level + 1, partition));
   }
 
-  private void walk(int level, int partition) {
+  private void walk(int level, int nextLevel, int partition) {
     List<String> own = copies.get(partition);
-    var step = new HintSetter.Step(partition, marker, level, walkers, own.subList(1, own.size()));
+    var step =
+        new HintSetter.Step(
+            partition,
+            marker,
+            memories.get(partition),
+            level,
+            nextLevel,
+            walkers,
+            own.subList(1, own.size()));
     HintSetter.Stepped reply;
     do {
       reply = HintSetter.ask(fanout.network(), own.getFirst(), step);
       levelIds += reply.ids();
+      if (level >= 0 && reply.putOff()) {
+        putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
+      }
       Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
     } while (reply.more());
   }

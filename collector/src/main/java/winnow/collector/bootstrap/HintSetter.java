@@ -18,11 +18,11 @@ import winnow.replica.Replica;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Retries;
+import winnow.runtime.Unavailable;
 
 /**
  * An index copy's part in a {@link HintFlood}. It reads each level in the order of ids. It keeps a
- * bounded share of a level, so the widest levels of a huge graph keep their guessed hints. Those
- * lie lowest, where a wrong hint costs least.
+ * bounded share of a level, so the widest levels of a huge graph get no supports.
  */
 public final class HintSetter {
   private static final Retries RETRIES = new Retries(2, _ -> 15_000, _ -> 500);
@@ -34,15 +34,31 @@ public final class HintSetter {
       implements Request<Request.Done> {}
 
   /**
+   * Asks for the name of the walker's memory. One that forgot what it visited could close a cycle.
+   */
+  record Enlist(int partition) implements Request<Enlisted> {}
+
+  record Enlisted(long memory) {}
+
+  /**
    * Walks some of a level.
    *
+   * @param level or its complement, for the objects that were put off there
+   * @param nextLevel the level of their referents
    * @param walkers for each partition, the copy that walks it
    * @param siblings this partition's other copies
    */
-  record Step(int partition, long marker, int level, List<String> walkers, List<String> siblings)
+  record Step(
+      int partition,
+      long marker,
+      long memory,
+      int level,
+      int nextLevel,
+      List<String> walkers,
+      List<String> siblings)
       implements Request<Stepped> {}
 
-  record Stepped(int ids, long[] reachedPartitions, boolean more) {}
+  record Stepped(int ids, long[] reachedPartitions, boolean putOff, boolean more) {}
 
   /** The hints that the walking copy has changed, ascending by id. */
   record SetHints(int partition, long marker, long[] ids, long[] parents)
@@ -64,11 +80,14 @@ public final class HintSetter {
   private final Limits.Hinting limits;
   private final Int2ObjectSortedMap<Pairs> levels = new Int2ObjectAVLTreeMap<>();
   private IdSet visited = new IdSet();
+  private long memory;
+  private int putOffIds;
   private Loop.Timer forgetting = () -> {};
 
   /** Serves for as long as the copy lives. */
   public static void serve(Replica replica, Index index) {
     HintSetter setter = new HintSetter(replica, index);
+    replica.network().serve(Enlist.class, replica.partition(), setter::enlist);
     replica.network().serve(Reach.class, replica.partition(), setter::reach);
     replica.network().serve(Step.class, replica.partition(), setter::step);
     replica.network().serve(SetHints.class, replica.partition(), setter::setHints);
@@ -85,6 +104,12 @@ public final class HintSetter {
     return RETRIES.ask(network, address, request);
   }
 
+  private Enlisted enlist(Enlist request) {
+    keepForAWhile();
+    memory = memory != 0 ? memory : replica.loop().random().nextLong(1, Long.MAX_VALUE);
+    return new Enlisted(memory);
+  }
+
   private Request.Done reach(Reach request) {
     keepForAWhile();
     Pairs level = levels.computeIfAbsent(request.level(), (int _) -> new Pairs());
@@ -97,7 +122,9 @@ public final class HintSetter {
   private Stepped step(Step request) {
     keepForAWhile();
     Reading reading = reading(request.marker());
-    levels.headMap(request.level()).clear();
+    if (request.memory() != memory) {
+      throw new Unavailable("partition " + replica.partition() + " has forgotten the flood");
+    }
     Pairs level = levels.getOrDefault(request.level(), new Pairs());
     if (level.taken == 0) {
       LongArrays.radixSort(level.ids.elements(), level.parents.elements(), 0, level.ids.size());
@@ -113,14 +140,18 @@ public final class HintSetter {
       }
     }
     walk.send();
-    return new Stepped(ids, walk.reached.toArray(), level.taken < level.ids.size());
+    boolean more = level.taken < level.ids.size();
+    if (!more && levels.remove(request.level()) != null && request.level() < 0) {
+      putOffIds -= level.ids.size();
+    }
+    return new Stepped(ids, walk.reached.toArray(), levels.containsKey(~request.level()), more);
   }
 
   private Request.Done setHints(SetHints request) {
     Reading reading = reading(request.marker());
     for (int i = 0; i < request.ids().length; i++) {
       if (reading.findIfAnalysed(request.ids()[i]) != null) {
-        index.repairHint(request.ids()[i], request.parents()[i]);
+        index.noteParent(request.ids()[i], request.parents()[i], request.marker());
       }
     }
     return new Request.Done();
@@ -140,6 +171,8 @@ public final class HintSetter {
                 FORGET_MS,
                 () -> {
                   levels.clear();
+                  memory = 0;
+                  putOffIds = 0;
                   visited = new IdSet();
                 });
   }
@@ -159,17 +192,18 @@ public final class HintSetter {
     }
 
     void visit(long id, long parent) {
-      boolean first = visited.add(id);
-      Row row = reading.findIfAnalysed(id);
-      if (row == null) {
+      Row row = visited.contains(id) ? null : reading.findIfAnalysed(id);
+      if (row == null || step.memory() != memory) {
         return;
       }
-      boolean better = first || (refersTo(row, parent) && !refersTo(row, row.lead()));
-      if (better && row.lead() != parent) {
-        index.repairHint(id, parent);
-        changed.add(id, parent);
-      }
-      if (first) {
+      if (step.level() >= 0 && putOffIds < limits.levelIds() && mayHaveBetter(row, parent)) {
+        levels.computeIfAbsent(~step.level(), (int _) -> new Pairs()).add(id, parent);
+        putOffIds++;
+      } else if (visited.add(id)) {
+        if (!row.isSupported() || row.lead() != parent) {
+          index.noteParent(id, parent, step.marker());
+          changed.add(id, parent);
+        }
         reading.referents(
             row,
             referent -> {
@@ -178,6 +212,11 @@ public final class HintSetter {
               }
             });
       }
+    }
+
+    private static boolean mayHaveBetter(Row row, long parent) {
+      return !refersTo(row, parent)
+          && Arrays.stream(row.referrers().inline()).anyMatch(other -> refersTo(row, other));
     }
 
     private static boolean refersTo(Row row, long id) {
@@ -205,7 +244,7 @@ public final class HintSetter {
                 step.walkers().get(partition),
                 new Reach(
                     partition,
-                    step.level() + 1,
+                    step.nextLevel(),
                     pairs.ids.toLongArray(),
                     pairs.parents.toLongArray()));
           });

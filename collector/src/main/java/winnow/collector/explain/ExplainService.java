@@ -3,6 +3,7 @@ package winnow.collector.explain;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
@@ -71,7 +72,7 @@ public final class ExplainService {
     if (row == null) {
       StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
       return new Questions.Facts(
-          id, state, 0, 0, LastDrop.NONE, Row.NO_HINT, new long[0], new long[0]);
+          id, state, 0, 0, LastDrop.NONE, Hints.ABSENT, new long[0], new long[0]);
     }
     return new Questions.Facts(
         id,

@@ -56,6 +56,9 @@ public final class ReclaimHistory implements Index.Departures {
     } else {
       noted.add(new Run(row.id(), 1, row.drop().commit(), row.lead()));
     }
+    if (row.hints().displaced()) {
+      noted.add(new Run(row.id(), 1, row.drop().commit(), row.hints().second()));
+    }
   }
 
   @Override

@@ -15,7 +15,7 @@ import winnow.collector.index.block.RowPacker;
  */
 final class Block {
   private static final int OWN_BYTES = 768;
-  private static final int ROW_BYTES = 160;
+  private static final int ROW_BYTES = 208;
   private static final int REMOVAL_BYTES = 16;
 
   private final BlockStore store;

@@ -100,7 +100,9 @@ public final class CandidateQueue {
       return found;
     }
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, after + 1), Keys.after(DUE))) {
-      for (long ids = 0; ids < enough && scan.next(); ids += found.getLast().ids().size()) {
+      for (long ids = 0;
+          ids < enough && scan.next();
+          ids += Math.max(1, found.getLast().ids().size())) {
         found.add(DUES.decode(scan.value()));
       }
     }
@@ -223,9 +225,21 @@ public final class CandidateQueue {
         queuedBehindOffer.computeIfAbsent(due, _ -> new IdSet()).addAll(ids);
       }
     } else {
-      // The lag is that of the first due list, so none may look younger than one that follows it.
-      fallDue(new Due(tid, Math.min(behindSinceMs, replica.time().clockMs()), tid, ids));
+      dueAtOnce(tid, ids);
     }
+  }
+
+  /**
+   * Copies know of different supports, so they may queue different survivors. Each keeps a list
+   * even if it is empty, so that whichever leads moves the cursor past the lists of all.
+   */
+  void addReleased(long tid, IdSet survivors) {
+    dueAtOnce(tid, survivors);
+  }
+
+  /** The lag is that of the first due list, so none may look younger than one that follows it. */
+  private void dueAtOnce(long tid, IdSet ids) {
+    fallDue(new Due(tid, Math.min(behindSinceMs, replica.time().clockMs()), tid, ids));
   }
 
   void tick(long tid, Notice.Tick tick) {

@@ -10,6 +10,7 @@ import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.ReferenceDiff;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -20,6 +21,10 @@ import winnow.replica.Rows;
  * One partition of the reference index. At the replica's position it equals the graph, plus the
  * references of dead objects that are not yet released. Apart from hints and the removal of dead
  * rows, only the log changes it.
+ *
+ * <p>Every object that is not reclaimed has a referrer of lower {@link Rank}, which may be a dead
+ * one that awaits its release, or else is queued. So the lowest object of a dead set is always
+ * found.
  */
 public final class Index {
   /** Hears how objects leave the index. Its calls may not wait. */
@@ -39,6 +44,7 @@ public final class Index {
   private final Limits limits;
   private final Alarm alarm;
   private final Census census;
+  private final RankEra era;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
@@ -61,6 +67,7 @@ public final class Index {
     Rows stored = replica.rows();
     alarm = new Alarm(replica);
     census = new Census(stored);
+    era = new RankEra(stored);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
@@ -77,6 +84,10 @@ public final class Index {
 
   public Alarm alarm() {
     return alarm;
+  }
+
+  public RankEra era() {
+    return era;
   }
 
   public Limits limits() {
@@ -109,6 +120,12 @@ public final class Index {
         departures.batchEnded();
       }
       case Share.Settled settled -> queue.settle(settled.position());
+      case Share.Reranks reranks -> {
+        if (era.includes(reranks.position())) {
+          rerank(tid, reranks.lines());
+        }
+      }
+      case Share.RanksStarted started -> era.start(tid, started.position());
     }
   }
 
@@ -121,11 +138,21 @@ public final class Index {
     departures.reclaimed(tid, ids);
   }
 
-  /** Makes {@code referrer} the object's hint on this copy, if it still is a referrer. */
-  public void repairHint(long id, long referrer) {
-    Row row = rows.get(id);
-    if (row != null && referrers().contains(id, row.referrers(), referrer)) {
-      rows.put(row.withHint(referrer));
+  /**
+   * Notes on this copy that a sweep which began at the position found the referrer below the rank.
+   */
+  public void noteSupport(long id, long referrer, Rank rank, long position) {
+    Row row = era.includes(position) ? rows.get(id) : null;
+    if (row != null && !row.rank().isBelow(rank) && isReferrer(referrer, row)) {
+      rows.put(row.with(row.hints().turnedTo(referrer), row.rank()));
+    }
+  }
+
+  /** Notes on this copy that the flood of the build at the marker came to the object this way. */
+  public void noteParent(long id, long referrer, long marker) {
+    Row row = marker == era.builtAt() && !era.hasStarted() ? rows.get(id) : null;
+    if (row != null && isReferrer(referrer, row)) {
+      rows.put(row.with(row.hints().supportedBy(referrer), row.rank()));
     }
   }
 
@@ -186,23 +213,52 @@ public final class Index {
     Links in = referrers.add(id, row.referrers(), use.referrers().added());
     Links out = referents.remove(id, row.referents(), use.referents().dropped());
     out = referents.add(id, out, use.referents().added());
-    long hint = row.hint();
-    long secondHint = row.secondHint();
-    if (use.via() != id) {
-      if (hint == Row.NO_HINT && !use.viaIsNewborn()) {
-        hint = use.via();
-      } else if (secondHint == Row.NO_HINT || !use.viaIsNewborn()) {
-        secondHint = use.via();
-      }
+    Hints hints =
+        use.via() == id ? row.hints() : row.hints().offered(use.via(), use.viaIsNewborn());
+    Rank rank = row.rank();
+    if (!era.hasStarted()) {
+      // The build may have taken a ring of garbage for supports, and this may be a link into it.
+      hints =
+          use.referrers().added().length + use.referrers().dropped().length > 0
+              ? hints.unproven()
+              : hints;
+    } else if (use.creates()) {
+      rank = Rank.born(tid, use.depth());
+      hints = use.via() == id ? hints : hints.supportedBy(use.via());
     }
     int size = use.kind() == Use.Kind.REFERRED ? row.size() : use.size();
-    return new Row(id, size, tid, row.lost(), out, in, hint, secondHint, row.drop());
+    return new Row(id, size, tid, row.lost(), out, in, hints, rank, row.drop());
   }
 
   private Row withoutReferrers(Row row, long[] dropped) {
     return row.withoutReferrers(dropped, referrers.remove(row.id(), row.referrers(), dropped));
   }
 
+  private boolean isReferrer(long referrer, Row row) {
+    return referrer >= 0 && referrers().contains(row.id(), row.referrers(), referrer);
+  }
+
+  /**
+   * A support may have been dropped since the sweep read it. What lies below still needs the rank.
+   */
+  private void rerank(long tid, List<CollectorRecord.Lowered> lines) {
+    IdSet unsupported = new IdSet();
+    for (CollectorRecord.Lowered line : lines) {
+      Row row = mayBeQueued(line.id()) ? rows.get(line.id()) : null;
+      if (row == null || !line.rank().isBelow(row.rank())) {
+        continue;
+      }
+      if (isReferrer(line.support(), row)) {
+        rows.put(row.with(row.hints().turnedTo(line.support()), line.rank()));
+      } else {
+        rows.put(row.with(row.hints(), line.rank()));
+        unsupported.add(line.id());
+      }
+    }
+    suspect(tid, unsupported);
+  }
+
+  /** Whatever was known of their supports is dropped, so that their sweeps look afresh. */
   private void suspect(long tid, IdSet ids) {
     long floor = replica.time().floor();
     NavigableMap<Long, IdSet> byDue = new TreeMap<>();
@@ -214,8 +270,8 @@ public final class Index {
           }
           long due = row.used();
           boolean alreadyWaiting = due > floor && due == row.lost();
+          rows.put(row.withLost(due).with(row.hints().unproven(), row.rank()));
           if (!alreadyWaiting) {
-            rows.put(row.withLost(due));
             byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);
           }
         });
@@ -229,14 +285,16 @@ public final class Index {
       if (row != null) {
         long[] dropped = released.referrers().toArray();
         departures.released(row, dropped);
-        rows.put(
-            withoutReferrers(row, dropped).withDrop(row.drop().releasedAt(replica.time().floor())));
-        if (mayBeQueued(row.id())) {
+        Row left = withoutReferrers(row, dropped);
+        rows.put(left.withDrop(row.drop().releasedAt(replica.time().floor())));
+        if (mayBeQueued(row.id()) && !left.isSupported()) {
           queued.add(row.id());
         }
       }
     }
-    queue.add(tid, 0, queued);
+    if (!references.isEmpty()) {
+      queue.addReleased(tid, queued);
+    }
   }
 
   private void purge(long id) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import winnow.collector.index.sort.EdgeSorter;
 import winnow.collector.index.sort.Spool;
+import winnow.model.Rank;
 import winnow.model.codec.Codec;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
@@ -17,7 +18,8 @@ import winnow.runtime.DataFile;
  * The partition's own objects come from one source, and so ascend already.
  *
  * <p>Nothing is known of earlier uses, so every object counts as used at the marker, and its window
- * starts again. Its hint is its lowest referrer, until a flood from the root finds a better.
+ * starts again. Its hint is its lowest referrer, until a flood from the root finds a better. A sole
+ * referrer is its support.
  */
 public final class IndexBuilder implements ReplicaKind.Builder {
   public static final Codec<Part> PARTS = Codec.of(Part.class);
@@ -62,6 +64,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     this.marker = marker;
     this.limits = limits;
     census = new Census(stored);
+    new RankEra(stored).built(marker);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
@@ -129,6 +132,8 @@ public final class IndexBuilder implements ReplicaKind.Builder {
       out = object.referents();
     }
     long[] in = takeReferrers(id);
+    Links all = referrers.add(id, row.referrers(), in);
+    long hint = row.referrers().count() == 0 && in.length > 0 ? in[0] : row.hints().first();
     last =
         new Row(
             id,
@@ -136,9 +141,9 @@ public final class IndexBuilder implements ReplicaKind.Builder {
             marker,
             0,
             referents.add(id, row.referents(), out),
-            referrers.add(id, row.referrers(), in),
-            row.hint() == Row.NO_HINT && in.length > 0 ? in[0] : row.hint(),
-            Row.NO_HINT,
+            all,
+            new Hints(hint, Hints.ABSENT, all.count() == 1, false),
+            Rank.OLD,
             LastDrop.NONE);
     rows.put(last);
     return 1 + in.length + out.length;

@@ -56,11 +56,11 @@ public record Limits(
         purgeIds,
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
-        new Searching(48, 128, 64, 256, 16_384, 64, 20_000),
+        new Searching(48, 128, 131_072, 1L << 36, 20_000),
         new Sweeping(4, 2_048, 40, 2_000, 64, 131_072, 8),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
-        new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 128)));
+        new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 512)));
   }
 
   public Limits with(Spreading other) {
@@ -115,20 +115,13 @@ public record Limits(
    * @param confirmRounds levels that Confirm walks up
    * @param quickRoundTrips ends a quick Extend, or a chain across partitions would hold up its
    *     batch
-   * @param spareRoundTrips how many more than twice the way up a climb's way back down may take
-   * @param repairedHints objects whose hints one climb repairs
-   * @param stampGeneration stamps in each of a copy's two generations
-   * @param longPath a path of fewer ids is stamped id by id
+   * @param pathIds objects that a climb remembers on its way back down. With more, it lowers them
+   *     all
+   * @param climbRoom how far below its start an object must rank to end a climb
    * @param trailMs how long a partition remembers where a flood has been
    */
   public record Searching(
-      int confirmRounds,
-      int quickRoundTrips,
-      int spareRoundTrips,
-      int repairedHints,
-      int stampGeneration,
-      int longPath,
-      long trailMs) {}
+      int confirmRounds, int quickRoundTrips, int pathIds, long climbRoom, long trailMs) {}
 
   /**
    * How much goes on at once, and for how long.

@@ -1,7 +1,7 @@
 package winnow.collector.index;
 
-import java.util.Arrays;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
@@ -11,9 +11,6 @@ import winnow.model.codec.Encoder;
  * @param size its body's length
  * @param used the last commit that created or wrote it, or added or dropped a reference to it
  * @param lost the greatest due TID with which it was queued, or 0; never above {@code used}
- * @param hint the referrer likeliest to lead to the root, or {@link #NO_HINT}
- * @param secondHint another referrer to try early, or {@link #NO_HINT}
- * @param drop is stored last, and only if there is one. Release 0.1.0 stored none
  */
 public record Row(
     long id,
@@ -22,50 +19,53 @@ public record Row(
     long lost,
     Links referents,
     Links referrers,
-    long hint,
-    long secondHint,
+    Hints hints,
+    Rank rank,
     LastDrop drop) {
+  // Flags for what may follow the hints. Release 0.1.0 stored nothing there.
+  private static final int SUPPORTED = 1;
+  private static final int HAS_DROP = 2;
+  private static final int HAS_RANK = 4;
+  private static final int RANK_IS_IN_A_GAP = 8;
+  private static final int DISPLACED = 16;
+  private static final int FLAG_BITS = 5;
 
-  public static final long NO_HINT = -1;
-
-  private static final int HINT_ABSENT = 0;
-  private static final int HINT_SPILLED = 1;
-  private static final int HINT_INLINE = 2;
-
-  /** The referrer to try first, or {@link #NO_HINT} if the row itself names none. */
+  /** The referrer to try first, or {@link Hints#ABSENT} if the row itself names none. */
   public long lead() {
     long[] inline = referrers.inline();
     if (inline.length > 0 && inline[0] == Ids.ROOT) {
       return Ids.ROOT;
     }
-    if (hint != NO_HINT) {
-      return hint;
+    if (hints.first() != Hints.ABSENT) {
+      return hints.first();
     }
-    return secondHint != NO_HINT || inline.length == 0 ? secondHint : inline[0];
+    return hints.second() != Hints.ABSENT || inline.length == 0 ? hints.second() : inline[0];
+  }
+
+  /** Whether its {@link #lead} is known to rank lower. */
+  public boolean isSupported() {
+    return hints.supports() || lead() == Ids.ROOT;
   }
 
   static Row empty(long id) {
-    return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, NO_HINT, NO_HINT, LastDrop.NONE);
+    return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, Hints.NONE, Rank.OLD, LastDrop.NONE);
   }
 
   Row withLost(long due) {
-    return new Row(
-        id, size, used, Math.max(lost, due), referents, referrers, hint, secondHint, drop);
+    return new Row(id, size, used, Math.max(lost, due), referents, referrers, hints, rank, drop);
   }
 
   Row withDrop(LastDrop last) {
-    return new Row(id, size, used, lost, referents, referrers, hint, secondHint, last);
+    return new Row(id, size, used, lost, referents, referrers, hints, rank, last);
   }
 
-  Row withHint(long referrer) {
-    return new Row(id, size, used, lost, referents, referrers, referrer, secondHint, drop);
+  Row with(Hints newHints, Rank newRank) {
+    return new Row(id, size, used, lost, referents, referrers, newHints, newRank, drop);
   }
 
   /** The row with only these referrers left, which must be all but {@code dropped} (ascending). */
   Row withoutReferrers(long[] dropped, Links left) {
-    long first = Arrays.binarySearch(dropped, hint) < 0 ? hint : NO_HINT;
-    long second = Arrays.binarySearch(dropped, secondHint) < 0 ? secondHint : NO_HINT;
-    return new Row(id, size, used, lost, referents, left, first, second, drop);
+    return new Row(id, size, used, lost, referents, left, hints.without(dropped), rank, drop);
   }
 
   /**
@@ -76,9 +76,25 @@ public record Row(
     out.number(lost == 0 ? 0 : used - lost + 1);
     referents.write(out, id);
     referrers.write(out, id);
-    writeHint(out, hint);
-    writeHint(out, secondHint);
-    if (!drop.equals(LastDrop.NONE)) {
+    Hints.write(out, hints.first(), id, referrers);
+    Hints.write(out, hints.second(), id, referrers);
+    long inGap = Long.remainderUnsigned(rank.minor(), Rank.GAP);
+    int flags =
+        (hints.supports() ? SUPPORTED : 0)
+            | (hints.displaced() ? DISPLACED : 0)
+            | (drop.equals(LastDrop.NONE) ? 0 : HAS_DROP)
+            | (rank.equals(Rank.OLD) ? 0 : HAS_RANK)
+            | (inGap == 0 ? 0 : RANK_IS_IN_A_GAP);
+    if (flags != 0) {
+      out.number(Long.divideUnsigned(rank.minor(), Rank.GAP) << FLAG_BITS | flags);
+    }
+    if ((flags & HAS_RANK) != 0) {
+      out.signed(used - rank.major());
+    }
+    if (inGap != 0) {
+      out.number(inGap);
+    }
+    if ((flags & HAS_DROP) != 0) {
       drop.write(out, id, used);
     }
     return out.toArray();
@@ -91,29 +107,18 @@ public record Row(
     long lost = sinceLost == 0 ? 0 : used - sinceLost + 1;
     Links referents = Links.read(in, id);
     Links referrers = Links.read(in, id);
-    long hint = readHint(in, id, referrers);
-    long secondHint = readHint(in, id, referrers);
-    LastDrop drop = in.remaining() > after ? LastDrop.read(in, id, used) : LastDrop.NONE;
-    return new Row(id, size, used, lost, referents, referrers, hint, secondHint, drop);
+    long first = Hints.read(in, id, referrers);
+    long second = Hints.read(in, id, referrers);
+    long head = in.remaining() > after ? in.number() : 0;
+    Hints hints = new Hints(first, second, (head & SUPPORTED) != 0, (head & DISPLACED) != 0);
+    Rank rank = (head & HAS_RANK) == 0 ? Rank.OLD : readRank(in, head, used);
+    LastDrop drop = (head & HAS_DROP) == 0 ? LastDrop.NONE : LastDrop.read(in, id, used);
+    return new Row(id, size, used, lost, referents, referrers, hints, rank, drop);
   }
 
-  private void writeHint(Encoder out, long referrer) {
-    int at = Arrays.binarySearch(referrers.inline(), referrer);
-    if (referrer == NO_HINT) {
-      out.number(HINT_ABSENT);
-    } else if (at < 0) {
-      out.number(HINT_SPILLED).signed(referrer - id);
-    } else {
-      out.number(HINT_INLINE + at);
-    }
-  }
-
-  private static long readHint(Decoder in, long id, Links referrers) {
-    int code = (int) in.number();
-    return switch (code) {
-      case HINT_ABSENT -> NO_HINT;
-      case HINT_SPILLED -> id + in.signed();
-      default -> referrers.inline()[code - HINT_INLINE];
-    };
+  private static Rank readRank(Decoder in, long head, long used) {
+    long major = used - in.signed();
+    long inGap = (head & RANK_IS_IN_A_GAP) == 0 ? 0 : in.number();
+    return new Rank(major, (head >>> FLAG_BITS) * Rank.GAP + inGap);
   }
 }

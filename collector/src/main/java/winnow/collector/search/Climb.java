@@ -3,11 +3,14 @@ package winnow.collector.search;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
 
 /**
  * Confirms one object however much lies above it: first up its chain of hints, then over all its
- * referrers, hints first. If the object is kept, so is much of what the climb came through, and
- * stamps there spare the next candidate the same climb.
+ * referrers, hints first. It ends at an anchor, or at an object that ranks so much lower that any
+ * path fits in between.
  */
 final class Climb {
   enum Verdict {
@@ -22,87 +25,95 @@ final class Climb {
 
   private final Scout scout;
   private final Findings findings;
+  private final long id;
+  private final Rank ceiling;
+  private IdSet visited = new IdSet();
   private Halt halt = Halt.NONE;
   private long keeper;
-  private Stamp reliedOn = Stamp.NONE;
-  private IdSet suspects = new IdSet();
+  private Rank keeperRank = Rank.TOP;
 
-  private Climb(Scout scout, Findings findings) {
-    this.scout = scout;
+  private Climb(Scout scout, Findings findings, long id, Rank rank) {
+    ceiling = rank.plus(-scout.limits().searching().climbRoom());
+    this.scout = scout.below(ceiling);
     this.findings = findings;
+    this.id = id;
   }
 
-  static Verdict run(Scout scout, Findings findings, long id) {
+  /** If the candidate is kept, it has a support or another turn. */
+  static Verdict candidate(Scout scout, Findings findings, long id) {
     if (findings.members.contains(id)) {
       return Verdict.DEAD;
     }
-    if (!scout.stamp(id).isNone()) {
+    SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
+    if (findings.keepsItself(row)) {
       return Verdict.KEPT;
     }
-    Climb climb = new Climb(scout, findings);
-    if (climb.hintsRunOut(id)) {
-      climb.overReferrers(id);
+    Climb climb = new Climb(scout, findings, id, row.rank());
+    Verdict verdict = row.rank().equals(Rank.TOP) ? Verdict.UNKNOWN : climb.run();
+    if (verdict == Verdict.KEPT) {
+      climb.lowerPath(row.rank());
     }
-    return switch (climb.halt) {
+    return verdict;
+  }
+
+  /** For a referent of the members. If it is kept, their release will queue it if need be. */
+  static Verdict referent(Scout scout, Findings findings, long id) {
+    return new Climb(scout, findings, id, findings.lowest).run();
+  }
+
+  private Verdict run() {
+    if (flood(SearchCalls.Along.HINTS, this::onward)) {
+      overReferrers();
+    }
+    return switch (halt) {
       case NONE -> Verdict.DEAD;
       case CLAIMED -> Verdict.PARKED;
       case ROW_MISSING -> Verdict.UNKNOWN;
-      case ROOT, KEPT -> Verdict.KEPT;
+      case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
   }
 
-  /** All that this flood visits is one path, so it can be stamped. */
-  private boolean hintsRunOut(long id) {
-    Flood flood = new Flood(scout, SearchCalls.Along.HINTS, findings);
-    boolean ranOut = flood.run(IdSet.of(id), this::onward);
-    if (!reliedOn.isNone()) {
-      stamp(flood.visited());
-    } else if (halt == Halt.CLAIMED) {
-      // The next try, and the next candidate further down, then stop at their first row.
-      long claimant = keeper;
-      scout
-          .copies()
-          .askEach(
-              flood.visited(),
-              scout.view(),
-              (to, ids) -> new SearchCalls.QueueBehind(to, claimant, ids));
-    }
-    return ranOut;
-  }
-
-  private void overReferrers(long id) {
+  private void overReferrers() {
     IdSet referents = new IdSet();
-    Flood flood = new Flood(scout, SearchCalls.Along.REFERRERS, findings);
     Flood.Course course =
         reply -> {
           referents.addAll(reply.aside());
           return onward(reply);
         };
-    if (flood.run(IdSet.of(id), course)) {
-      findings.members.addAll(flood.visited());
+    if (flood(SearchCalls.Along.REFERRERS, course)) {
+      findings.members.addAll(visited);
       findings.edge.addAll(referents);
-    } else if (!reliedOn.isNone()) {
-      if (halt == Halt.ROOT) {
-        HintRepairs.fromTheRoot(scout, flood.visited());
-      }
-      // Only what these two reach is kept. The rest of the flood may be dead.
-      long mostDepth = 2 * flood.depth() + scout.limits().searching().spareRoundTrips();
-      stamp(new Descent(scout).through(IdSet.of(keeper, id), flood.visited(), mostDepth));
+      findings.lowest = findings.lowest.min(ceiling.plus(scout.limits().searching().climbRoom()));
     }
   }
 
-  /** Whoever relies on the stamp will not meet a used keeper, so that gets its turn first. */
-  private void stamp(IdSet kept) {
-    scout.suspect(suspects);
-    scout.stamp(keeper, reliedOn);
-    scout.stamp(kept, reliedOn);
+  private boolean flood(SearchCalls.Along along, Flood.Course course) {
+    Flood flood = new Flood(scout, along, findings);
+    visited = flood.visited();
+    return flood.run(IdSet.of(id), course);
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
-    suspects = reply.suspects();
     halt = reply.halt();
     keeper = reply.keeper();
-    reliedOn = reply.stamp();
+    keeperRank = reply.rank();
     return halt == Halt.NONE ? reply.next().without(findings.members) : null;
+  }
+
+  private void lowerPath(Rank rank) {
+    if (keeper == id && halt != Halt.ROOT) {
+      findings.suspects.add(id);
+      return;
+    }
+    long count = visited.size() + 1;
+    Lowering.Slots slots =
+        halt == Halt.ROOT || halt == Halt.LOWER
+            ? Lowering.Slots.above(keeperRank, rank, count)
+            : Lowering.Slots.below(ceiling, count);
+    WayDown way = new WayDown(scout, slots, visited, id);
+    if (halt == Halt.ROOT || halt == Halt.USED) {
+      way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
+    }
+    way.lowerFrom(keeper, rank);
   }
 }

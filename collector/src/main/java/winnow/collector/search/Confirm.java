@@ -4,35 +4,44 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
 
 /**
- * Walks from many candidates toward the root at once, holding the rows that it reads.
+ * Walks up from many objects at once, holding the rows that it reads, until each has met one of
+ * lower rank or has nowhere left to go.
  *
  * <p>Each round reads one more level. It follows only hints until they run out, or for a few
- * rounds, and then tries more referrers of whatever is still in doubt. Candidates share the rows
- * above them. One that needs too many rows or rounds is left to {@link Climb}.
+ * rounds, and then tries more referrers of whatever is still in doubt. Walks share the rows above
+ * them. One that needs too many rows or rounds is left to {@link Climb}.
  */
 final class Confirm {
   private static final int WIDEN_EVERY = 8;
   private static final int WIDEN_BY = 4;
+  private static final Comparator<Node> BY_RANK = Comparator.comparing(node -> node.rank);
 
   private static final class Node {
     final long id;
     final List<Node> above = new ArrayList<>(1);
     final List<Node> below = new ArrayList<>(1);
     SearchCalls.@Nullable Sketch row;
+    Rank rank = Rank.TOP;
     int referrersTried;
     int lastPass;
+
+    /** The next object on the way to the top that {@link #hangFrom} chose for it. */
+    @Nullable Node up;
+
+    boolean isStart;
     boolean kept;
     boolean inDoubt;
-
-    /** Set if it is kept because of a path to the root, or to a stamp. */
-    Stamp stamp = Stamp.NONE;
 
     Node(long id) {
       this.id = id;
@@ -41,28 +50,62 @@ final class Confirm {
     boolean isExplored() {
       return row != null && row.allReferrers() && referrersTried == row.referrers().length;
     }
+
+    boolean isInUse() {
+      return row != null && row.anchor() != Anchor.NONE;
+    }
   }
 
   private final Scout scout;
   private final Findings findings;
+
+  /** Whether the walks start at candidates, and not at referents of the members. */
+  private final boolean ofCandidates;
+
   private final Long2ObjectOpenHashMap<Node> nodes = new Long2ObjectOpenHashMap<>();
   private final List<Node> starts = new ArrayList<>();
-  private final HintRepairs repairs;
+  private final Lowering lowering;
   private int pass;
 
-  private Confirm(Scout scout, Findings findings) {
+  /** A row that was used after the sweep began may name referrers that are as new. */
+  private long position;
+
+  private Confirm(Scout scout, Findings findings, boolean ofCandidates) {
     this.scout = scout;
     this.findings = findings;
-    repairs = new HintRepairs(scout);
+    this.ofCandidates = ofCandidates;
+    lowering = new Lowering(scout);
+    position = scout.view().position();
+    node(Ids.ROOT).rank = Rank.BOTTOM;
   }
 
-  /** Adds the dead to the findings, and returns the candidates that are neither dead nor kept. */
-  static IdSet run(Scout scout, Findings findings, IdSet candidates) {
-    Confirm confirm = new Confirm(scout, findings);
-    candidates.without(findings.members).forEach(id -> confirm.starts.add(confirm.node(id)));
-    confirm.explore();
-    confirm.repairs.send();
-    return confirm.conclude();
+  /**
+   * Adds the dead to the findings, and returns those that are neither dead nor kept. Each that is
+   * kept has a support or another turn.
+   */
+  static IdSet candidates(Scout scout, Findings findings, IdSet ids) {
+    return new Confirm(scout, findings, true).run(ids);
+  }
+
+  /**
+   * The same for referents of the members, whose release will queue them if need be. What ranks
+   * above a member may hang from it, so only what ranks below all of them keeps a referent.
+   */
+  static IdSet referents(Scout scout, Findings findings, IdSet ids) {
+    return new Confirm(scout, findings, false).run(ids);
+  }
+
+  private IdSet run(IdSet ids) {
+    ids.without(findings.members).forEach(id -> starts.add(node(id)));
+    starts.forEach(start -> start.isStart = true);
+    explore();
+    if (ofCandidates) {
+      // The furthest first: a long path that is lowered spares the candidates on it a walk.
+      hangFrom(open().reversed().stream().filter(Node::isInUse).toList());
+      undecided().forEach(start -> support(start, true));
+    }
+    lowering.send();
+    return conclude();
   }
 
   private void explore() {
@@ -85,11 +128,16 @@ final class Confirm {
         }
         unread = unread(open());
       }
-      read(unread);
+      scout.with(scout.view().at(position)).sketch(unread).forEach(this::note);
+      keepThoseUnderLower();
     }
   }
 
-  /** The candidates that are not kept, and all that is known to be above them. */
+  private List<Node> undecided() {
+    return starts.stream().filter(node -> !node.kept).sorted(BY_RANK).toList();
+  }
+
+  /** The starts that are not kept, and all that is known to be above them. */
   private List<Node> open() {
     return upFrom(starts.stream().filter(node -> !node.kept).toList());
   }
@@ -99,6 +147,7 @@ final class Confirm {
     List<Node> found = new ArrayList<>(from);
     found.forEach(node -> node.lastPass = pass);
     for (int i = 0; i < found.size(); i++) {
+      found.get(i).up = null;
       for (Node referrer : found.get(i).above) {
         if (referrer.lastPass != pass) {
           referrer.lastPass = pass;
@@ -112,53 +161,29 @@ final class Confirm {
   private static IdSet unread(List<Node> open) {
     IdSet ids = new IdSet();
     for (Node node : open) {
-      if (node.row == null) {
+      if (node.row == null && node.id != Ids.ROOT) {
         ids.add(node.id);
       }
     }
     return ids;
   }
 
-  private void read(IdSet ids) {
-    Viewpoint view = scout.view();
-    for (SearchCalls.Sketches reply :
-        scout
-            .copies()
-            .askEach(
-                ids,
-                view,
-                (to, share) -> new SearchCalls.Read(to, view, scout.walker(false), share))) {
-      for (SearchCalls.Sketch row : reply.rows()) {
-        Node node = node(row.id());
-        node.row = row;
-        switch (row.anchor()) {
-          case NONE -> tryReferrers(node, 1);
-          case ROOT -> keep(node, Stamp.ofTheRoot(view));
-          case QUEUED, RECLAIMED -> keep(node, Stamp.NONE);
-          case USED -> {
-            findings.suspects.add(node.id);
-            keep(node, Stamp.NONE);
-          }
-        }
-      }
-    }
+  private void note(SearchCalls.Sketch row) {
+    Node node = node(row.id());
+
+    position = Math.max(position, row.used());
+    node.row = row;
+    node.rank = row.rank();
+    node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row) : node.isInUse());
+    tryReferrers(node, 1);
   }
 
   private void tryReferrers(Node node, int inAll) {
-    if (node.row == null) {
-      return;
-    }
-    long[] referrers = node.row.referrers();
-    while (!node.kept && node.referrersTried < Math.min(inAll, referrers.length)) {
+    long[] referrers = node.row == null ? new long[0] : node.row.referrers();
+    while (node.referrersTried < Math.min(inAll, referrers.length)) {
       long id = referrers[node.referrersTried++];
-      if (findings.members.contains(id)) {
-        continue;
-      }
-      Node referrer = node(id);
-      if (referrer.kept) {
-        noteWayUp(node, referrer);
-        keep(node, referrer.stamp);
-      } else {
+      if (!findings.members.contains(id)) {
+        Node referrer = node(id);
         node.above.add(referrer);
         referrer.below.add(node);
       }
@@ -166,39 +191,102 @@ final class Confirm {
   }
 
   private Node node(long id) {
-    Node node = nodes.get(id);
-    if (node == null) {
-      node = new Node(id);
-      node.stamp = scout.stamp(id);
-      node.kept = !node.stamp.isNone();
-      nodes.put(id, node);
-    }
-    return node;
+    return nodes.computeIfAbsent(id, Node::new);
   }
 
-  private void keep(Node top, Stamp stamp) {
-    top.kept = true;
-    ArrayDeque<Node> front = new ArrayDeque<>(List.of(top));
-    while (!front.isEmpty()) {
-      Node node = front.remove();
-      node.stamp = stamp;
-      if (!stamp.isNone()) {
-        scout.stamp(node.id, stamp);
-      }
-      for (Node referent : node.below) {
-        if (!referent.kept) {
-          referent.kept = true;
-          noteWayUp(referent, node);
-          front.add(referent);
+  private void keepThoseUnderLower() {
+    List<Node> undecided = undecided();
+    if (!undecided.isEmpty()) {
+      Node highest = undecided.getLast();
+      hangFrom(open().stream().filter(node -> mayKeep(node, highest)).sorted(BY_RANK).toList());
+      for (Node start : undecided) {
+        if (ofCandidates) {
+          support(start, false);
+        } else if (wayUp(start).anyMatch(node -> mayKeep(node, start))) {
+          support(start, false); // That spares it a turn of its own when it is released.
+          start.kept = true;
         }
       }
     }
   }
 
-  private void noteWayUp(Node from, Node to) {
-    if (to.stamp.isOfTheRoot() && from.row != null && from.row.referrers()[0] != to.id) {
-      repairs.add(from.id, to.id);
+  /** Gives each object of the last pass a way up to the first of these that reaches it. */
+  private void hangFrom(List<Node> tops) {
+    int unhung = pass++;
+    ArrayDeque<Node> front = new ArrayDeque<>();
+    for (Node top : tops) {
+      if (top.lastPass == unhung) {
+        top.lastPass = pass;
+        front.add(top);
+      }
+      while (!front.isEmpty()) {
+        Node node = front.remove();
+        for (Node referent : node.below) {
+          if (referent.lastPass == unhung) {
+            referent.lastPass = pass;
+            referent.up = node;
+            front.add(referent);
+          }
+        }
+      }
     }
+  }
+
+  private boolean mayKeep(Node node, Node start) {
+    return ofCandidates
+        ? node.rank.isBelow(start.rank)
+        : node.isInUse() || node.rank.isBelow(start.rank.min(findings.lowest));
+  }
+
+  private static Stream<Node> wayUp(Node start) {
+    return Stream.iterate(start, node -> node.up != null, node -> Objects.requireNonNull(node.up))
+        .map(node -> Objects.requireNonNull(node.up));
+  }
+
+  /**
+   * Keeps the start if its way up has a lower object. A path of n objects asks for n² ranks of
+   * room, which makes it rare that later ones find none.
+   *
+   * @param orTop whether the way ends at an object in use, which will do if nothing is lower
+   */
+  private void support(Node start, boolean orTop) {
+    if (start.kept || start.up == null) {
+      return;
+    }
+    List<Node> path = new ArrayList<>();
+    for (Node at = start.up; at != null; at = at.up) {
+      long count = path.size();
+      if (start.rank.above(at.rank) > count * count) {
+        boolean reclaimed = at.rank.equals(Rank.BOTTOM) && at.id != Ids.ROOT;
+        var slots =
+            reclaimed
+                ? Lowering.Slots.below(start.rank, count)
+                : Lowering.Slots.above(at.rank, start.rank, count);
+        lower(start, path.reversed(), at.id, slots);
+        return;
+      }
+      path.add(at);
+    }
+    if (orTop) {
+      var slots = Lowering.Slots.below(start.rank, path.size());
+      lower(start, path.reversed(), CollectorRecord.Lowered.NO_SUPPORT, slots);
+    }
+  }
+
+  private void lower(Node start, List<Node> path, long anchor, Lowering.Slots slots) {
+    long support = anchor;
+    long depth = 0;
+    for (Node node : path) {
+      Rank rank = slots.at(++depth);
+      if (rank.isBelow(node.rank)) {
+        lowering.lower(node.id, rank, support);
+        node.rank = rank;
+        node.kept = true;
+      }
+      support = node.id;
+    }
+    lowering.support(start.id, start.rank, support);
+    start.kept = true;
   }
 
   private IdSet conclude() {
@@ -214,6 +302,7 @@ final class Confirm {
     for (Node dead : upFrom(starts.stream().filter(node -> !node.kept && !node.inDoubt).toList())) {
       SearchCalls.Sketch row = Objects.requireNonNull(dead.row);
       findings.members.add(dead.id);
+      findings.lowest = findings.lowest.min(dead.rank);
       if (row.queued()) {
         findings.queued.add(dead.id);
       }

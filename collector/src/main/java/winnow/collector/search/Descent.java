@@ -31,13 +31,4 @@ public final class Descent {
     flood.run(from, reply -> flood.rowsVisited() > most ? null : reply.next());
     return flood.visited();
   }
-
-  /**
-   * Those of a set that {@code from} reaches, itself included, as far as so many round trips go.
-   */
-  IdSet through(IdSet from, IdSet set, long mostDepth) {
-    flood.fence(set);
-    flood.run(from, reply -> flood.depth() > mostDepth ? null : reply.next().and(set));
-    return flood.visited();
-  }
 }

@@ -2,7 +2,7 @@ package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import winnow.collector.index.Row;
+import winnow.collector.index.Hints;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.runtime.Unavailable;
@@ -78,7 +78,7 @@ final class Extend {
     }
     findings.members.addAll(reply.visited());
     if (shared.size() < 2 * scout.limits().mostShared()) {
-      shared.addElements(shared.size(), reply.shared());
+      shared.addElements(shared.size(), reply.pairs());
     }
     if (mostRows == UNBOUNDED && shared.size() >= confirmAt) {
       confirmEarly();
@@ -103,7 +103,7 @@ final class Extend {
     LongArrayList others = new LongArrayList();
     for (int i = 0; i < shared.size(); i += 2) {
       long lead = shared.getLong(i + 1);
-      if (lead == Row.NO_HINT || findings.members.contains(lead)) {
+      if (lead == Hints.ABSENT || findings.members.contains(lead)) {
         likelyDead.add(shared.getLong(i));
       } else {
         others.add(shared.getLong(i));
@@ -119,7 +119,7 @@ final class Extend {
         return false;
       }
       scout.checkStillWanted();
-      IdSet undecided = Confirm.run(scout, findings, batch);
+      IdSet undecided = Confirm.referents(scout, findings, batch);
       if (mostRows == UNBOUNDED) {
         undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
@@ -146,7 +146,7 @@ final class Extend {
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
     if (vainClimbs < PATIENCE && !findings.members.contains(id)) {
-      vainClimbs = Climb.run(scout, findings, id) == Climb.Verdict.DEAD ? 0 : vainClimbs + 1;
+      vainClimbs = Climb.referent(scout, findings, id) == Climb.Verdict.DEAD ? 0 : vainClimbs + 1;
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 
 /** What a search has found so far. Every referrer of a member is a member. */
 final class Findings {
@@ -14,7 +15,7 @@ final class Findings {
   /** Includes every member that has ever been a commit's candidate. */
   final IdSet queued = new IdSet();
 
-  /** Objects that a walk stopped at because they were used after the horizon. */
+  /** Candidates that were used after the horizon, and need a later turn. */
   final IdSet suspects = new IdSet();
 
   /** The partitions where long climbs have left claims. */
@@ -29,9 +30,20 @@ final class Findings {
   /** Whether the members are counted against the sweep limit, so that none should be missed. */
   boolean counted;
 
+  /** No member that a walk up began at, or passed, ranks lower. */
+  Rank lowest = Rank.TOP;
+
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();
 
   /** Members whose referents are too many to have been put in {@link #edge}. */
   IdSet wide = new IdSet();
+
+  /** Whether a candidate's own row settles it, once the suspects are in the log. */
+  boolean keepsItself(SearchCalls.Sketch row) {
+    if (!row.supported() && row.anchor() == Anchor.USED) {
+      suspects.add(row.id());
+    }
+    return row.supported() || row.anchor() != Anchor.NONE;
+  }
 }

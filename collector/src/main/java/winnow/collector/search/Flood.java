@@ -140,7 +140,7 @@ final class Flood {
       busy.remove(arrival.partition());
       inbox(arrival.partition()).answered(reply);
       depth = Math.max(depth, arrival.depth());
-      asked += reply.visited().size() + reply.shared().length / 2;
+      asked += reply.visited().size() + reply.pairs().length / 2;
       if (!absorb(reply, course)) {
         awaitStragglers();
         return false;

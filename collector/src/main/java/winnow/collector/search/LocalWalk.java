@@ -3,6 +3,7 @@ package winnow.collector.search;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
+import winnow.collector.index.Hints;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -11,13 +12,14 @@ import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.replica.Replica;
 
 /** A partition's part in a flood: it follows the edges that stay here, and reports the others. */
 final class LocalWalk {
   private final Replica replica;
   private final Reading reading;
-  private final Stamps stamps;
+
   private final SearchCalls.Follow request;
   private final Trails.Open trail;
   private final LongArrayList stack = new LongArrayList();
@@ -26,7 +28,7 @@ final class LocalWalk {
   private final IdBits leads = new IdBits();
   private final IdBits aside = new IdBits();
   private final IdSet queued = new IdSet();
-  private final IdSet suspects = new IdSet();
+  private final LongArrayList pairs = new LongArrayList();
 
   /** Rows with several referrers, not all of them known to be dead so far. */
   private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
@@ -36,19 +38,18 @@ final class LocalWalk {
 
   private Halt halt = Halt.NONE;
   private long keeper;
-  private Stamp stamp = Stamp.NONE;
+  private Rank rank = Rank.TOP;
   private int budget;
 
   LocalWalk(
       Replica replica,
       Reading reading,
-      Stamps stamps,
       SearchCalls.Follow request,
       Trails.Open trail,
       int orderedIds) {
     this.replica = replica;
     this.reading = reading;
-    this.stamps = stamps;
+
     this.request = request;
     this.trail = trail;
     budget = request.budget();
@@ -61,7 +62,6 @@ final class LocalWalk {
     if (halt == Halt.NONE && request.along().isContested()) {
       contest(trails);
     }
-    LongArrayList pairs = new LongArrayList();
     for (Row row : shared.values()) {
       pairs.add(row.id());
       pairs.add(row.lead());
@@ -72,7 +72,7 @@ final class LocalWalk {
         trail.name(),
         halt,
         keeper,
-        stamp,
+        rank,
         visited.toSet(),
         queued,
         onward,
@@ -80,20 +80,19 @@ final class LocalWalk {
         request.along() == Along.REFERRERS
             ? aside.without(known).without(onward)
             : aside.without(known),
-        suspects,
         pairs.toLongArray());
   }
 
   private void contest(Trails trails) {
-    keeper =
-        trails.claimed(request.walker(), visited).keySet().stream()
-            .findFirst()
-            .orElse(trail.overtakenBy());
-    if (keeper != 0) {
-      halt = Halt.CLAIMED;
-    } else if (request.along() == Along.HINTS && request.walker().claims()) {
-      trails.overtake(request.walker(), visited);
-    }
+    trails.claimed(request.walker(), visited).keySet().stream()
+        .findFirst()
+        .ifPresent(sweep -> end(Halt.CLAIMED, sweep, Rank.TOP));
+  }
+
+  private void end(Halt reason, long at, Rank itsRank) {
+    halt = reason;
+    keeper = at;
+    rank = itsRank;
   }
 
   private void walkFrom(long start) {
@@ -115,47 +114,42 @@ final class LocalWalk {
     switch (request.along()) {
       case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
-      case REFERENTS -> descendWithinFence(id);
+      case REFERENTS -> descend(id, next::add);
+      case PATHS -> descendWithinFence(id);
       case MEMBERS -> descendIfMember(id);
     }
     return true;
   }
 
   private void climb(long id) {
-    keeper = id;
-    stamp = stamps.settling(id, request.walker().queuedAt(), request.view().horizon());
-    if (!stamp.isNone()) {
-      halt = Halt.KEPT;
-      return;
-    }
     Row row = reading.findIfAnalysed(id);
-    if (row == null && !reading.isReclaimed(id)) {
-      halt = Halt.ROW_MISSING;
-      return;
+    if (row == null) {
+      end(reading.isReclaimed(id) ? Halt.RECLAIMED : Halt.ROW_MISSING, id, Rank.BOTTOM);
+    } else if (row.rank().isBelow(request.walker().ceiling())) {
+      end(Halt.LOWER, id, row.rank());
+    } else if (row.lead() == Ids.ROOT) {
+      end(Halt.ROOT, id, Rank.BOTTOM);
+    } else if (Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+      end(Halt.USED, id, row.rank());
+    } else {
+      pass(row);
     }
-    Anchor anchor = Anchor.of(row, request.view().horizon());
-    if (row == null || anchor != Anchor.NONE) {
-      halt = anchor == Anchor.ROOT ? Halt.ROOT : Halt.KEPT;
-      stamp = anchor.stamp(row, request.view(), replica.time().floor());
-      if (anchor == Anchor.USED) {
-        suspects.add(id);
-      } else if (anchor == Anchor.ROOT) {
-        mark(id);
-      }
-      return;
-    }
+  }
+
+  private void pass(Row row) {
+    keeper = row.id();
     markAsDead(row);
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
       reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
-      followHint(row.secondHint());
+      followHint(row.hints().second());
     }
     followHint(row.lead());
   }
 
   /** Pushed last, a hint is tried first. */
   private void followHint(long hint) {
-    if (hint != Row.NO_HINT) {
+    if (hint != Hints.ABSENT) {
       stepUp(hint);
       if (hint != Ids.ROOT && (budget == 0 || !isLocal(hint))) {
         leads.add(hint);
@@ -173,8 +167,7 @@ final class LocalWalk {
 
   private void leaveUp(long referrer) {
     if (referrer == Ids.ROOT) {
-      halt = Halt.ROOT;
-      stamp = Stamp.ofTheRoot(request.view());
+      end(Halt.ROOT, keeper, Rank.BOTTOM);
     } else {
       next.add(referrer);
     }
@@ -186,7 +179,9 @@ final class LocalWalk {
     if (row == null && id != Ids.ROOT) {
       row = reading.findIfAnalysed(id);
     }
-    if (row == null || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+    if (row == null
+        || row.lead() == Ids.ROOT
+        || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
       return;
     }
     Links referrers = row.referrers();
@@ -201,16 +196,24 @@ final class LocalWalk {
     reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
   }
 
+  /** The first object may be reclaimed, and still hold its references. */
   private void descendWithinFence(long id) {
-    descend(
-        id,
-        referent -> {
-          if (trail.fence().contains(referent)) {
-            stack.add(referent);
-          } else {
-            next.add(referent);
-          }
-        });
+    Row row = reading.dead(id);
+    mark(id);
+    if (row != null) {
+      for (long referent : row.referents().isWhole() ? row.referents().inline() : new long[] {id}) {
+        boolean fenced = trail.fence().contains(referent);
+        if (referent == id
+            || !isLocal(referent)
+            || (fenced && !trail.visited().contains(referent))) {
+          pairs.add(referent);
+          pairs.add(id);
+        }
+        if (fenced) {
+          stack.add(referent);
+        }
+      }
+    }
   }
 
   private void descendIfMember(long id) {

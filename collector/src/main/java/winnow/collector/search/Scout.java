@@ -1,12 +1,13 @@
 package winnow.collector.search;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import winnow.collector.index.Alarm;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
-import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -15,24 +16,26 @@ import winnow.runtime.Unavailable;
  * One sweep's view of the index: what all parts of its search share.
  *
  * @param startedAt its age at the ledger, which it keeps from one attempt to the next
- * @param queuedAt the newest record that queued one of the sweep's candidates
+ * @param ceiling a flood toward the root ends at an object that ranks lower
  * @param wanted turns false once the sweep can find nothing. It may not wait
  */
 public record Scout(
     Replica replica,
     Alarm alarm,
     Copies copies,
-    Stamps stamps,
     Limits limits,
     Viewpoint view,
     long sweep,
     long startedAt,
-    long queuedAt,
+    Rank ceiling,
     BooleanSupplier wanted) {
 
   public Scout with(Viewpoint other) {
-    return new Scout(
-        replica, alarm, copies, stamps, limits, other, sweep, startedAt, queuedAt, wanted);
+    return new Scout(replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted);
+  }
+
+  Scout below(Rank other) {
+    return new Scout(replica, alarm, copies, limits, view, sweep, startedAt, other, wanted);
   }
 
   /** Whether the sweep's horizon is still inside the grace window. */
@@ -47,7 +50,7 @@ public record Scout(
   public SearchCalls.Walker walker(boolean claims) {
     long age = isEarly() ? Long.MAX_VALUE / 2 + view.horizon() : view.position();
     return new SearchCalls.Walker(
-        sweep, replica.partition(), copies.run(), age, view.horizon(), queuedAt, claims);
+        sweep, replica.partition(), copies.run(), age, view.horizon(), ceiling, claims);
   }
 
   /** Ends long work whose result could not be used. */
@@ -64,19 +67,12 @@ public record Scout(
     }
   }
 
-  /** The object's stamp, if this copy has one that this sweep may rely on. */
-  Stamp stamp(long id) {
-    return id == Ids.ROOT ? Stamp.ofTheRoot(view) : stamps.settling(id, queuedAt, view.horizon());
-  }
-
-  /** Tells the partitions of objects that are reached from one whose stamp is {@code reliedOn}. */
-  void stamp(IdSet reached, Stamp reliedOn) {
-    Stamp stamp = reliedOn.noLaterThan(view.position());
-    copies.askEach(reached, view, (partition, ids) -> new SearchCalls.Vouch(partition, ids, stamp));
-  }
-
-  /** Notes, for this copy alone, one such object. */
-  void stamp(long id, Stamp reliedOn) {
-    stamps.put(id, reliedOn.noLaterThan(view.position()));
+  /** In a fiber: reads the objects' rows. */
+  List<SearchCalls.Sketch> sketch(IdSet ids) {
+    return copies
+        .askEach(ids, view, (to, share) -> new SearchCalls.Read(to, view, walker(false), share))
+        .stream()
+        .flatMap(reply -> reply.rows().stream())
+        .toList();
   }
 }

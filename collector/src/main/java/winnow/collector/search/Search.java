@@ -35,14 +35,14 @@ public final class Search {
     findings.counted = true;
   }
 
-  /** Recently used objects that candidates were kept for. Each must be named in a Suspect. */
+  /** Candidates that were kept because they were used lately. Each must be named in a Suspect. */
   public IdSet suspects() {
     return findings.suspects;
   }
 
   /** Confirms candidates with bounded work, and returns those that need more. */
   public IdSet confirm(IdSet candidates) {
-    return Confirm.run(scout, findings, candidates);
+    return Confirm.candidates(scout, findings, candidates);
   }
 
   /**
@@ -55,7 +55,7 @@ public final class Search {
     int parked = 0;
     for (long candidate : candidates.toArray()) {
       Climb.Verdict verdict =
-          parked < MOST_PARKED ? Climb.run(scout, findings, candidate) : Climb.Verdict.PARKED;
+          parked < MOST_PARKED ? Climb.candidate(scout, findings, candidate) : Climb.Verdict.PARKED;
       parked += verdict == Climb.Verdict.PARKED ? 1 : 0;
       if (verdict == Climb.Verdict.PARKED || verdict == Climb.Verdict.UNKNOWN) {
         waiting.add(candidate);

@@ -3,6 +3,7 @@ package winnow.collector.search;
 import java.util.List;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 import winnow.model.message.Request;
 
 /** What a search asks the index partitions. */
@@ -16,26 +17,32 @@ public final class SearchCalls {
   record Sketches(List<Sketch> rows) {}
 
   /**
-   * As much of a row as is cheap to send. An anchor has no references; nor has an object that an
-   * older sweep has claimed or whose row is missing, which leaves all below it undecided.
+   * As much of a row as is cheap to send. An object that is reclaimed has no references. Nor has
+   * one that an older sweep has claimed or whose row is missing, which leaves all below it
+   * undecided.
    *
+   * @param supported whether a referrer is known to rank lower
    * @param queued whether it has ever been a commit's candidate
    * @param referrers the likeliest to lead to the root first
    */
   record Sketch(
       long id,
       Anchor anchor,
+      long used,
+      Rank rank,
+      boolean supported,
       boolean queued,
       long[] referrers,
       boolean allReferrers,
       long[] referents,
       boolean allReferents) {}
 
-  /** Walks have found that each {@code hints[i]} leads from {@code ids[i]} to the root. */
-  record RepairHints(int partition, long[] ids, long[] hints) implements Request<Request.Done> {}
+  /** Saves one copy the next walk from these objects. Losing it costs only time. */
+  record NoteSupports(int partition, long position, List<Supported> objects)
+      implements Request<Request.Done> {}
 
-  /** Leaves a stamp on the ids. */
-  record Vouch(int partition, IdSet ids, Stamp stamp) implements Request<Request.Done> {}
+  /** The referrer ranks below {@code rank}. */
+  record Supported(long id, Rank rank, long referrer) {}
 
   /** Which edges a flood follows. */
   public enum Along {
@@ -45,14 +52,16 @@ public final class SearchCalls {
     REFERRERS,
     /** Referents that only the dead refer to. */
     ORPHANS,
-    /** All referents. A partition follows those inside the flood's fence by itself. */
+    /** One step, to all referents. */
     REFERENTS,
+    /** All referents, each with its parent. A partition follows those inside the flood's fence. */
+    PATHS,
     /** Referents that are members of the sweep's open set. */
     MEMBERS;
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this != REFERENTS && this != MEMBERS;
+      return this == HINTS || findsTheDead();
     }
 
     /** Whether a flood that runs out has visited only dead objects. */
@@ -66,17 +75,11 @@ public final class SearchCalls {
    *
    * @param owner the partition whose candidates it sweeps
    * @param run tells that partition's coordinators apart
-   * @param queuedAt the oldest stamp that it can rely on
+   * @param ceiling toward the root, it ends at an object that ranks lower
    * @param claims whether it has come so far that younger walks should leave its trail to it
    */
   public record Walker(
-      long sweep,
-      int owner,
-      long run,
-      long startedAt,
-      long horizon,
-      long queuedAt,
-      boolean claims) {
+      long sweep, int owner, long run, long startedAt, long horizon, Rank ceiling, boolean claims) {
     /** A coordinator does not wait for the one that it has taken over from. */
     boolean goesBefore(Walker other) {
       if (owner == other.owner && run != other.run) {
@@ -107,53 +110,52 @@ public final class SearchCalls {
   /** Why a flood ended early. */
   public enum Halt {
     NONE,
+    /** The root refers to the keeper. */
     ROOT,
-    /** Any other anchor, or a stamp. */
-    KEPT,
+    /** The keeper ranks below the walker's ceiling. */
+    LOWER,
+    RECLAIMED,
+    /** The keeper was used after the horizon. */
+    USED,
     /** An older sweep is walking the same objects. */
     CLAIMED,
     /** An object that is not reclaimed has no row, so what lies above it is unknown. */
-    ROW_MISSING
+    ROW_MISSING;
+
+    /** Whether the flood has found a way to its start from something that it cannot reclaim. */
+    public boolean keeps() {
+      return this == ROOT || this == LOWER || this == RECLAIMED || this == USED;
+    }
   }
 
   /**
    * What a partition found.
    *
-   * @param keeper if it came to an anchor or a stamp: that object. If it met a claim: whose it is
-   * @param stamp what holds for all that the keeper reaches
+   * @param keeper the object at which it ended. If it met a claim: whose it is
+   * @param rank the keeper's, or the root's
    * @param queued those of {@code visited} that have ever been a commit's candidate
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
    *     referrers that the partition took to be dead without knowing it
-   * @param shared along orphans: pairs of an object with several referrers, and its lead
+   * @param pairs along orphans: an object with several referrers, and its lead. Along paths: a
+   *     referent and its parent, or twice an object whose referents are too many to list
    */
   public record Followed(
       long trail,
       Halt halt,
       long keeper,
-      Stamp stamp,
+      Rank rank,
       IdSet visited,
       IdSet queued,
       IdSet next,
       IdSet leads,
       IdSet aside,
-      IdSet suspects,
-      long[] shared) {
+      long[] pairs) {
     /** A reply that names no reason to end early. */
     public static Followed ranOut(IdSet visited, IdSet queued, IdSet aside, long[] shared) {
       return new Followed(
-          0,
-          Halt.NONE,
-          0,
-          Stamp.NONE,
-          visited,
-          queued,
-          new IdSet(),
-          new IdSet(),
-          aside,
-          new IdSet(),
-          shared);
+          0, Halt.NONE, 0, Rank.TOP, visited, queued, new IdSet(), new IdSet(), aside, shared);
     }
 
     /** The same reason to end early, for a flood that has visited these. */
@@ -162,19 +164,15 @@ public final class SearchCalls {
           0,
           halt,
           keeper,
-          stamp,
+          rank,
           ids,
           new IdSet(),
           new IdSet(),
           new IdSet(),
           new IdSet(),
-          suspects,
           new long[0]);
     }
   }
-
-  /** The hints of these ids lead to where that sweep is walking. */
-  record QueueBehind(int partition, long sweep, IdSet ids) implements Request<Request.Done> {}
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
   record Forget(int partition, long sweep) implements Request<Request.Done> {}

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
@@ -14,6 +15,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.spread.Workers;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -27,25 +29,22 @@ public final class SearchService {
 
   private final Replica replica;
   private final Index index;
-  private final Stamps stamps;
+
   private final Trails trails;
 
-  private SearchService(Replica replica, Index index, Stamps stamps) {
-    this.stamps = stamps;
+  private SearchService(Replica replica, Index index) {
     this.replica = replica;
     this.index = index;
     trails = new Trails(replica.loop(), replica.reclaimed(), index.limits());
   }
 
-  public static void serve(Replica replica, Index index, Stamps stamps) {
-    SearchService service = new SearchService(replica, index, stamps);
+  public static void serve(Replica replica, Index index) {
+    SearchService service = new SearchService(replica, index);
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(SearchCalls.Read.class, partition, service::read);
     network.serve(SearchCalls.Follow.class, partition, service::follow);
-    network.serve(SearchCalls.RepairHints.class, partition, service::repair);
-    network.serve(SearchCalls.Vouch.class, partition, service::vouch);
-    network.serve(SearchCalls.QueueBehind.class, partition, service::queueBehind);
+    network.serve(SearchCalls.NoteSupports.class, partition, service::noteSupports);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     Workers.serve(replica, index.limits());
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
@@ -57,25 +56,31 @@ public final class SearchService {
 
     IdSet claimed = new IdSet();
     trails.claimed(request.walker(), IdBits.of(request.ids())).values().forEach(claimed::addAll);
-    claimed.forEach(id -> rows.add(bare(id, Anchor.NONE)));
-    request.ids().without(claimed).forEach(id -> rows.add(sketch(id, reading, request.view())));
+    request
+        .ids()
+        .forEach(id -> rows.add(sketch(id, reading, request.view(), claimed.contains(id))));
     return new SearchCalls.Sketches(rows);
   }
 
-  private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view) {
+  private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view, boolean claimed) {
     Row row = reading.find(id);
-    if (row == null && !reading.isReclaimed(id)) {
-      return bare(id, Anchor.NONE);
+    if (row == null) {
+      return reading.isReclaimed(id)
+          ? bare(id, Anchor.RECLAIMED, Rank.BOTTOM, false)
+          : bare(id, Anchor.NONE, Rank.TOP, false);
     }
     Anchor anchor = Anchor.of(row, view.horizon());
-    if (row == null || anchor != Anchor.NONE) {
-      return bare(id, anchor);
+    if (claimed) {
+      return bare(id, anchor, row.rank(), row.isSupported());
     }
     Links referents = row.referents();
     boolean allReferrers = row.referrers().isWhole();
     return new SearchCalls.Sketch(
         id,
         anchor,
+        row.used(),
+        row.rank(),
+        row.isSupported(),
         row.lost() != 0,
         likeliestReferrers(row),
         allReferrers,
@@ -83,23 +88,32 @@ public final class SearchService {
         referents.isWhole());
   }
 
-  private static SearchCalls.Sketch bare(long id, Anchor anchor) {
+  private static SearchCalls.Sketch bare(long id, Anchor anchor, Rank rank, boolean supported) {
     return new SearchCalls.Sketch(
-        id, anchor, false, LongArrays.EMPTY_ARRAY, false, LongArrays.EMPTY_ARRAY, false);
+        id,
+        anchor,
+        0,
+        rank,
+        supported,
+        false,
+        LongArrays.EMPTY_ARRAY,
+        false,
+        LongArrays.EMPTY_ARRAY,
+        false);
   }
 
   private long[] likeliestReferrers(Row row) {
     LongArrayList ordered = new LongArrayList();
     LongConsumer offer =
         referrer -> {
-          if (referrer != Row.NO_HINT && !ordered.contains(referrer)) {
+          if (referrer != Hints.ABSENT && !ordered.contains(referrer)) {
             ordered.add(referrer);
           }
         };
     offer.accept(row.lead());
-    offer.accept(row.secondHint());
+    offer.accept(row.hints().second());
     Arrays.stream(row.referrers().inline()).forEach(offer);
-    if (row.hint() == Row.NO_HINT && !row.referrers().isWhole()) {
+    if (row.hints().first() == Hints.ABSENT && !row.referrers().isWhole()) {
       Arrays.stream(index.referrers().list(row.id(), row.referrers(), 0, SAMPLE)).forEach(offer);
     }
     return ordered.toLongArray();
@@ -108,24 +122,13 @@ public final class SearchService {
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
-    return new LocalWalk(replica, reading, stamps, request, trails.open(request), orderedIds)
-        .run(trails);
+    return new LocalWalk(replica, reading, request, trails.open(request), orderedIds).run(trails);
   }
 
-  private Request.Done repair(SearchCalls.RepairHints request) {
-    for (int i = 0; i < request.ids().length; i++) {
-      index.repairHint(request.ids()[i], request.hints()[i]);
+  private Request.Done noteSupports(SearchCalls.NoteSupports request) {
+    for (SearchCalls.Supported object : request.objects()) {
+      index.noteSupport(object.id(), object.referrer(), object.rank(), request.position());
     }
-    return new Request.Done();
-  }
-
-  private Request.Done vouch(SearchCalls.Vouch request) {
-    stamps.putAll(request.ids(), request.stamp());
-    return new Request.Done();
-  }
-
-  private Request.Done queueBehind(SearchCalls.QueueBehind request) {
-    trails.queueBehind(request.sweep(), request.ids());
     return new Request.Done();
   }
 

@@ -31,12 +31,6 @@ final class Trails {
     final IdSet fence;
     final IdBits visited = new IdBits();
 
-    /** What sweeps that wait for this one came through. It is claimed like the trail itself. */
-    final IdBits queuedBehind = new IdBits();
-
-    /** The older sweep that has come up the same chain from behind, or 0. */
-    long overtakenBy;
-
     long lastUsedMs;
 
     Trail(SearchCalls.Follow request) {
@@ -44,16 +38,10 @@ final class Trails {
       along = request.along();
       fence = request.fence();
     }
-
-    IdSet claimedAmong(IdBits ids) {
-      IdSet claimed = ids.and(visited);
-      claimed.addAll(ids.and(queuedBehind));
-      return claimed;
-    }
   }
 
   /** A trail while one request adds to it. */
-  record Open(long name, IdSet fence, IdBits visited, long overtakenBy) {}
+  record Open(long name, IdSet fence, IdBits visited) {}
 
   private final Loop loop;
   private final long keepMs;
@@ -87,7 +75,7 @@ final class Trails {
     }
     long name = loop.random().nextLong(1, Long.MAX_VALUE);
     trails.put(name, trail);
-    return new Open(name, trail.fence, trail.visited, trail.overtakenBy);
+    return new Open(name, trail.fence, trail.visited);
   }
 
   /** Those of the ids that older sweeps have claimed, by sweep. */
@@ -101,7 +89,7 @@ final class Trails {
         };
     for (Trail trail : claims) {
       if (trail.walker.goesBefore(walker)) {
-        note.accept(trail.walker.sweep(), trail.claimedAmong(ids));
+        note.accept(trail.walker.sweep(), ids.and(trail.visited));
       }
     }
     // A large set that is condemned already would otherwise be walked again by each who meets it.
@@ -113,28 +101,6 @@ final class Trails {
       }
     }
     return claimed;
-  }
-
-  /**
-   * Ends the younger walks along hints that have been where this one is now. They are ahead of it
-   * on the same chain, so they would never meet its claims, and all would walk to the top.
-   */
-  void overtake(SearchCalls.Walker walker, IdBits ids) {
-    for (Trail trail : claims) {
-      if (trail.along == SearchCalls.Along.HINTS
-          && walker.goesBefore(trail.walker)
-          && !ids.and(trail.visited).isEmpty()) {
-        trail.overtakenBy = walker.sweep();
-      }
-    }
-  }
-
-  /** Adds the ids to the claims of that sweep's walk along hints, if it has any here. */
-  void queueBehind(long sweep, IdSet ids) {
-    claims.stream()
-        .filter(trail -> trail.walker.sweep() == sweep && trail.along == SearchCalls.Along.HINTS)
-        .findFirst()
-        .ifPresent(trail -> ids.forEach(trail.queuedBehind::add));
   }
 
   void forget(long sweep) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import winnow.collector.index.CandidateQueue;
 import winnow.model.IdSet;
 
@@ -40,23 +39,26 @@ final class Backlog {
     this.jobSize = jobSize;
   }
 
-  /**
-   * The next due candidates. Those that were due as soon as they were queued get jobs of their own,
-   * because a job can rely only on stamps that are newer than all its entries.
-   */
+  /** The next due candidates. It is empty only if there are none. */
   List<Task> take() {
-    List<CandidateQueue.Due> dues = queue.dueAfter(taken, jobSize);
-    if (dues.isEmpty()) {
-      return List.of();
+    while (true) {
+      List<CandidateQueue.Due> dues = queue.dueAfter(taken, jobSize);
+      if (dues.isEmpty()) {
+        return List.of();
+      }
+      taken = dues.getLast().position();
+      IdSet ids = new IdSet();
+      dues.forEach(due -> ids.addAll(due.ids()));
+      List<Job> jobs = new ArrayList<>();
+      while (!ids.isEmpty()) {
+        jobs.add(Job.due(ids.take(jobSize)));
+      }
+      if (!jobs.isEmpty()) {
+        Ticket ticket = new Ticket(dues.getFirst().position() - 1, dues.getFirst().clockMs());
+        unsettled.add(ticket);
+        return tasks(ticket, jobs);
+      }
     }
-    Ticket ticket = new Ticket(dues.getFirst().position() - 1, dues.getFirst().clockMs());
-    taken = dues.getLast().position();
-    List<Job> jobs = new ArrayList<>();
-    dues.stream()
-        .collect(Collectors.partitioningBy(due -> due.queuedAt() == due.position()))
-        .forEach((_, alike) -> addJobs(alike, jobs));
-    unsettled.add(ticket);
-    return tasks(ticket, jobs);
   }
 
   /** An early job settles nothing, so the cursor does not wait for its ticket. */
@@ -85,18 +87,6 @@ final class Backlog {
 
   long settledMs() {
     return queue.oldestDueMs(settledThrough());
-  }
-
-  private void addJobs(List<CandidateQueue.Due> dues, List<Job> jobs) {
-    IdSet ids = new IdSet();
-    long queuedAt = 0;
-    for (CandidateQueue.Due due : dues) {
-      ids.addAll(due.ids());
-      queuedAt = Math.max(queuedAt, due.queuedAt());
-    }
-    while (!ids.isEmpty()) {
-      jobs.add(Job.due(ids.take(jobSize), queuedAt));
-    }
   }
 
   private static List<Task> tasks(Ticket ticket, List<Job> jobs) {

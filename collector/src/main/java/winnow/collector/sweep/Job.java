@@ -8,24 +8,22 @@ import winnow.model.IdSet;
 /**
  * Candidates for one sweep.
  *
- * @param queuedAt the newest record that queued one of them
  * @param thorough whether the sweep may take as long as it needs; a quick one's work is bounded
  * @param failures how many sweeps have had to leave them for later
  * @param awaited the commit whose approval they have had to wait for, or 0
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
  */
-record Job(
-    IdSet candidates, long queuedAt, boolean thorough, int failures, long awaited, long earlyDue) {
+record Job(IdSet candidates, boolean thorough, int failures, long awaited, long earlyDue) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
-  static Job due(IdSet candidates, long queuedAt) {
-    return new Job(candidates, queuedAt, false, 0, 0, 0);
+  static Job due(IdSet candidates) {
+    return new Job(candidates, false, 0, 0, 0);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, due, true, 0, 0, due);
+    return new Job(candidates, true, 0, 0, due);
   }
 
   boolean isEarly() {
@@ -33,11 +31,11 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, queuedAt, true, 0, awaited, earlyDue);
+    return new Job(ids, true, 0, awaited, earlyDue);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, queuedAt, thorough, failures + 1, awaited, earlyDue);
+    return new Job(ids, thorough, failures + 1, awaited, earlyDue);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -64,11 +62,11 @@ record Job(
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, queuedAt, thorough, failures, awaited, earlyDue);
+    return new Job(ids, thorough, failures, awaited, earlyDue);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, queuedAt, thorough, 0, commit, earlyDue);
+    return new Job(ids, thorough, 0, commit, earlyDue);
   }
 
   long delayMs() {

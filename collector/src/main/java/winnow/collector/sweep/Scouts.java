@@ -6,14 +6,14 @@ import winnow.collector.index.Row;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Scout;
-import winnow.collector.search.Stamps;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
-record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
+record Scouts(Replica replica, Index index, Copies copies) {
   private static final int CALLS_A_SLICE = 16;
   private static final int CANDIDATES_A_SLICE = 64;
 
@@ -21,7 +21,7 @@ record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
   Scout forDue(Job job, Backlog.Ticket ticket) {
     var view =
         new Viewpoint(replica.position(), replica.time().floor(), job.thorough(), ticket.dueMs);
-    return make(view, newName(), ticket.after, job.queuedAt(), () -> true);
+    return make(view, newName(), ticket.after, () -> true);
   }
 
   /**
@@ -40,16 +40,16 @@ record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
           }
           return unused[0] >= 0;
         };
-    return make(view, newName(), due, due, anyUnused);
+    return make(view, newName(), due, anyUnused);
   }
 
   Scout forProbe(long due) {
-    return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, due, () -> true);
+    return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
   }
 
   Scout forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
     var view = new Viewpoint(replica.position(), close.horizon(), false, close.dueMs());
-    return make(view, close.sweep(), close.horizon(), close.horizon(), isOpen);
+    return make(view, close.sweep(), close.horizon(), isOpen);
   }
 
   /**
@@ -72,18 +72,16 @@ record Scouts(Replica replica, Index index, Copies copies, Stamps stamps) {
     return replica.loop().random().nextLong(1, Long.MAX_VALUE);
   }
 
-  private Scout make(
-      Viewpoint view, long sweep, long startedAt, long queuedAt, BooleanSupplier wanted) {
+  private Scout make(Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted) {
     return new Scout(
         replica,
         index.alarm(),
         copies.forOneSweep(),
-        stamps,
         index.limits(),
         view,
         sweep,
         startedAt,
-        queuedAt,
+        Rank.BOTTOM,
         wanted);
   }
 }

@@ -6,14 +6,13 @@ import java.util.List;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
+import winnow.collector.index.RankEra;
 import winnow.collector.limit.Approvals;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
 import winnow.collector.search.Scout;
-import winnow.collector.search.Stamps;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
-import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -35,6 +34,7 @@ public final class Sweeper {
 
   private final CandidateQueue queue;
 
+  private final RankEra era;
   private final Limits limits;
   private final long gatherMs;
   private final Scouts scouts;
@@ -49,18 +49,13 @@ public final class Sweeper {
   private int tasks;
   private int earlyTasks;
 
-  /**
-   * A new index serves during its audit, while the ledger still refuses what any search finds. A
-   * later build replaces this copy, so once true this stays true.
-   */
-  private boolean built;
-
-  public Sweeper(Replica replica, Index index, Copies copies, Stamps stamps, Limits limits) {
+  public Sweeper(Replica replica, Index index, Copies copies, Limits limits) {
 
     this.replica = replica;
 
     queue = index.queue();
-    scouts = new Scouts(replica, index, copies, stamps);
+    era = index.era();
+    scouts = new Scouts(replica, index, copies);
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, scouts, waste, this::scheduleEarly);
     probe = new EarlyProbe(replica, index, scouts);
@@ -68,7 +63,7 @@ public final class Sweeper {
     backlog = new Backlog(queue, limits.sweepCandidates());
     approvals = new Approvals(replica);
     gatherMs = Records.gatherMs(replica);
-    replica.loop().repeat(gatherMs, this::gatherOnceBuilt);
+    replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
@@ -78,22 +73,20 @@ public final class Sweeper {
     return backlog.settledMs();
   }
 
+  /** A new index serves during its audit, and has ranks only after that. */
   private boolean maySweep() {
-    return replica.leads() && !replica.paused() && !replica.time().held();
+    return era.hasStarted() && replica.leads() && !replica.paused() && !replica.time().held();
   }
 
-  private void gatherOnceBuilt() {
-    if (!built && maySweep()) {
-      built = !replica.cluster().askLedger(new LedgerCalls.GetNewest()).rebuilding();
-    }
-    if (built && maySweep()) {
+  private void adoptAndGather() {
+    if (maySweep()) {
       reclamations.adopt();
       gather();
     }
   }
 
   private void probeEarly() {
-    if (!built || !maySweep()) {
+    if (!maySweep()) {
       probe.reset();
     } else if (earlyTasks < limits.sweeping().mostJobs()) {
       probe.run(this::scheduleEarly);

@@ -2,6 +2,7 @@ package winnow.model.log;
 
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 import winnow.model.codec.Tag;
 
 /** A record from the collector to its own index. The ledger orders these without reading them. */
@@ -11,7 +12,8 @@ public sealed interface CollectorRecord extends LogRecord {
   record Suspect(IdSet ids) implements CollectorRecord {}
 
   /**
-   * Drops reclaimed objects' references to survivors, and queues those survivors.
+   * Drops reclaimed objects' references to survivors, and queues those that may have depended on
+   * them.
    *
    * @param purged the lowest id of each batch of reclaimed objects that has no reference left to
    *     release, and whose rows can go
@@ -25,4 +27,27 @@ public sealed interface CollectorRecord extends LogRecord {
   /** All that was due in the partition at {@code position} is settled. */
   @Tag(32)
   record Cursor(int partition, long position) implements CollectorRecord {}
+
+  /**
+   * Lowers ranks, each after that of its support.
+   *
+   * @param position where its sweep began. An index whose ranks are younger ignores the record
+   */
+  @Tag(33)
+  record Rerank(long position, List<Lowered> lines) implements CollectorRecord {}
+
+  /**
+   * One object's new rank, which is ignored unless it is lower. The object is queued unless {@code
+   * support}, which ranks lower still, refers to it.
+   */
+  record Lowered(long id, Rank rank, long support) {
+    public static final long NO_SUPPORT = -1;
+  }
+
+  /**
+   * From here on, new objects are ranked and sweeps may run. An index ignores the record if it has
+   * ranks already, or was built after {@code position}.
+   */
+  @Tag(34)
+  record StartRanks(long position) implements CollectorRecord {}
 }

@@ -112,6 +112,7 @@ final class SplitBatch {
       case SweepRecord.Condemn condemn -> weight += condemn.ids().bytes();
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
+      case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();
       default -> {}
     }
     return weight;

@@ -21,6 +21,7 @@ final class Coverage {
   private record Candidate(Entry entry, long id, long fellDueAt) {}
 
   private final Graph graph;
+  private final Ranks ranks;
   private final int tickEntries;
   private final List<Candidate> queue = new ArrayList<>();
   private final List<Life> unreleased = new ArrayList<>();
@@ -30,7 +31,8 @@ final class Coverage {
 
   private long floor;
 
-  Coverage(Graph graph, int tickEntries) {
+  Coverage(Graph graph, Ranks ranks, int tickEntries) {
+    this.ranks = ranks;
     this.tickEntries = tickEntries;
     this.graph = graph;
   }
@@ -74,6 +76,7 @@ final class Coverage {
   /** A new index starts with no candidates and no dead rows. The rule is off until it is seeded. */
   void rebuild(long marker) {
     rebuilding = marker;
+    ranks.rebuild(marker);
     queue.clear();
     unreleased.clear();
     for (Life life : graph.present()) {
@@ -119,6 +122,7 @@ final class Coverage {
   }
 
   void check(long tid) {
+    ranks.check(tid, starts(tid));
     List<Life> orphans = isRebuilding() ? List.of() : graph.orphans();
     Set<Long> covered = orphans.isEmpty() ? Set.of() : graph.reach(starts(tid));
     for (Life orphan : orphans) {

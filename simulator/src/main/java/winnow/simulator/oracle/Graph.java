@@ -96,7 +96,7 @@ public final class Graph {
    * The created objects that are queued: each that is not reached from an older object or an
    * earlier top, trying first those that no other written object refers to.
    */
-  private List<Long> tops(List<Long> written, Set<Long> created) {
+  List<Long> tops(List<Long> written, Set<Long> created) {
     Function<Long, List<Long>> newReferents =
         id ->
             get(id).newest().refs().stream()

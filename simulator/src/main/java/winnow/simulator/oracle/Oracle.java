@@ -35,6 +35,7 @@ public final class Oracle {
   public record Total(long objects, long bytes) {}
 
   private final Graph graph = new Graph();
+  private final Ranks ranks = new Ranks(graph);
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Window window;
@@ -52,7 +53,7 @@ public final class Oracle {
 
   /** {@code tickEntries} is how many of a partition's queue entries may fall due in one tick. */
   public Oracle(World world, int tickEntries) {
-    coverage = new Coverage(graph, tickEntries);
+    coverage = new Coverage(graph, ranks, tickEntries);
     window = new Window(world);
     lag = new Lag(graph, window);
   }
@@ -167,6 +168,7 @@ public final class Oracle {
     }
     window.commit(position);
     graph.commit(position, commit.writes()).forEach(id -> coverage.queue(id, position, position));
+    ranks.commit(position, commit.writes().stream().map(Write::id).toList());
     coverage.check(position);
   }
 
@@ -182,6 +184,7 @@ public final class Oracle {
       }
       case Notice.Loading _ -> {
         importing = true;
+        ranks.rebuild(position);
         graph.commit(position, imported).forEach(id -> coverage.queue(id, position, position));
       }
       case Notice.Base _ -> {
@@ -245,6 +248,17 @@ public final class Oracle {
         }
       }
       case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
+      case CollectorRecord.Rerank rerank -> {
+        List<Long> unsupported = ranks.rerank(rerank);
+        unsupported.forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
+        lag.progressAbove(unsupported);
+      }
+      case CollectorRecord.StartRanks start -> {
+        if (ranks.start(position, start) && coverage.isRebuilding()) {
+          throw new Violation(
+              Violation.Kind.COVERAGE, "ranks start before the old garbage is queued");
+        }
+      }
     }
     coverage.check(position);
   }

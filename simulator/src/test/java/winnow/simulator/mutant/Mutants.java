@@ -25,14 +25,17 @@ final class Mutants {
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String CAUSES = "collector/limit/Causes";
   private static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
-  private static final String SHARED_WALK = "SharedWalkStoriesTest";
+
   private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String INDEX = "collector/index/Index";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
-  private static final String STAMP = "collector/search/Stamp";
-  private static final String ANCHOR = "collector/search/Anchor";
+  private static final String CONFIRM = "collector/search/Confirm";
+  private static final String CLIMB = "collector/search/Climb";
+  private static final String LOWERING = "collector/search/Lowering";
+  private static final String HINTS = "collector/index/Hints";
+  private static final String ERA = "collector/index/RankEra";
 
   private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "gate.isSealed(write.id())");
   private static final Mutant.Edit SEAL_IGNORES_LINKS = never(SWEEPS, "gate.isSealed(id)");
@@ -131,7 +134,7 @@ final class Mutants {
               drop(
                   "collector/analyser/CommitAnalysis",
                   "writes.forEach(this::makeTopIfUnvisited);")),
-          new Mutant("queue_on_release", drop(INDEX, "queue.add(tid, 0, queued);")),
+          new Mutant("queue_on_release", drop(INDEX, "queue.addReleased(tid, queued);")),
           new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
           new Mutant(
               "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
@@ -203,11 +206,6 @@ final class Mutants {
                   "case OLDER_HOLDS, NO_ROOM -> { return false; }",
                   "case OLDER_HOLDS, NO_ROOM -> scout.replica().loop().sleep(HELD_PAUSE_MS);")),
           new Mutant(
-              "stop_at_lost",
-              never(ANCHOR, "row.lost() > horizon"),
-              // This shortcut makes the rule redundant, so it goes with it.
-              never(ANCHOR, "row.used() > horizon")),
-          new Mutant(
               "queue_lag",
               swap(
                   "collector/index/CandidateQueue",
@@ -227,15 +225,57 @@ final class Mutants {
               swap(
                   "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
           new Mutant(
-              "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")),
-          new Mutant("stamp_age", swap(STAMP, "at >= queuedAt", "true")));
+              "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")));
+
+  /** Ranks, by which a live candidate is kept. */
+  private static final List<Mutant> RANKS =
+      List.of(
+          new Mutant(
+              "birth_depth", swap(INDEX, "Rank.born(tid, use.depth())", "Rank.born(tid, 0)")),
+          new Mutant(
+              "strictly_lower",
+              swap(
+                  CONFIRM,
+                  "start.rank.above(at.rank) > count * count",
+                  "!start.rank.isBelow(at.rank)"),
+              swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)")),
+          new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
+          new Mutant("lower_after_climb", drop(CLIMB, "climb.lowerPath(row.rank());")),
+          new Mutant(
+              "lower_the_used",
+              swap(
+                  CLIMB,
+                  "if (halt == Halt.ROOT || halt == Halt.USED) {",
+                  "if (halt == Halt.ROOT) {")),
+          new Mutant(
+              "lower_the_forgotten", drop("collector/search/WayDown", "lower(placed.values());")),
+          new Mutant("only_lower", never(INDEX, "!line.rank().isBelow(row.rank())")),
+          new Mutant("queue_unsupported", drop(INDEX, "suspect(tid, unsupported);")),
+          new Mutant(
+              "support_checked",
+              swap(INDEX, "isReferrer(line.support(), row)", "line.support() >= 0")),
+          new Mutant("support_dropped", swap(HINTS, "supports && keepsFirst", "supports")),
+          new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
+          new Mutant(
+              "top_down",
+              swap(LOWERING, "Lists.partition(lines,", "Lists.partition(lines.reversed(),")),
+          new Mutant(
+              "suspect_afresh",
+              swap(INDEX, "row.hints().unproven(), row.rank()", "row.hints(), row.rank()")),
+          new Mutant("link_into_old_ring", swap(INDEX, "? hints.unproven()", "? hints")),
+          new Mutant(
+              "empty_due_list",
+              swap(
+                  "collector/index/CandidateQueue",
+                  "dueAtOnce(tid, survivors);",
+                  "add(tid, 0, survivors);")),
+          new Mutant("rerank_era", swap(ERA, "hasStarted() && position >= startedAt", "true")),
+          new Mutant(
+              "start_after_seed", never("collector/bootstrap/RankStarter", "newest.rebuilding()")));
 
   /** Rules about time, disks and answers. */
   private static final List<Mutant> OTHERS =
       List.of(
-          new Mutant("stamp_until", swap(STAMP, "horizon < until", "true")),
-          new Mutant(
-              "suspect_before_stamp", drop("collector/search/Climb", "scout.suspect(suspects);")),
           new Mutant(
               "recall_before_refusal",
               swap(
@@ -309,7 +349,7 @@ final class Mutants {
               swap("database/ledger/leader/Lags", "fresh ? reportedAtMs", "true ? reportedAtMs")));
 
   static final List<Mutant> ALL =
-      Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, OTHERS).flatMap(List::stream).toList();
+      Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, RANKS, OTHERS).flatMap(List::stream).toList();
 
   /** Rules that random seeds hardly ever need, each with the story that does. */
   static final List<Told> TOLD =
@@ -346,20 +386,6 @@ final class Mutants {
               SWEEP_LIMIT,
               "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
               "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "walk_overtake",
-                  drop("collector/search/Trails", "trail.overtakenBy = walker.sweep();")),
-              SHARED_WALK,
-              "appendsToAListWithATailPointerDoNotEachWalkIt",
-              "rows an append"),
-          new Told(
-              new Mutant(
-                  "walk_queue_behind",
-                  drop("collector/search/Trails", "claimed.addAll(ids.and(queuedBehind));")),
-              SHARED_WALK,
-              "appendsToAListWithATailPointerDoNotEachWalkIt",
-              "rows an append"),
           new Told(
               new Mutant(
                   "count_queued_only",

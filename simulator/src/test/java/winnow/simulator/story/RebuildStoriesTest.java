@@ -201,7 +201,8 @@ class RebuildStoriesTest {
     story.forge(new LedgerCalls.Submit(new CollectorRecord.Suspect(IdSet.of(leaf))));
     story.world.runFor(Story.GRACE_MS + 5_000);
 
-    assertThat(rowsRead() - before).as("rows from a leaf to the top").isEqualTo(5);
+    // The early probe walks, and the leaf's own turn then reads one row.
+    assertThat(rowsRead() - before).as("rows from a leaf to the top").isEqualTo(5 + 1);
   }
 
   private long rowsRead() {

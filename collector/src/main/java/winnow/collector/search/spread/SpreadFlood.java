@@ -191,7 +191,7 @@ public final class SpreadFlood {
   private Followed halt(Followed halted) {
     Gathering part = new Gathering(roster);
     dismiss(true);
-    if (!halted.stamp().isNone() && !adopted) {
+    if (halted.halt().keeps() && !adopted) {
       part.run(plan.workers(), plan.workers().stream().map(_ -> OptionalLong.empty()).toList());
     }
     dismiss(false);

@@ -248,7 +248,7 @@ final class Worker {
     seen.addAll(reply.visited());
     queued.addAll(reply.queued());
     if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
-      shared.addElements(shared.size(), reply.shared());
+      shared.addElements(shared.size(), reply.pairs());
     }
     if (reply.halt() == SearchCalls.Halt.NONE) {
       outbox.add(reply.leads(), reply.next(), reply.aside());

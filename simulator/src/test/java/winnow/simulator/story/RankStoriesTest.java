@@ -5,9 +5,10 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import winnow.model.log.CollectorRecord;
 
-/** Candidates far down one live chain share their walks to the root. */
-class SharedWalkStoriesTest {
+/** Live candidates are kept by ranks, in a whole cluster. */
+class RankStoriesTest {
   private static final int LINKS = 6_000;
   private static final int APPENDS = 400;
 
@@ -15,6 +16,7 @@ class SharedWalkStoriesTest {
 
   @Test
   void appendsToAListWithATailPointerDoNotEachWalkIt() {
+    story.runUntil(record -> record instanceof CollectorRecord.StartRanks);
     long list = story.child(ROOT);
     long[] links = story.newIds(LINKS + APPENDS);
     story.commit(
@@ -36,6 +38,9 @@ class SharedWalkStoriesTest {
     }
     story.world.runUntil(() -> story.counted("candidates_kept") >= APPENDS);
 
-    assertThat(story.counted("index_rows_read") / APPENDS).as("rows an append").isLessThan(180);
+    // The first tail was born beside the head, so the list is climbed and lowered once.
+    assertThat((story.counted("index_rows_read") - 2 * LINKS) / APPENDS)
+        .as("rows an append")
+        .isLessThan(5);
   }
 }

@@ -1,0 +1,71 @@
+package winnow.collector.search;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
+
+/** The new ranks and supports by which a sweep keeps its candidates, on their way to the index. */
+final class Lowering {
+  /** Evenly spaced ranks for a path. Its top has depth 1. */
+  record Slots(Rank base, long step) {
+    /**
+     * Just above the anchor, which leaves the most room for later paths that hang from this one.
+     */
+    static Slots above(Rank anchor, Rank ceiling, long count) {
+      Rank base =
+          anchor.equals(Rank.BOTTOM) ? new Rank(Math.min(ceiling.major(), 0) - 1, 0) : anchor;
+      return new Slots(base, Math.min(Rank.GAP, ceiling.above(base) / (count + 1)));
+    }
+
+    /** For a path whose top will soon need a support of its own, and so should fall little. */
+    static Slots below(Rank ceiling, long count) {
+      return new Slots(ceiling.plus(-(count + 1) * Rank.GAP), Rank.GAP);
+    }
+
+    Rank at(long depth) {
+      return base.plus(depth * step);
+    }
+  }
+
+  private final Scout scout;
+  private final List<CollectorRecord.Lowered> lines = new ArrayList<>();
+  private final Map<Integer, List<SearchCalls.Supported>> supported = new TreeMap<>();
+
+  Lowering(Scout scout) {
+    this.scout = scout;
+  }
+
+  /** Paths must come from the top down. */
+  void lower(long id, Rank rank, long support) {
+    lines.add(new CollectorRecord.Lowered(id, rank, support));
+  }
+
+  /** For an object whose referrer ranks below it, or will. */
+  void support(long id, Rank rank, long referrer) {
+    supported
+        .computeIfAbsent(Ids.partition(id, scout.replica().partitions()), _ -> new ArrayList<>())
+        .add(new SearchCalls.Supported(id, rank, referrer));
+  }
+
+  /**
+   * In a fiber. Each record is durable before the next is sent, or a crash could leave an object
+   * below its only referrer. The candidates may be settled once this has returned.
+   */
+  void send() {
+    long position = scout.view().position();
+    for (var some : Lists.partition(lines, scout.limits().paging().recordIds())) {
+      scout.replica().cluster().submit(new CollectorRecord.Rerank(position, List.copyOf(some)));
+      scout.replica().counters().get("ranks_lowered").add(some.size());
+    }
+    lines.clear();
+    supported.forEach(
+        (to, objects) ->
+            scout.copies().ask(new SearchCalls.NoteSupports(to, position, objects), scout.view()));
+    supported.clear();
+  }
+}

@@ -1,0 +1,108 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import winnow.model.IdSet;
+import winnow.model.Rank;
+import winnow.runtime.Unavailable;
+
+/**
+ * Lowers a path from where a climb ended to where it began. A flood holds only bitmaps and does not
+ * know its path, so this goes back down within what it visited.
+ *
+ * <p>It remembers a bounded number of objects. When there are more, it lowers all of those, whether
+ * or not they lie on the path, and goes on below them.
+ */
+final class WayDown {
+  private record Placed(long id, long support, long depth) {}
+
+  private final Scout scout;
+  private final Lowering lowering;
+  private final Lowering.Slots slots;
+  private final IdSet unplaced;
+  private final long target;
+  private final Long2ObjectLinkedOpenHashMap<Placed> placed = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** No object that has been lowered and forgotten lies deeper. */
+  private long forgottenDepth;
+
+  private @Nullable Placed arrival;
+
+  /** The slots must be as many as the visited. */
+  WayDown(Scout scout, Lowering.Slots slots, IdSet visited, long target) {
+    this.scout = scout;
+    this.slots = slots;
+    this.target = target;
+    lowering = new Lowering(scout);
+    unplaced = visited.copy();
+  }
+
+  /** Has the top lowered too. */
+  void include(long top, long support) {
+    unplaced.add(top);
+    place(top, support);
+  }
+
+  /** In a fiber. Throws {@link Unavailable} if the path has been cut meanwhile. */
+  void lowerFrom(long top, Rank targetRank) {
+    unplaced.remove(top);
+    Flood flood = new Flood(scout, SearchCalls.Along.PATHS);
+    flood.fence(unplaced);
+    if (arrival == null) {
+      flood.run(IdSet.of(top), this::onward);
+    }
+    Placed last = arrival;
+    if (last == null) {
+      throw new Unavailable("the way from object " + top + " to a candidate has been cut");
+    }
+    ArrayDeque<Placed> path = new ArrayDeque<>();
+    for (Placed at = placed.get(last.support()); at != null; at = placed.get(at.support())) {
+      path.addFirst(at);
+    }
+    lowering.support(target, targetRank, last.support());
+    lower(path);
+  }
+
+  private @Nullable IdSet onward(SearchCalls.Followed reply) {
+    IdSet next = new IdSet();
+    long[] pairs = reply.pairs();
+    for (int i = 0; i < pairs.length && arrival == null; i += 2) {
+      long parent = pairs[i + 1];
+      long[] children =
+          pairs[i] == parent
+              ? new Descent(scout).referentsOf(IdSet.of(parent)).and(unplaced).toArray()
+              : new long[] {pairs[i]};
+      for (long child : children) {
+        if (arrival == null && place(child, parent)) {
+          next.add(child);
+        }
+      }
+    }
+    return arrival == null ? next : null;
+  }
+
+  private boolean place(long id, long support) {
+    if (!unplaced.remove(id)) {
+      return false;
+    }
+    if (placed.size() >= scout.limits().searching().pathIds()) {
+      placed.values().forEach(each -> forgottenDepth = Math.max(forgottenDepth, each.depth()));
+      lower(placed.values());
+      placed.clear();
+    }
+    Placed above = placed.get(support);
+    var here = new Placed(id, support, 1 + (above == null ? forgottenDepth : above.depth()));
+    if (id == target) {
+      arrival = here;
+    } else {
+      placed.put(id, here);
+    }
+    return true;
+  }
+
+  private void lower(Iterable<Placed> objects) {
+    objects.forEach(each -> lowering.lower(each.id(), slots.at(each.depth()), each.support()));
+    lowering.send();
+  }
+}

@@ -1,0 +1,114 @@
+package winnow.simulator.oracle;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
+
+/**
+ * The ranks that the log implies, and the rule that keeps orphans from hiding behind them: each
+ * ranked object has a referrer of lower rank, or is queued, or awaits a release.
+ */
+final class Ranks {
+  private final Graph graph;
+  private final Map<Long, Rank> ranks = new HashMap<>();
+  private long builtAt;
+  private long startedAt = Long.MAX_VALUE;
+
+  Ranks(Graph graph) {
+    this.graph = graph;
+  }
+
+  void rebuild(long marker) {
+    builtAt = marker;
+    startedAt = Long.MAX_VALUE;
+    ranks.clear();
+  }
+
+  /** Returns whether ranks start with this record. */
+  boolean start(long tid, CollectorRecord.StartRanks record) {
+    startedAt = record.position() >= builtAt ? Math.min(startedAt, tid) : startedAt;
+    return startedAt == tid;
+  }
+
+  /** Ranks what a commit has created, a level at a time. */
+  void commit(long tid, List<Long> written) {
+    if (tid < startedAt) {
+      return;
+    }
+    Set<Long> created = new HashSet<>(written);
+    created.removeIf(id -> graph.get(id).versions().getFirst().tid() != tid);
+    List<Long> tops = graph.tops(written, created);
+    descend(tid, written.stream().filter(id -> !created.contains(id)).toList(), created);
+    for (long top : tops) {
+      created.remove(top);
+      ranks.put(top, Rank.born(tid, 0));
+      descend(tid, List.of(top), created);
+    }
+  }
+
+  /** Returns the objects that the record leaves without their support. */
+  List<Long> rerank(CollectorRecord.Rerank record) {
+    List<Long> unsupported = new ArrayList<>();
+    for (CollectorRecord.Lowered line : record.lines()) {
+      if (record.position() >= startedAt && line.rank().isBelow(rankOf(line.id()))) {
+        ranks.put(line.id(), line.rank());
+        if (line.support() == CollectorRecord.Lowered.NO_SUPPORT
+            || !referentsInIndex(graph.get(line.support())).contains(line.id())) {
+          unsupported.add(line.id());
+        }
+      }
+    }
+    return unsupported;
+  }
+
+  /** {@code pending} has what is queued or awaits a release. */
+  void check(long tid, Collection<Long> pending) {
+    Set<Long> unsupported = new HashSet<>(ranks.keySet());
+    pending.forEach(unsupported::remove);
+    for (Life life : graph.present()) {
+      Rank rank = rankOf(life.id());
+      life.newest().refs().stream()
+          .filter(id -> rank.isBelow(rankOf(id)))
+          .forEach(unsupported::remove);
+    }
+    unsupported.removeIf(id -> rankOf(id).equals(Rank.BOTTOM) || rankOf(id).equals(Rank.OLD));
+    if (!unsupported.isEmpty()) {
+      throw new Violation(
+          Violation.Kind.COVERAGE,
+          "after "
+              + tid
+              + " these are not queued and have no referrer of lower rank: "
+              + unsupported);
+    }
+  }
+
+  private void descend(long tid, List<Long> from, Set<Long> unranked) {
+    List<Long> level = from;
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      List<Long> next = new ArrayList<>();
+      level.forEach(
+          id -> graph.get(id).newest().refs().stream().filter(unranked::remove).forEach(next::add));
+      for (long id : next) {
+        ranks.put(id, Rank.born(tid, depth));
+      }
+      level = next;
+    }
+  }
+
+  private Rank rankOf(long id) {
+    return id == Ids.ROOT || graph.get(id).isReclaimed()
+        ? Rank.BOTTOM
+        : ranks.getOrDefault(id, Rank.OLD);
+  }
+
+  private static Collection<Long> referentsInIndex(Life life) {
+    return life.isReclaimed() ? life.unreleased : life.newest().refs();
+  }
+}
