@@ -3,15 +3,22 @@ package winnow.client;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.PipedCall;
 import winnow.v1.PipedReply;
+import winnow.v1.WinnowGrpc;
 
 /** One connection to a gateway, which opens on first use and again after it is lost. */
 final class Connection {
@@ -46,6 +53,14 @@ final class Connection {
     call.request(1);
     call.sendMessage(request);
     call.halfClose();
+  }
+
+  BlockingClientCall<?, ChangesReply> follow(ChangesRequest request) {
+    return ClientCalls.blockingV2ServerStreamingCall(
+        ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers())),
+        WinnowGrpc.getFollowChangesMethod(),
+        CallOptions.DEFAULT,
+        request);
   }
 
   boolean canPipe(long timeoutMs) {

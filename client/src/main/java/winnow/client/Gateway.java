@@ -4,6 +4,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -17,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
@@ -99,6 +102,12 @@ final class Gateway {
         || !pipe(PipedCall.newBuilder().setCommit(request), timeoutMs, piped)) {
       send(WinnowGrpc.getCommitMethod(), request, timeoutMs, listener);
     }
+  }
+
+  BlockingClientCall<?, ChangesReply> follow(ChangesRequest request) {
+    Connection connection = next();
+    connection.redial();
+    return connection.follow(request);
   }
 
   void close() {

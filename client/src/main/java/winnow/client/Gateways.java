@@ -131,6 +131,27 @@ final class Gateways {
     }
   }
 
+  /** Waits, and fails as a call does if the thread is interrupted. */
+  static void pause(long millis) {
+    await(new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
+  }
+
+  int nextTurn() {
+    return turn.getAndIncrement();
+  }
+
+  Gateway inTurn(int number) {
+    return gateways.get(pick(number));
+  }
+
+  Duration attemptTimeout() {
+    return attemptTimeout;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
   Duration timeout() {
     return timeout;
   }

@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
@@ -96,6 +97,27 @@ public final class WinnowClient implements AutoCloseable {
     return read(ReadRequest.newBuilder().addIds(id).build()).getObjects(0);
   }
 
+  /** Like {@link #read(ReadRequest)}, with no references and no bodies. */
+  public ReadReply versions(ReadRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getVersionsMethod(), request));
+  }
+
+  /** One page of the change feed. */
+  public ChangesReply changes(ChangesRequest request) {
+    Duration patience = gateways.attemptTimeout().plusMillis(request.getWaitMs());
+    return Gateways.await(gateways.callSlow(WinnowGrpc.getChangesMethod(), request, patience));
+  }
+
+  /** Follows the change feed from the commit after this TID. */
+  public Subscription subscribe(long after) {
+    return new Subscription(gateways, after);
+  }
+
+  /** Starts a cache of about this size, with a thread that keeps it valid until it is closed. */
+  public ObjectCache cache(long maxBytes) {
+    return ObjectCache.start(this, maxBytes);
+  }
+
   /** Commits at most once, and gives the TID. A request without a request id gets a new one. */
   public CompletableFuture<CommitReply> commitAsync(CommitRequest request) {
     CommitRequest named =
@@ -149,9 +171,7 @@ public final class WinnowClient implements AutoCloseable {
           throw e;
         }
       }
-      long pauseMs = ThreadLocalRandom.current().nextLong(ceilingMs);
-      Gateways.await(
-          new CompletableFuture<>().completeOnTimeout(true, pauseMs, TimeUnit.MILLISECONDS));
+      Gateways.pause(ThreadLocalRandom.current().nextLong(ceilingMs));
     }
   }
 
@@ -171,6 +191,10 @@ public final class WinnowClient implements AutoCloseable {
 
   public Operator operator() {
     return new Operator(gateways);
+  }
+
+  boolean isClosed() {
+    return gateways.isClosed();
   }
 
   /** Calls that are under way fail as {@code UNAVAILABLE}. */

@@ -11,6 +11,7 @@ import winnow.collector.IndexKind;
 import winnow.collector.bootstrap.Bootstrap;
 import winnow.collector.bootstrap.GraphSender;
 import winnow.collector.index.Limits;
+import winnow.database.feed.FeedTuning;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
 import winnow.database.gateway.GatewayTuning;
@@ -111,7 +112,12 @@ public final class Roles {
             lane -> {
               Loop loop = host.newLoop("gateway-" + lane);
               return new Gateway(
-                  loop, host.network(loop), membership.cluster(loop), sightings, tuning);
+                  loop,
+                  host.network(loop),
+                  membership.cluster(loop),
+                  sightings,
+                  tuning,
+                  host.tuning(FeedTuning.STANDARD));
             })
         .toList();
   }

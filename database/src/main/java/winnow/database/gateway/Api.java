@@ -23,6 +23,9 @@ public final class Api {
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
   public static final int MAX_REFERRERS = 100_000;
 
+  public static final int MAX_CHANGES = 100_000;
+  public static final int MAX_WAIT_MS = 60_000;
+
   private Api() {}
 
   /** Replaces the object that has this version; version 0 creates it. */

@@ -1,6 +1,8 @@
 package winnow.database.gateway;
 
 import java.util.Optional;
+import winnow.database.feed.ChangeFeed;
+import winnow.database.feed.ChangePage;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
@@ -26,6 +28,12 @@ public interface Database {
 
   /** The same, or nothing if the bodies, with 8 bytes for a reference, exceed {@code maxBytes}. */
   Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes);
+
+  /** Like {@link #read}, with no references and no bodies. */
+  Api.Snapshot versions(long[] ids, long at);
+
+  /** See {@link ChangeFeed#after}. Subscribers share most if they all ask on the same loop. */
+  ChangePage changes(long after, long limit, long waitMs);
 
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);

@@ -2,6 +2,9 @@ package winnow.database.gateway;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import winnow.database.feed.ChangeFeed;
+import winnow.database.feed.ChangePage;
+import winnow.database.feed.FeedTuning;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -21,16 +24,23 @@ public final class Gateway implements Database {
   private final Cluster cluster;
   private final SnapshotReads reads;
   private final Commits commits;
+  private final ChangeFeed feed;
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
 
   public Gateway(
-      Loop loop, Network network, Cluster cluster, Sightings sightings, GatewayTuning tuning) {
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      Sightings sightings,
+      GatewayTuning tuning,
+      FeedTuning feedTuning) {
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     commits = new Commits(loop, cluster, newestPosition, sightings, tuning);
+    feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
@@ -48,7 +58,18 @@ public final class Gateway implements Database {
 
   @Override
   public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
-    return refusing(() -> reads.readWithin(ids, at, maxBytes));
+    return refusing(() -> reads.readWithin(ids, at, maxBytes, true));
+  }
+
+  @Override
+  public Api.Snapshot versions(long[] ids, long at) {
+    return refusing(() -> reads.readWithin(ids, at, Api.MAX_READ_BYTES, false)).orElseThrow();
+  }
+
+  @Override
+  public ChangePage changes(long after, long limit, long waitMs) {
+    RequestChecks.checkChanges(after, limit, waitMs);
+    return refusing(() -> feed.after(after, (int) limit, waitMs));
   }
 
   @Override

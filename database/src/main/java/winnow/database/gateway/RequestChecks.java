@@ -31,6 +31,12 @@ public final class RequestChecks {
     atMost(limit, Api.MAX_REFERRERS, "referrers in one page");
   }
 
+  static void checkChanges(long after, long limit, long waitMs) {
+    inRange(after, "after");
+    atMost(limit, Api.MAX_CHANGES, "commits in one reply");
+    atMost(waitMs, Api.MAX_WAIT_MS, "ms to wait for changes");
+  }
+
   static void checkCommit(Api.Transaction transaction) {
     if (transaction.requestId().isEmpty()) {
       throw invalid(

@@ -36,10 +36,10 @@ final class SnapshotReads {
     this.tuning = tuning;
   }
 
-  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes, boolean whole) {
     RequestChecks.checkRead(ids, at);
     try {
-      return Optional.of(read(ids, at, maxBytes));
+      return Optional.of(read(ids, at, maxBytes, whole));
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.TOO_LARGE) {
         return Optional.empty();
@@ -48,7 +48,7 @@ final class SnapshotReads {
     }
   }
 
-  private Api.Snapshot read(long[] ids, long at, long maxBytes) {
+  private Api.Snapshot read(long[] ids, long at, long maxBytes, boolean whole) {
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
     if (at > newest.position()) {
@@ -60,15 +60,12 @@ final class SnapshotReads {
       if (at < newest.oldestSnapshot()) {
         throw tooOld(at, newest.oldestSnapshot());
       }
-      return read(ids, at, located, maxBytes);
+      return read(ids, at, located, maxBytes, whole);
     }
     try {
-      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes);
-      for (Stored object : snapshot.objects()) {
-        var head =
-            new StoreCalls.Head(
-                object.state(), object.version(), object.body().length, object.refs());
-        sightings.note(new Sightings.Sighting(object.id(), newest.position(), head, true));
+      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes, whole);
+      if (whole) {
+        snapshot.objects().forEach(object -> note(object, newest.position()));
       }
       return snapshot;
     } catch (Refusal refusal) {
@@ -79,12 +76,19 @@ final class SnapshotReads {
     }
   }
 
+  private void note(Stored object, long position) {
+    var head =
+        new StoreCalls.Head(object.state(), object.version(), object.body().length, object.refs());
+    sightings.note(new Sightings.Sighting(object.id(), position, head, true));
+  }
+
   /**
    * Each copy says what is reclaimed at its own position, so they may be on either side of an
    * Execute. If one shows a reclaimed object, the leader says which of the others have gone too.
    */
-  private Api.Snapshot read(long[] ids, long at, NewestPosition.Located located, long maxBytes) {
-    List<Stored> objects = askStores(ids, at, located.settled(), maxBytes);
+  private Api.Snapshot read(
+      long[] ids, long at, NewestPosition.Located located, long maxBytes, boolean whole) {
+    List<Stored> objects = askStores(ids, at, located.settled(), maxBytes, whole);
     long gone = objects.stream().filter(object -> object.state() == State.RECLAIMED).count();
     if (gone > 0 && gone < ids.length) {
       CommitCalls.Reclaimed since =
@@ -103,7 +107,8 @@ final class SnapshotReads {
   }
 
   /** A copy that has each object's last change can answer, however far it is from {@code at}. */
-  private List<Stored> askStores(long[] ids, long at, IntToLongFunction settled, long maxBytes) {
+  private List<Stored> askStores(
+      long[] ids, long at, IntToLongFunction settled, long maxBytes, boolean whole) {
     int partitions = cluster.topology().partitions();
     Allowance bytes =
         new Allowance(
@@ -122,7 +127,7 @@ final class SnapshotReads {
                     throw new Unavailable("another partition has failed this read");
                   }
                   return cluster.askCopy(
-                      Role.STORE, new StoreCalls.Read(partition, need, at, piece, most));
+                      Role.STORE, new StoreCalls.Read(partition, need, at, piece, most, whole));
                 };
             StoreCalls.ReadResult result =
                 bytes.fetch(

@@ -4,6 +4,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.database.feed.FeedCalls;
+import winnow.database.feed.FeedTuning;
 import winnow.database.ledger.Consensus.Place;
 import winnow.database.ledger.leader.Leader;
 import winnow.database.ledger.leader.Mandate;
@@ -47,10 +49,12 @@ public final class LedgerMember implements Consensus.Listener {
       Founding founding,
       Function<History, StreamSink> feed) {
     Network network = host.network(loop);
-    LedgerFolder folder = new LedgerFolder(loop, network, host.disk(), consensus);
+    LedgerFolder folder =
+        new LedgerFolder(loop, network, host.disk(), consensus, host.tuning(FeedTuning.STANDARD));
     LedgerMember member =
         new LedgerMember(host, loop, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, member::leader);
+    network.serve(FeedCalls.GetPage.class, member::changesAfter);
     Mandate.serve(network, peers, consensus);
     member.restartStream();
     consensus.start(folder.table().place(), member);
@@ -140,6 +144,13 @@ public final class LedgerMember implements Consensus.Listener {
           restartStream();
           return folder.table().place();
         });
+  }
+
+  /** Only the leader answers, since a follower that is cut off would report no news for ever. */
+  private FeedCalls.Answer changesAfter(FeedCalls.GetPage request) {
+    leader();
+    host.counters().get("change_pages").increment();
+    return folder.table().changes().after(request.after(), loop);
   }
 
   private void restartStream() {

@@ -72,6 +72,10 @@ final class Reads {
         objects.add(StoreCalls.Stored.missing(id, missing(replica.reclaimed().contains(id))));
         continue;
       }
+      if (!request.whole()) {
+        objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), NO_REFS, NO_BODY));
+        continue;
+      }
       long[] refs = header.refs(replica.rows());
       size += Write.bytes(refs, header.body().size());
       if (size > maxBytes) {
@@ -83,7 +87,7 @@ final class Reads {
     Iterator<byte[]> bytes = Arrays.asList(bodies.read(present)).iterator();
     objects.replaceAll(
         o ->
-            o.state() == State.PRESENT
+            o.state() == State.PRESENT && request.whole()
                 ? new StoreCalls.Stored(o.id(), o.state(), o.version(), o.refs(), bytes.next())
                 : o);
     return new StoreCalls.Found(objects);

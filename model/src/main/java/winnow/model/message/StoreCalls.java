@@ -23,9 +23,17 @@ public final class StoreCalls {
     }
   }
 
-  /** Reads the snapshot {@code at}. The objects did not change between {@code need} and it. */
-  public record Read(int partition, long need, long at, long[] ids, long maxBytes)
+  /**
+   * Reads the snapshot {@code at}. The objects did not change between {@code need} and it.
+   *
+   * @param whole false leaves out references and bodies
+   */
+  public record Read(int partition, long need, long at, long[] ids, long maxBytes, boolean whole)
       implements Request<ReadResult> {
+    public Read(int partition, long need, long at, long[] ids, long maxBytes) {
+      this(partition, need, at, ids, maxBytes, true);
+    }
+
     @Override
     public boolean brief() {
       return ids.length <= BRIEF_IDS;

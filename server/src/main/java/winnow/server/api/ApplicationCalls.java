@@ -49,7 +49,11 @@ final class ApplicationCalls {
   List<Call> calls() {
     return List.of(
         Call.of(WinnowGrpc.getIdsMethod(), this::ids),
-        Call.holding(WinnowGrpc.getReadMethod(), this::read),
+        Call.holding(
+            WinnowGrpc.getReadMethod(), (request, exchange) -> read(request, exchange::encode)),
+        Call.holding(
+            WinnowGrpc.getVersionsMethod(),
+            (request, exchange) -> read(request, false, exchange::encode)),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.of(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
@@ -73,13 +77,24 @@ final class ApplicationCalls {
   /** The read counts against the gateway's memory until {@code encode} is done. */
   <T> CompletableFuture<T> read(
       ReadRequest request, Function<? super ReadReply, CompletableFuture<T>> encode) {
+    return read(request, true, encode);
+  }
+
+  private <T> CompletableFuture<T> read(
+      ReadRequest request,
+      boolean whole,
+      Function<? super ReadReply, CompletableFuture<T>> encode) {
     long[] ids = array(request.getIdsCount(), request::getIds);
     long at = request.getAt();
     return readMemory.read(
         ids.length,
         maxBytes ->
             lanes
-                .run(database -> database.readWithin(ids, at, maxBytes))
+                .run(
+                    database ->
+                        whole
+                            ? database.readWithin(ids, at, maxBytes)
+                            : Optional.of(database.versions(ids, at)))
                 .thenCompose(
                     found ->
                         found.isEmpty()

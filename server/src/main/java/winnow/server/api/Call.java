@@ -4,9 +4,11 @@ import com.google.common.base.CaseFormat;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.StatusRequest;
@@ -16,41 +18,62 @@ import winnow.v1.StatusRequest;
  *
  * @param name such as {@code set-grace}
  * @param slow whether it may work for longer than the server's timeout
+ * @param streams whether it sends replies without end, which only gRPC can carry
  */
 record Call(
     String name,
     String grpcPath,
     boolean needsOperator,
     boolean slow,
+    boolean streams,
     Message prototype,
     Handler<Message> handler) {
 
-  /** Answers a request, and passes the reply through {@code encode}. */
+  /** Answers a request, usually with what {@link Exchange#encode} makes of a reply. */
   interface Handler<Q> {
-    CompletableFuture<HttpResponse> answer(
-        Q request, Function<Message, CompletableFuture<HttpResponse>> encode);
+    CompletableFuture<HttpResponse> answer(Q request, Exchange exchange);
+  }
+
+  /** One request's way back to its client. */
+  record Exchange(ServiceRequestContext context, Encoding encoding, Budget.Share share, Bulk bulk) {
+    Executor eventLoop() {
+      return context.eventLoop().withoutContext();
+    }
+
+    CompletableFuture<HttpResponse> encode(Message message) {
+      return CompletableFuture.completedFuture(message)
+          .thenComposeAsync(
+              reply -> {
+                share.holdInstead(reply.getSerializedSize());
+                return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply, share));
+              },
+              eventLoop());
+    }
   }
 
   static <Q extends Message, R extends Message> Call of(
       MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    return holding(method, (request, encode) -> handler.apply(request).thenCompose(encode));
+    return holding(
+        method, (request, exchange) -> handler.apply(request).thenCompose(exchange::encode));
   }
 
   /** For a handler that holds something until its reply is encoded. */
   static <Q extends Message> Call holding(MethodDescriptor<Q, ?> method, Handler<Q> handler) {
     var requests = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    boolean streams = !method.getType().serverSendsOneMessage();
     return new Call(
         CaseFormat.UPPER_CAMEL.to(
             CaseFormat.LOWER_HYPHEN, Objects.requireNonNull(method.getBareMethodName())),
         "/" + method.getFullMethodName(),
         OperatorGrpc.SERVICE_NAME.equals(method.getServiceName()),
-        false,
+        streams,
+        streams,
         Objects.requireNonNull(requests.getMessagePrototype()),
-        (request, encode) -> handler.answer(requests.getMessageClass().cast(request), encode));
+        (request, exchange) -> handler.answer(requests.getMessageClass().cast(request), exchange));
   }
 
   Call withoutTimeout() {
-    return new Call(name, grpcPath, needsOperator, true, prototype, handler);
+    return new Call(name, grpcPath, needsOperator, true, streams, prototype, handler);
   }
 
   String jsonPath() {

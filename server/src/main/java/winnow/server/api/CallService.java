@@ -1,6 +1,5 @@
 package winnow.server.api;
 
-import com.google.protobuf.Message;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
@@ -43,7 +42,9 @@ final class CallService implements HttpService {
       Bulk bulk,
       Metrics metrics) {
     for (Call call : calls) {
-      byPath.put(call.jsonPath(), call);
+      if (!call.streams()) {
+        byPath.put(call.jsonPath(), call);
+      }
       byPath.put(call.grpcPath(), call);
     }
     this.tokens = tokens;
@@ -61,10 +62,13 @@ final class CallService implements HttpService {
     return grpc ? GRPC : JSON;
   }
 
-  /** A reply is whole, so its headers, body and trailers can leave in one write. */
+  /** Most replies are whole, so their headers, body and trailers can leave in one write. */
   @Override
   public ExchangeType exchangeType(RoutingContext routing) {
-    return ExchangeType.REQUEST_STREAMING;
+    Call call = byPath.get(routing.path());
+    return call != null && call.streams()
+        ? ExchangeType.BIDI_STREAMING
+        : ExchangeType.REQUEST_STREAMING;
   }
 
   @Override
@@ -86,8 +90,11 @@ final class CallService implements HttpService {
             .handle(
                 (response, thrown) -> {
                   // The work is over; the share lasts until the reply has left too.
-                  var sending = ClientConnection.of(context).beginTransfer();
-                  ClientConnection.whenOver(context).thenRun(sending::end).thenRun(share::close);
+                  CompletableFuture<?> over = ClientConnection.whenOver(context);
+                  over.thenRun(share::close);
+                  if (thrown != null || !call.streams()) {
+                    over.thenRun(ClientConnection.of(context).beginTransfer()::end);
+                  }
                   metrics.called(call.name(), System.nanoTime() - start);
                   return thrown == null ? response : refuse(encoding, Rejection.of(thrown));
                 }));
@@ -145,19 +152,8 @@ final class CallService implements HttpService {
                       call.handler()
                           .answer(
                               encoding.decode(upload.take(), call.prototype()),
-                              reply -> encode(context, reply, encoding, share)));
+                              new Call.Exchange(context, encoding, share, bulk)));
             });
-  }
-
-  private CompletableFuture<HttpResponse> encode(
-      ServiceRequestContext context, Message message, Encoding encoding, Budget.Share share) {
-    return CompletableFuture.completedFuture(message)
-        .thenComposeAsync(
-            reply -> {
-              share.holdInstead(reply.getSerializedSize());
-              return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply, share));
-            },
-            context.eventLoop().withoutContext());
   }
 
   private HttpResponse refuse(Encoding encoding, Rejection rejection) {

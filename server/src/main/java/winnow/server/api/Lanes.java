@@ -17,7 +17,15 @@ final class Lanes {
 
   /** Runs the work in a fiber. The future completes on the lane's thread. */
   <T> CompletableFuture<T> run(Function<Database, T> work) {
-    Database lane = lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size()));
+    return run(lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size())), work);
+  }
+
+  /** The same, always on one lane, for calls that share their work. */
+  <T> CompletableFuture<T> runOnLast(Function<Database, T> work) {
+    return run(lanes.getLast(), work);
+  }
+
+  private static <T> CompletableFuture<T> run(Database lane, Function<Database, T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     lane.loop()
         .spawn(

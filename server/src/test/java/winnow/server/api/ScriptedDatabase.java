@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import winnow.database.feed.ChangePage;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
@@ -134,6 +135,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     return bytes > maxBytes
         ? Optional.empty()
         : Optional.of(new Api.Snapshot(at == 0 ? tid : at, found));
+  }
+
+  @Override
+  public Api.Snapshot versions(long[] ids, long at) {
+    throw new UnsupportedOperationException("tested on a real cluster");
+  }
+
+  @Override
+  public ChangePage changes(long after, long limit, long waitMs) {
+    throw new UnsupportedOperationException("tested on a real cluster");
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.database.feed.FeedTuning;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
@@ -31,12 +32,15 @@ public final class LedgerFolder implements History {
   private final Loop loop;
   private final Disk disk;
   private final Consensus consensus;
+  private final FeedTuning feedTuning;
   private final StateCopy copies;
   private volatile LedgerTable table;
   private String path = "";
   private long newestNumber;
 
-  public LedgerFolder(Loop loop, Network network, Disk disk, Consensus consensus) {
+  public LedgerFolder(
+      Loop loop, Network network, Disk disk, Consensus consensus, FeedTuning feedTuning) {
+    this.feedTuning = feedTuning;
     this.loop = loop;
     this.disk = disk;
     this.consensus = consensus;
@@ -61,7 +65,7 @@ public final class LedgerFolder implements History {
       throw e;
     }
     discard(table.rows(), path);
-    table = new LedgerTable(consensus, rows, head);
+    table = new LedgerTable(consensus, rows, head, feedTuning);
     path = target;
     LOG.info("copied the ledger's state at TID {} from {}", head.state().position(), address);
   }
@@ -108,7 +112,7 @@ public final class LedgerFolder implements History {
       return newest;
     }
     path = nextPath();
-    return new LedgerTable(consensus, disk.openKeyValues(path), Head.START);
+    return new LedgerTable(consensus, disk.openKeyValues(path), Head.START, feedTuning);
   }
 
   private @Nullable LedgerTable openWhole(String candidate) {
@@ -117,7 +121,7 @@ public final class LedgerFolder implements History {
       rows = disk.openKeyValues(candidate);
       byte[] head = rows.get(LedgerTable.HEAD_KEY);
       if (head != null) {
-        return new LedgerTable(consensus, rows, Head.decode(head));
+        return new LedgerTable(consensus, rows, Head.decode(head), feedTuning);
       }
     } catch (Damaged e) {
       LOG.error("{} is damaged; this member takes its state from the log or a peer", candidate, e);

@@ -3,6 +3,8 @@ package winnow.database.ledger.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import winnow.database.feed.ChangeHistory;
+import winnow.database.feed.FeedTuning;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
 import winnow.gate.OpenSets;
@@ -14,8 +16,8 @@ import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
- * A member's state and the table that it is saved in: one head row, the open sets, and a row of
- * request ids for each save. A table without a head is an unfinished copy.
+ * A member's state and the table that it is saved in: one head row, the open sets, the change feed,
+ * and a row of request ids for each save. A table without a head is an unfinished copy.
  */
 public final class LedgerTable {
   /** The interface promises ten minutes. The rest covers a tick that was under way. */
@@ -61,13 +63,15 @@ public final class LedgerTable {
   private final ArrayDeque<RequestsRow> requestRows = new ArrayDeque<>();
   private final LedgerState state;
   private final RetainedLog log;
+  private final ChangeHistory changes;
   private Place place;
 
-  LedgerTable(Consensus consensus, KeyValues table, Head head) {
+  LedgerTable(Consensus consensus, KeyValues table, Head head, FeedTuning feedTuning) {
     this.consensus = consensus;
     this.table = table;
     place = head.place();
     state = new LedgerState(head.state(), requests, OpenSets.load(table));
+    changes = new ChangeHistory(table, head.state().lastCommit(), feedTuning);
     log = new RetainedLog(consensus, table, head.log());
     try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
       while (scan.next()) {
@@ -88,8 +92,13 @@ public final class LedgerTable {
 
   public void apply(Place at, Batch batch, int bytes) {
     state.apply(batch);
+    changes.apply(batch);
     place = at;
     log.applied(state.position(), at.index(), bytes);
+  }
+
+  public ChangeHistory changes() {
+    return changes;
   }
 
   RetainedLog log() {
@@ -105,32 +114,36 @@ public final class LedgerTable {
    */
   void save(Loop loop) {
     Head head = new Head(place, state.save(), log.save());
-    List<KeyValues.Change> changes = requestChanges();
-    state.openSets().save(changes::add);
+    List<KeyValues.Change> rows = requestChanges();
+    state.openSets().save(rows::add);
+    changes.save(rows::add);
+    long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
+    long expired = Math.min(kept, state.clock().time().floor());
     loop.awaitOffloaded(
         () -> {
-          changes.add(head.toRow());
-          table.write(changes);
+          changes.dropThrough(expired, rows::add);
+          rows.add(head.toRow());
+          table.write(rows);
         });
     consensus.release(head.place(), head.log().marks().getFirst().index() - 1);
   }
 
   private List<KeyValues.Change> requestChanges() {
-    List<KeyValues.Change> changes = new ArrayList<>();
+    List<KeyValues.Change> rows = new ArrayList<>();
     long now = state.clockMs();
     while (!requestRows.isEmpty() && now - requestRows.getFirst().clockMs() > REQUEST_LIFE_MS) {
       long tid = requestRows.remove().tid();
       requests.forgetThrough(tid);
-      changes.add(new KeyValues.Change(Keys.of(REQUESTS, tid), null));
+      rows.add(new KeyValues.Change(Keys.of(REQUESTS, tid), null));
     }
     long[] entries = requests.takeUnsaved();
     if (entries.length > 0) {
       requestRows.add(new RequestsRow(state.position(), now));
-      changes.add(
+      rows.add(
           new KeyValues.Change(
               Keys.of(REQUESTS, state.position()),
               REQUESTS_ROW.encode(new Requests(now, entries))));
     }
-    return changes;
+    return rows;
   }
 }

@@ -1,0 +1,107 @@
+package winnow.client;
+
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
+import winnow.v1.Failure;
+
+/**
+ * Every commit after some TID, in order and once, whichever gateways fail. One thread takes the
+ * replies; any thread may close it.
+ */
+public final class Subscription implements AutoCloseable {
+  /** A gateway sends a reply this often, even if it has no news. */
+  private static final int HEARTBEAT_MS = 1_000;
+
+  private static final long SILENCE_MS = 3 * HEARTBEAT_MS;
+  private static final long RETRY_PAUSE_MS = 100;
+
+  private final Gateways gateways;
+  private @Nullable BlockingClientCall<?, ChangesReply> stream;
+  private boolean closed;
+  private int gateway;
+  private long tid;
+
+  Subscription(Gateways gateways, long after) {
+    this.gateways = gateways;
+    gateway = gateways.nextTurn();
+    tid = after;
+  }
+
+  /**
+   * Waits for the next commits. After a second without any, it returns a reply that has none.
+   *
+   * <p>It fails with {@code SNAPSHOT_TOO_OLD} once the caller is a grace window behind. After
+   * {@code UNAVAILABLE} it may be called again, and loses nothing.
+   */
+  public ChangesReply next() {
+    long start = System.nanoTime();
+    while (true) {
+      Failure failure;
+      try {
+        ChangesReply reply = open().read(SILENCE_MS, TimeUnit.MILLISECONDS);
+        if (reply != null) {
+          tid = reply.getTid();
+          return reply;
+        }
+        failure = WinnowException.failureOf(Status.UNAVAILABLE, new Metadata());
+      } catch (StatusException e) {
+        Metadata trailers = Objects.requireNonNullElseGet(e.getTrailers(), Metadata::new);
+        failure = WinnowException.failureOf(e.getStatus(), trailers);
+      } catch (TimeoutException e) {
+        failure = WinnowException.failureOf(Status.DEADLINE_EXCEEDED, new Metadata());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new WinnowException(Failure.Error.UNAVAILABLE, "interrupted");
+      }
+      hangUp();
+      if (failure.getError() != Failure.Error.UNAVAILABLE
+          || System.nanoTime() - start > gateways.timeout().toNanos()) {
+        throw new WinnowException(failure);
+      }
+      gateway++;
+      Gateways.pause(RETRY_PAUSE_MS);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    hangUp();
+  }
+
+  private synchronized BlockingClientCall<?, ChangesReply> open() {
+    if (closed || gateways.isClosed()) {
+      throw new WinnowException(Failure.Error.UNAVAILABLE, "the subscription was closed");
+    }
+    BlockingClientCall<?, ChangesReply> current = stream;
+    if (current == null) {
+      var request = ChangesRequest.newBuilder().setAfter(tid).setWaitMs(HEARTBEAT_MS).build();
+      // A caller that is itself a gRPC handler must not lend its deadline to the stream.
+      Context callers = Context.ROOT.attach();
+      try {
+        current = gateways.inTurn(gateway).follow(request);
+      } finally {
+        Context.ROOT.detach(callers);
+      }
+      stream = current;
+    }
+    return current;
+  }
+
+  private synchronized void hangUp() {
+    BlockingClientCall<?, ChangesReply> current = stream;
+    if (current != null) {
+      current.cancel("the subscriber has left", null);
+      stream = null;
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package winnow.database.feed;
+
+import winnow.model.codec.Tag;
+import winnow.model.message.Request;
+
+/** What a gateway asks the ledger's leader for the change feed. */
+public final class FeedCalls {
+  private FeedCalls() {}
+
+  /** If there is no commit after the TID, the leader waits a moment for one. */
+  public record GetPage(long after) implements Request<Answer> {}
+
+  /** The answer to a {@link GetPage}. */
+  public sealed interface Answer {}
+
+  @Tag(0)
+  public record Found(ChangePage page) implements Answer {}
+
+  /** The feed no longer reaches back to the TID. */
+  @Tag(1)
+  public record Expired() implements Answer {}
+}

@@ -1,0 +1,130 @@
+package winnow.server.api;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpResponseWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.database.feed.ChangePage;
+import winnow.server.api.clients.ClientConnection;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
+import winnow.v1.WinnowGrpc;
+
+/** Serves the change feed: as a long poll in either encoding, and as a gRPC stream. */
+final class ChangeCalls {
+  private static final int DEFAULT_LIMIT = 1_000;
+  private static final int DEFAULT_STREAM_LIMIT = 10_000;
+  private static final int DEFAULT_STREAM_WAIT_MS = 1_000;
+  private static final long SHARED_FRAME_BYTES = 8 << 20;
+
+  /** A part of the feed. The same TIDs always give the same commits. */
+  private record Stretch(long after, long through) {}
+
+  private final Lanes lanes;
+
+  /** Streams that keep up all want the same stretch next, so it is encoded once. */
+  private final Cache<Stretch, byte[]> frames =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(SHARED_FRAME_BYTES)
+          .weigher((Stretch _, byte[] frame) -> 128 + frame.length)
+          .build();
+
+  ChangeCalls(Lanes lanes) {
+    this.lanes = lanes;
+  }
+
+  List<Call> calls() {
+    return List.of(
+        Call.holding(
+            WinnowGrpc.getChangesMethod(),
+            (request, exchange) ->
+                read(request, DEFAULT_LIMIT, 0)
+                    .thenApplyAsync(ChangeCalls::reply, exchange.eventLoop())
+                    .thenCompose(exchange::encode)),
+        Call.holding(
+            WinnowGrpc.getFollowChangesMethod(),
+            (request, exchange) -> CompletableFuture.completedFuture(follow(request, exchange))));
+  }
+
+  private CompletableFuture<ChangePage> read(ChangesRequest request, int limit, int waitMs) {
+    return lanes.runOnLast(
+        database ->
+            database.changes(
+                request.getAfter(),
+                request.getLimit() == 0 ? limit : Integer.toUnsignedLong(request.getLimit()),
+                request.getWaitMs() == 0 ? waitMs : Integer.toUnsignedLong(request.getWaitMs())));
+  }
+
+  private HttpResponse follow(ChangesRequest request, Call.Exchange exchange) {
+    Stream stream = new Stream(exchange);
+    stream.replies.write(GrpcEncoding.HEADERS);
+    stream.next(request);
+    return stream.replies;
+  }
+
+  private static ChangesReply reply(ChangePage page) {
+    ChangesReply.Builder reply = ChangesReply.newBuilder().setTid(page.through());
+    for (ChangePage.Change commit : page.commits()) {
+      ChangesReply.Commit.Builder row = reply.addCommitsBuilder().setTid(commit.tid());
+      Arrays.stream(commit.written()).forEach(row::addWritten);
+    }
+    return reply.build();
+  }
+
+  /**
+   * One subscriber. Its next reply is read only once the last has left, so a slow one holds one
+   * reply, until it falls out of the feed or its connection is cut off.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Each step ends the stream if it fails.
+  private final class Stream {
+    final HttpResponseWriter replies = HttpResponse.streaming();
+    private final Call.Exchange exchange;
+    private final ClientConnection connection;
+
+    Stream(Call.Exchange exchange) {
+      this.exchange = exchange;
+      connection = ClientConnection.of(exchange.context());
+    }
+
+    void next(ChangesRequest request) {
+      if (replies.isOpen()) {
+        read(request, DEFAULT_STREAM_LIMIT, DEFAULT_STREAM_WAIT_MS)
+            .thenAcceptAsync(page -> send(request, page), exchange.eventLoop())
+            .exceptionallyAsync(this::end, exchange.eventLoop());
+      }
+    }
+
+    /** Once the client has gone the call's share is closed, and may take nothing more. */
+    private void send(ChangesRequest request, ChangePage page) {
+      if (!replies.isOpen()) {
+        return;
+      }
+      byte[] frame =
+          frames
+              .asMap()
+              .computeIfAbsent(
+                  new Stretch(page.after(), page.through()), _ -> GrpcEncoding.frame(reply(page)));
+      exchange.share().holdInstead(frame.length);
+      if (replies.tryWrite(HttpData.wrap(frame))) {
+        var sending = connection.beginTransfer();
+        replies
+            .whenConsumed()
+            .whenComplete((_, _) -> sending.end())
+            .thenRun(() -> next(request.toBuilder().setAfter(page.through()).build()));
+      }
+    }
+
+    private @Nullable Void end(Throwable cause) {
+      if (replies.tryWrite(GrpcEncoding.trailers(Rejection.of(cause)))) {
+        replies.close();
+      }
+      return null;
+    }
+  }
+}
