@@ -2,6 +2,7 @@ package winnow.simulator;
 
 import winnow.audit.AuditTuning;
 import winnow.collector.index.Limits;
+import winnow.database.feed.FeedTuning;
 import winnow.database.gateway.GatewayTuning;
 import winnow.database.store.StoreTuning;
 import winnow.replica.CopySizes;
@@ -120,6 +121,13 @@ final class Tunings {
         dice,
         AuditTuning.STANDARD,
         new AuditTuning(upTo(dice, 3), upTo(dice, 3), dice.oneOf(1_000L, 20_000L)));
+  }
+
+  static FeedTuning feed(Dice dice) {
+    return either(
+        dice,
+        FeedTuning.STANDARD,
+        new FeedTuning(upTo(dice, 20), dice.oneOf(1, 100), upTo(dice, 50), dice.oneOf(0L, 3_000L)));
   }
 
   static GatewayTuning gateway(Dice dice) {

@@ -3,6 +3,7 @@ package winnow.simulator.cluster;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import winnow.database.feed.ChangePage;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
@@ -82,6 +83,19 @@ public final class Client {
     } catch (Refusal refusal) {
       answers.readRefused(at, refusal);
       throw refusal;
+    }
+  }
+
+  /** Returns the TID to go on from. */
+  public long changes(long after, int limit, long waitMs) {
+    Answers.Asked asked = answers.ask();
+    try {
+      ChangePage page = call(TIMEOUT_MS, database -> database.changes(after, limit, waitMs));
+      answers.changes(asked, after, limit, waitMs, page);
+      return page.through();
+    } catch (Refusal refusal) {
+      answers.changesRefused(after, refusal);
+      return known();
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import winnow.database.feed.ChangePage;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
@@ -93,6 +94,18 @@ public final class Answers {
           WRONG_ANSWER,
           "a read at " + at + " is told " + refusal.code() + ": " + refusal.getMessage());
     }
+  }
+
+  public void changes(Asked asked, long after, int limit, long waitMs, ChangePage page) {
+    oracle.changes().check(after, limit, page);
+    if (waitMs == 0 && page.commits().isEmpty()) {
+      oracle.changes().checkEmpty(after, asked.known());
+    }
+    known = Math.max(known, page.through());
+  }
+
+  public void changesRefused(long after, Refusal refusal) {
+    oracle.changes().checkRefusal(after, refusal, oracle.window().time().floor());
   }
 
   public void referrers(long id, long from, int limit, IndexCalls.Referrers page) {

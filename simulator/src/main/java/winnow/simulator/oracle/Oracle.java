@@ -38,6 +38,7 @@ public final class Oracle {
   private final Ranks ranks = new Ranks(graph);
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
+  private final Changes changes = new Changes();
   private final Window window;
   private final Lag lag;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
@@ -135,6 +136,10 @@ public final class Oracle {
     return clockAfterBatch.get(Math.min(batches, clockAfterBatch.size() - 1));
   }
 
+  Changes changes() {
+    return changes;
+  }
+
   Requests requests() {
     return requests;
   }
@@ -166,6 +171,7 @@ public final class Oracle {
     if (lastCommit() != 0) {
       requests.committed(position, commit);
     }
+    changes.committed(position, commit);
     window.commit(position);
     graph.commit(position, commit.writes()).forEach(id -> coverage.queue(id, position, position));
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());

@@ -16,7 +16,9 @@ import winnow.simulator.cluster.Fleet;
 import winnow.simulator.oracle.Life;
 import winnow.simulator.oracle.Oracle;
 
-/** Editors, a reader and a watcher of the status, at work until they are told to stop. */
+/**
+ * Editors, a reader, a subscriber and a watcher of the status, at work until they are told to stop.
+ */
 public final class Workload {
   private static final int ATTEMPTS = 4;
 
@@ -26,6 +28,7 @@ public final class Workload {
   private final Loop loop;
   private final Habits habits;
   private final Edits edits;
+  private long followed;
   private boolean stopped;
 
   /** In a fiber of the client's loop. */
@@ -44,6 +47,7 @@ public final class Workload {
     }
     keepDoing(600, this::look);
     keepDoing(1_000, client::status);
+    keepDoing(500, this::follow);
     oracle.watch(this::react);
   }
 
@@ -155,6 +159,15 @@ public final class Workload {
                 dice.below(dice.chance(0.5) ? snapshots.size() : Math.min(4, snapshots.size()))));
       }
     }
+  }
+
+  /** Now and then it goes back, as far as the log's start. */
+  private void follow() {
+    if (dice.chance(0.2)) {
+      followed =
+          dice.chance(0.2) ? 0 : Math.min(followed, dice.among(oracle.window().recentCommits()));
+    }
+    followed = client.changes(followed, dice.oneOf(1, 3, 1_000, 1_000), dice.oneOf(0L, 0L, 300L));
   }
 
   private void later(long millis, Runnable action) {

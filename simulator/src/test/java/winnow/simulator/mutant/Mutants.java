@@ -43,6 +43,11 @@ final class Mutants {
   /** Validation and admission of commits. */
   private static final List<Mutant> COMMITS =
       List.of(
+          new Mutant(
+              "feed_gap_shows", swap("database/feed/ChangeHistory", "page.after() <= tid", "true")),
+          new Mutant(
+              "feed_is_saved",
+              drop("database/ledger/state/LedgerTable", "changes.save(rows::add);")),
           new Mutant("written_since", never(RECENT, "written > proposal.validatedAt()")),
           new Mutant("reclaimed_since", drop(RECENT, "newer.reclaimed().addAll(ids);")),
           new Mutant("memory_age", never(RECENT, "proposal.validatedAt() < older.after()")),

@@ -31,6 +31,7 @@ public final class Scenario {
           new Scenario("outage", Failures::outage, 0, 600, 30),
           new Scenario("whole-graph", WholeGraph::run, 50_000_000, 60, 30),
           new Scenario("fleet", Fleet::run, 50_000_000, 60, 600),
+          new Scenario("subscribers", Subscribers::run, 900, 20, 30),
           new Scenario("transports", Transports::compare, 0, 10, 5),
           new Scenario("btree", Shapes::btree, 1_000_000, 0, 5),
           new Scenario("chain", Shapes::chain, 1_000_000, 0, 5),
