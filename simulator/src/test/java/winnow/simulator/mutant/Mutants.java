@@ -114,7 +114,7 @@ final class Mutants {
               swap(RECLAMATION, "while (scout.isEarly()) {", "if (scout.isEarly()) {")),
           new Mutant(
               "sets_saved",
-              drop("database/ledger/state/LedgerTable", "state.openSets().save(changes::add);")),
+              drop("database/ledger/state/LedgerTable", "state.openSets().save(rows::add);")),
           new Mutant(
               "unfolded_is_reclaimed",
               never("replica/partition/ReclaimedIds", "unfolded.get(i).condemned().contains(id)")));
