@@ -10,7 +10,9 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
+import winnow.runtime.RowPage;
 
 /** A kind of replica with more services on each copy, from modules that the kind may not know. */
 record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements ReplicaKind<S> {
@@ -42,8 +44,8 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
-  public List<KeyValues.Change> marksOfANewCopy() {
-    return kind.marksOfANewCopy();
+  public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
+    return kind.seedOfACopy(rows);
   }
 
   @Override

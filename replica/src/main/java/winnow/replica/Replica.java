@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.runtime.Counters;
@@ -37,14 +38,14 @@ public interface Replica {
 
   Disk disk();
 
-  /** Where the state keeps files of its own. They are copied with the rows. */
+  /** Where the state keeps files of its own. They are not copied: see {@link #filling}. */
   String filesFolder();
 
   /** Where the table is, for measuring it. */
   String rowsFolder();
 
-  /** Whether a peer is copying this replica. Until it is done no file may be punched or deleted. */
-  boolean filesPinned();
+  /** Present while this is a new copy that lacks what the log held before it started. */
+  Optional<Filling> filling();
 
   Reclaimed reclaimed();
 
@@ -103,6 +104,21 @@ public interface Replica {
 
   /** Gives up a checkpoint now, instead of a minute after its last use. */
   void releaseCheckpoint(long markerTid);
+
+  /** The state's part in making a new copy. It applies the log meanwhile, and is asked nothing. */
+  interface Filling {
+    /** The position at which the copy started. */
+    long start();
+
+    /** In a fiber: waits until the disk, the memory and the background budget allow more. */
+    void awaitRoom();
+
+    /** Counts what has arrived, which takes memory until the next save. */
+    void took(long bytes);
+
+    /** In a fiber: the copy is whole. */
+    void finish();
+  }
 
   /** The rows and reclaimed ids at one TID. They may be read from offloaded work. */
   interface Checkpoint {

@@ -5,7 +5,9 @@ import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.runtime.DataFile;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
+import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
@@ -37,8 +39,11 @@ public interface ReplicaKind<S> {
   /** Brings a table that an earlier release wrote to the present format. It blocks. */
   default void upgrade(KeyValues table) {}
 
-  /** Rows that are added to those taken from a peer, before the new copy is first opened. */
-  default List<KeyValues.Change> marksOfANewCopy() {
+  /**
+   * The state's only rows in a new copy of the replica that has these, for a state that then
+   * fetches the rest by itself: see {@link Replica#filling}. With none, all its rows are copied.
+   */
+  default List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
     return List.of();
   }
 

@@ -8,6 +8,8 @@ import winnow.runtime.KeyValueReader;
  * scan must be closed before the next change or wait.
  */
 public interface Rows extends KeyValueReader {
+  char FIRST_KIND = 'a';
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

@@ -3,14 +3,11 @@ package winnow.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
 import winnow.replica.partition.CopyCalls;
-import winnow.runtime.DataFile;
+import winnow.runtime.Keys;
 import winnow.runtime.Unavailable;
 import winnow.world.MemoryDisk;
 import winnow.world.World;
@@ -48,52 +45,16 @@ class CopyingTest {
   }
 
   @Test
-  void holesStayHoles() {
-    scene.reclaim(scene.write(8_000));
+  void aCopyUnderWayPinsTheLog() {
     cutLog();
+    world.wires().delay(message -> message.request() instanceof CopyCalls.ReadRows ? 1_000 : 0);
     world.machine("store-0").disk().wipe();
     scene.start("store-0");
-    scene.assertAllCopiesRight();
+    world.runFor(1_500);
 
-    long liveBytes = scene.expected(0).live().size() * DataFile.PAGE_BYTES;
-    assertThat(world.machine("store-0").disk().allocatedBytes(pages("store-0")))
-        .isBetween(liveBytes, liveBytes + DataFile.PAGE_BYTES);
-  }
-
-  @Test
-  void megabytesOfHolesTakeNoRoundTripsOfTheirOwn() {
-    scene.reclaim(scene.write(16_000));
-    cutLog();
-    int[] parts = {0};
-    world
-        .wires()
-        .watch(message -> parts[0] += message.reply() instanceof CopyCalls.FilePart ? 1 : 0);
-    world.machine("store-0").disk().wipe();
-    scene.start("store-0");
-    scene.assertAllCopiesRight();
-
-    assertThat(parts[0]).as("for three partitions").isBetween(3, 6);
-  }
-
-  @Test
-  void objectsReclaimedDuringACopyAreNotPunchedUntilItEnds() {
-    IdSet doomed = scene.write(400);
-    cutLog();
-    world.wires().delay(message -> message.request() instanceof CopyCalls.ReadFile ? 1_000 : 0);
-    world.machine("store-0").disk().wipe();
-    scene.start("store-0");
-    world.runUntil(() -> !pinning().isEmpty());
-    String source = pinning().getFirst();
-    long held = world.machine(source).disk().allocatedBytes(pages(source));
-
-    scene.reclaim(doomed);
-    world.runFor(2_000);
-    assertThat(world.machine(source).disk().allocatedBytes(pages(source))).isEqualTo(held);
     assertThat(progress("store-0").serving()).isFalse();
-    assertThat(progress("store-0").durable()).as("the pin on the log").isPositive();
-
+    assertThat(progress("store-0").durable()).isPositive();
     scene.assertAllCopiesRight();
-    assertThat(world.machine(source).disk().allocatedBytes(pages(source))).isLessThan(held);
   }
 
   @Test
@@ -112,7 +73,7 @@ class CopyingTest {
 
   @Test
   void aDamagedBodyIsNeverServedAndIsRepaired() {
-    world.machine("store-0").disk().damage(pages("store-0"), 1);
+    spoilABody("store-0");
 
     assertThatThrownBy(() -> scene.read("store-0", 0)).isInstanceOf(Unavailable.class);
     scene.assertAllCopiesRight();
@@ -136,7 +97,7 @@ class CopyingTest {
   void aDamagedCopyIsKeptUntilAPeerCanReplaceIt() {
     world.machine("store-1").kill();
     world.machine("store-2").kill();
-    world.machine("store-0").disk().damage(pages("store-0"), 1);
+    spoilABody("store-0");
     assertThatThrownBy(() -> scene.read("store-0", 0)).isInstanceOf(Unavailable.class);
     world.runFor(20_000);
     assertThat(progress("store-0").serving()).isTrue();
@@ -206,14 +167,11 @@ class CopyingTest {
     scene.ledger.cutAt(position);
   }
 
-  private List<String> pinning() {
-    return Stream.of("store-1", "store-2")
-        .filter(it -> scene.replica(it, 0).filesPinned())
-        .toList();
-  }
-
-  private String pages(String store) {
-    return world.machine(store).disk().files("partitions/0").getLast();
+  private void spoilABody(String store) {
+    long id = scene.expected(0).live().last();
+    Replica replica = scene.replica(store, 0);
+    world.run(replica.loop(), () -> replica.rows().put(Keys.of('o', id), new byte[1]));
+    world.run(replica.loop(), replica::awaitSaved);
   }
 
   private Heartbeat.Progress progress(String store) {

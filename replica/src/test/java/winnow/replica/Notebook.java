@@ -1,7 +1,5 @@
 package winnow.replica;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +14,15 @@ import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 import winnow.runtime.Damaged;
-import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /**
- * A small role for tests. Each body takes a page of one file, and a row says which. It also counts
- * the writes it applies, so that a record applied twice, or never, shows.
+ * A small role for tests. Each body is a row. It also counts the writes it applies, so that a
+ * record applied twice, or never, shows.
  */
 final class Notebook implements PartitionState<Notebook.Share> {
-  private static final int PAGE = DataFile.PAGE_BYTES;
+
   private static final byte[] COUNT = Keys.of('c');
 
   record Share(List<Write> writes) {}
@@ -77,8 +74,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
 
   private final Replica replica;
   private final Rows rows;
-  private final DataFile file;
-  private final LongArrayList freed = new LongArrayList();
+
   private long writes;
 
   private Notebook(Replica replica) {
@@ -86,7 +82,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
     this.rows = replica.rows();
     byte[] count = rows.get(COUNT);
     this.writes = count == null ? 0 : Keys.number(count, 0);
-    this.file = replica.disk().openFile(replica.filesFolder() + "/pages");
+
     replica.network().serve(Read.class, replica.partition(), this::read);
     replica
         .network()
@@ -94,7 +90,6 @@ final class Notebook implements PartitionState<Notebook.Share> {
             Glance.class,
             replica.partition(),
             glance -> read(new Read(glance.partition(), 0, glance.pauseMs())));
-    replica.loop().repeat(100, this::punch);
   }
 
   static byte[] bodyOf(long id) {
@@ -114,8 +109,8 @@ final class Notebook implements PartitionState<Notebook.Share> {
   @Override
   public void apply(long tid, Share share) {
     for (Write write : share.writes()) {
-      file.write(writes * PAGE, ByteBuffer.wrap(Arrays.copyOf(write.body(), PAGE)));
-      rows.put(Keys.of('o', write.id()), Keys.of('p', writes++));
+      rows.put(Keys.of('o', write.id()), write.body());
+      writes++;
     }
   }
 
@@ -126,7 +121,6 @@ final class Notebook implements PartitionState<Notebook.Share> {
   public void reclaim(long tid, long clockMs, IdSet ids) {
     ids.forEach(
         id -> {
-          freed.add(Keys.number(rows.get(Keys.of('o', id)), 0));
           rows.delete(Keys.of('o', id));
           rows.put(Keys.of('g', id), new byte[0]);
         });
@@ -135,7 +129,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
   @Override
   public Runnable flush() {
     rows.put(COUNT, Keys.of('n', writes));
-    return file::sync;
+    return () -> {};
   }
 
   @Override
@@ -144,20 +138,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
   }
 
   @Override
-  public void close() {
-    file.close();
-  }
-
-  private void punch() {
-    int count = freed.size();
-    if (count > 0) {
-      replica.awaitSaved();
-      if (!replica.filesPinned()) {
-        freed.subList(0, count).forEach((long page) -> file.punch(page * PAGE, PAGE));
-        freed.removeElements(0, count);
-      }
-    }
-  }
+  public void close() {}
 
   private Contents read(Read request) {
     replica.awaitPosition(request.need());
@@ -167,8 +148,7 @@ final class Notebook implements PartitionState<Notebook.Share> {
     IdSet live = idsIn(rows, 'o');
     live.forEach(
         id -> {
-          long page = Keys.number(rows.get(Keys.of('o', id)), 0);
-          if (!Arrays.equals(file.read(page * PAGE, bodyOf(id).length), bodyOf(id))) {
+          if (!Arrays.equals(rows.get(Keys.of('o', id)), bodyOf(id))) {
             throw new Damaged("the body of " + id + " is wrong");
           }
         });

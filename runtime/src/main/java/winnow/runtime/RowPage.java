@@ -11,15 +11,24 @@ import java.util.Optional;
  * @param next the key that the next page starts from; empty after the last page
  */
 public record RowPage(List<Row> rows, byte[] next) {
-  private static final byte[] PAST_ALL_KEYS = {(byte) 0xFF};
+
   private static final int ROW_OVERHEAD_BYTES = 32;
 
   public record Row(byte[] key, byte[] value) {}
 
   /** Blocks. About {@code maxBytes} of rows. An empty {@code from} is the table's start. */
   public static RowPage read(KeyValueReader table, byte[] from, int maxBytes) {
+    return read(table, from, pastAllKeys(), maxBytes);
+  }
+
+  public static byte[] pastAllKeys() {
+    return new byte[] {(byte) 0xFF};
+  }
+
+  /** The same, below the key {@code to}. */
+  public static RowPage read(KeyValueReader table, byte[] from, byte[] to, int maxBytes) {
     List<Row> rows = new ArrayList<>();
-    try (KeyValueReader.Scan scan = table.scan(from, PAST_ALL_KEYS)) {
+    try (KeyValueReader.Scan scan = table.scan(from, to)) {
       for (long bytes = 0; scan.next(); ) {
         if (bytes >= maxBytes) {
           return new RowPage(rows, scan.key());

@@ -6,12 +6,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.database.backup.Courier;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.fault.Alarms;
 import winnow.simulator.fault.Fault;
 import winnow.simulator.fault.Nemesis;
 import winnow.simulator.oracle.Violation;
+import winnow.simulator.workload.Exporter;
 import winnow.simulator.workload.Workload;
 import winnow.world.World;
 
@@ -43,6 +47,8 @@ public final class Simulation {
     }
   }
 
+  private static final double EXPORT_SHARE = 0.3;
+
   private Simulation() {}
 
   /** Throws {@link Failure}. The listener, if any, hears the whole story. */
@@ -72,6 +78,8 @@ public final class Simulation {
         rest.within("the first ids", () -> new Workload(fleet, client, recipe.habits()));
     rest.awaitPlacement();
     Nemesis nemesis = new Nemesis(fleet, client, recipe.mischief());
+    Promise<Boolean> export =
+        fleet.dice().chance(EXPORT_SHARE) ? export(fleet, recipe) : Promise.of(true);
     workload.start();
     nemesis.start();
     Set<String> reached = new TreeSet<>();
@@ -83,6 +91,7 @@ public final class Simulation {
     nemesis.stop();
 
     rest.await("the operator's answers", nemesis::isOver);
+    rest.await("the export", export::isDone);
     if (fleet.dice().chance(0.5)) {
       rest.checkNothingIsLate();
     }
@@ -104,5 +113,20 @@ public final class Simulation {
       rest.checkErasure();
     }
     return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
+  }
+
+  /** It begins while the faults go on. It may fail, but what it ends with must be right. */
+  private static Promise<Boolean> export(Fleet fleet, Recipe recipe) {
+    Courier courier = Exporter.visitor(fleet);
+    Loop loop = courier.loop();
+    long beginMs = fleet.dice().below((int) recipe.busyMs());
+    int slowestBatchMs = fleet.dice().oneOf(1, 50, 500);
+    return loop.fork(
+        () -> {
+          loop.sleep(beginMs);
+          Exporter.take(courier, _ -> loop.sleep(loop.random().nextInt(slowestBatchMs)))
+              .check(fleet.oracle());
+          return true;
+        });
   }
 }

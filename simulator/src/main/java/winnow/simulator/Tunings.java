@@ -7,7 +7,6 @@ import winnow.database.gateway.GatewayTuning;
 import winnow.database.store.StoreTuning;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
-import winnow.runtime.DataFile;
 
 /**
  * Draws each module's tuning values, mostly so small that a graph of ten objects takes the paths
@@ -206,9 +205,7 @@ final class Tunings {
   }
 
   static CopySizes copies(Dice dice) {
-    int bytes = upTo(dice, 4) * 16 * DataFile.PAGE_BYTES;
-    return dice.oneOf(
-        CopySizes.STANDARD,
-        new CopySizes(dice.oneOf(200, 2_000), bytes, DataFile.PAGE_BYTES, 4 * bytes, 1));
+
+    return dice.oneOf(CopySizes.STANDARD, new CopySizes(dice.oneOf(200, 2_000)));
   }
 }

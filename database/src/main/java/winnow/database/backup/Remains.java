@@ -85,7 +85,7 @@ public final class Remains {
   /** Hands over, in batches, the ids that the newest copies know to be reclaimed. */
   public void readReclaimed(Consumer<IdSet> receiver) {
     for (List<SavedCopy> partition : copies) {
-      Frozen.inBatches(from -> partition.getFirst().reclaimed().from(from, BATCH_BLOCKS), receiver);
+      Passes.inBatches(from -> partition.getFirst().reclaimed().from(from, BATCH_BLOCKS), receiver);
     }
   }
 

@@ -1,14 +1,14 @@
 package winnow.database.store;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 
-/** How import and export reach the stores directly. */
+/** How imports, exports and new copies reach the stores directly. */
 public final class BulkCalls {
-  /** A pin lapses this long after it was last asked for. */
-  public static final long PIN_MS = 15_000;
 
   private BulkCalls() {}
 
@@ -29,23 +29,52 @@ public final class BulkCalls {
   /** How many objects the copy holds durably. */
   public record Loaded(long objects) {}
 
+  /** One of {@code count} equal shares of the blocks of ids, so that several calls can be open. */
+  public record Stripe(int number, int count) {
+    public static final Stripe ALL = new Stripe(0, 1);
+
+    public boolean has(long id) {
+      return Math.floorMod(HashCommon.murmurHash3(Ids.block(id)), count) == number;
+    }
+  }
+
   /**
-   * Stops one copy from giving space back, so that the bodies at a later marker stay.
+   * Asks for objects as they were at a TID, less what has died since, ascending from an id. While
+   * that TID is inside the window, only reclaimed objects have died. Later, so have versions that
+   * were replaced.
    *
-   * @param marker whose checkpoint is renewed too; 0 before there is one
+   * @param after leaves out the versions that are not newer than this TID
+   * @param repaired whether to wait for sound bodies. Otherwise a damaged one comes as it is
    */
-  public record Pin(int partition, long marker) implements Request<Request.Done> {}
+  public record GetObjects(
+      int partition, long after, long at, Stripe stripe, long from, boolean repaired)
+      implements Request<Objects> {}
 
-  /** Some objects at a marker, ascending. The copy must have been pinned since before it. */
-  public record GetItems(int partition, long marker, long from) implements Request<Items> {}
+  /** {@code checksum} is the CRC-32C that the body was committed with. */
+  public record Version(Item item, long version, int checksum) {}
 
   /**
-   * Some of a partition's objects.
+   * Some of a partition's objects, or none.
    *
    * @param next where to go on, or -1 at the end
-   * @param lost those whose body is damaged in every copy, and is given as empty
+   * @param position where in the log the copy was
+   * @param lost those whose body is damaged in every copy. If repaired, it is given as empty
    */
-  public record Items(List<Item> items, long next, IdSet lost) {}
+  public record Objects(List<Version> versions, long next, long position, IdSet lost) {}
+
+  /**
+   * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
+   * replaced and are still readable, ascending from a key.
+   */
+  public record GetOldVersions(int partition, long need, long at, Stripe stripe, byte[] from)
+      implements Request<OldVersions> {}
+
+  /** {@code refs} turns the references of the version that replaced it into its own. */
+  public record OldVersion(
+      long id, long version, long replacedAt, Write.Splice refs, int checksum, byte[] body) {}
+
+  /** {@code next} is empty at the end. */
+  public record OldVersions(List<OldVersion> versions, byte[] next, long position) {}
 
   /** The lowest of the ids that were reclaimed by a marker, from a block's start on. */
   public record GetReclaimed(int partition, long marker, long from) implements Request<Gone> {}

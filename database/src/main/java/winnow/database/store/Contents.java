@@ -12,12 +12,12 @@ import winnow.database.store.segments.Segments;
 import winnow.database.store.segments.Space;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
-import winnow.runtime.KeyValueReader;
+import winnow.replica.Rows;
 
 /** All that one copy of a partition holds, in rows and in segments. */
 public record Contents(
     StoreTuning tuning,
-    KeyValueReader rows,
+    Rows rows,
     Totals totals,
     Headers headers,
     OldVersions oldVersions,
@@ -29,7 +29,7 @@ public record Contents(
 
   static Contents open(Replica replica, StoreTuning tuning) {
     Space space = new Space(replica.rows());
-    Totals totals = new Totals(replica.rows(), replica.counters(), space);
+    Totals totals = new Totals(replica.rows());
     Wakeup cleaner = new Wakeup();
     Deaths deaths = new Deaths(replica, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
@@ -66,13 +66,13 @@ public record Contents(
   Runnable flush() {
     headers.flush();
     oldVersions.flush();
-    totals.flush();
+    totals.flush(rows);
     return segments.flush();
   }
 
   void close() {
     segments.close();
-    totals.close();
+
     damage.close();
   }
 }

@@ -15,6 +15,9 @@ public final class Kinds {
   /** By id and version: a body that failed its checksum, and is not repaired yet. */
   public static final char DAMAGED = 'd';
 
+  /** By stripe, while a new copy is being filled: how far that has got. */
+  public static final char TO_FILL = 'f';
+
   /** By page of ids: the newest {@link Header} of each. */
   public static final char HEADERS = 'h';
 
@@ -35,6 +38,7 @@ public final class Kinds {
   public static final char TO_PURGE_AT_LEISURE = 'l';
   public static final char TO_PRUNE = 'r';
   public static final char TO_CLEAN = 's';
+  public static final char TO_PRUNE_COPIED = 'u';
 
   private Kinds() {}
 }

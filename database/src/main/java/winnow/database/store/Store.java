@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import winnow.database.store.bulk.Filler;
 import winnow.database.store.bulk.Intake;
 import winnow.database.store.bulk.Outlet;
 import winnow.database.store.freeing.Cleaner;
@@ -40,6 +41,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final Outlet outlet;
   private final Compaction compaction;
   private final FileCheck files;
+  private final Gauge objects;
+  private final Gauge liveBytes;
 
   Store(Replica replica) {
     StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
@@ -49,9 +52,12 @@ final class Store implements PartitionState<StoreKind.Writes> {
     purge = new Purge(replica, contents, planner);
     intake = new Intake(replica, contents);
     bodies = new Bodies(replica, contents);
-    outlet = new Outlet(replica, bodies, tuning.reading());
+    outlet = new Outlet(replica, contents, bodies);
     compaction = new Compaction(replica, contents, purge);
     files = new FileCheck(replica, contents);
+    objects = new Gauge(replica.counters(), "store_objects");
+    liveBytes = new Gauge(replica.counters(), "store_live_bytes");
+    showTotals();
   }
 
   void start() {
@@ -61,17 +67,23 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
     network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
-    network.serve(BulkCalls.Pin.class, replica.partition(), outlet::pin);
-    network.serve(BulkCalls.GetItems.class, replica.partition(), outlet::items);
+    network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
+    network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
     files.start();
     planner.start();
     purge.start();
     contents.oldVersions().start();
-    new Cleaner(replica, contents, planner, this::isPinned).start();
+    new Cleaner(replica, contents, planner).start();
     compaction.start();
-    new Scrub(replica, contents, bodies).start();
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              replica.filling().ifPresent(it -> new Filler(replica, it, contents).run());
+              new Scrub(replica, contents, bodies).start();
+            });
   }
 
   @Override
@@ -112,6 +124,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public Runnable flush() {
+    showTotals();
     return contents.flush();
   }
 
@@ -125,7 +138,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
     Damage damage = contents.damage();
     return new Upkeep(
         contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : erasedMs(),
-        isPinned(),
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds());
@@ -136,13 +148,16 @@ final class Store implements PartitionState<StoreKind.Writes> {
     contents.close();
     compaction.close();
     files.close();
+    objects.show(0);
+    liveBytes.show(0);
+  }
+
+  private void showTotals() {
+    objects.show(contents.totals().objects);
+    liveBytes.show(contents.totals().liveBytes);
   }
 
   private long erasedMs() {
     return contents.deaths().settledMs(replica.time().clockMs());
-  }
-
-  private boolean isPinned() {
-    return replica.filesPinned() || outlet.isPinned();
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import winnow.database.store.repair.Damage;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Commit;
@@ -14,7 +13,8 @@ import winnow.model.view.StoreView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
-import winnow.runtime.KeyValues;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.RowPage;
 
 /** The replicas that hold objects: their references, bodies and recent versions. */
 public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
@@ -54,9 +54,8 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
     return store;
   }
 
-  /** The peer's files may have had damage that nobody has read yet. */
   @Override
-  public List<KeyValues.Change> marksOfANewCopy() {
-    return List.of(Damage.newCheck());
+  public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
+    return List.of(Totals.seed(rows));
   }
 }

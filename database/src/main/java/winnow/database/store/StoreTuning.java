@@ -44,7 +44,7 @@ public record StoreTuning(
    * @param maxRegions the same, for the regions that those are in
    * @param movedBytesAVisit moving takes space before it gives any, and holes wait for the last
    *     move
-   * @param longestMovingMs a starved cleaner must get to its holes before an export pins the files
+   * @param longestMovingMs so that a starved cleaner gets to its holes
    */
   public record Cleaning(
       long leastWaitMs,
@@ -58,7 +58,7 @@ public record StoreTuning(
       int zeroingsASlice) {}
 
   /**
-   * Answering gateways and exports.
+   * Answering gateways, exports and new copies.
    *
    * @param inlineBytes a read of more bytes leaves the loop
    * @param inlineSpans so does a read from more places
@@ -68,8 +68,8 @@ public record StoreTuning(
       int inlineBytes,
       int inlineSpans,
       long smallAnswerBytes,
-      int exportObjects,
-      long exportBytes) {}
+      int streamObjects,
+      long streamBytes) {}
 
   /**
    * Finding and repairing damage.

@@ -8,7 +8,9 @@ import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
 import winnow.runtime.Counters;
 import winnow.runtime.Gauge;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
 
 /** The partition's running figures, saved with its rows. */
 public final class Totals {
@@ -45,22 +47,25 @@ public final class Totals {
 
   public long oldVersionRowBytes;
 
-  private final Rows rows;
-  private final Gauge objectsGauge;
-  private final Gauge liveBytesGauge;
   private byte[] written = {};
 
-  public Totals(Rows rows, Counters counters, Space space) {
-    this.rows = rows;
-    objectsGauge = new Gauge(counters, "store_objects");
-    liveBytesGauge = new Gauge(counters, "store_live_bytes");
+  private Totals() {}
+
+  Totals(KeyValueReader rows) {
     byte[] row = rows.get(KEY);
     if (row != null && new Decoder(row).number() == FORMAT_BEFORE_ERASURE) {
-      upgrade(new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"), space);
+      upgrade(new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"), new Space(rows));
     } else if (row != null) {
       read(new Decoder(row).requireFormat(FORMAT, "this store"));
     }
-    show(objects, liveBytes);
+  }
+
+  /** The row with which a copy of the store that has these rows starts. */
+  static RowPage.Row seed(KeyValueReader rows) {
+
+    Totals empty = new Totals();
+    empty.loading = new Totals(rows).loading;
+    return new RowPage.Row(KEY, empty.encode());
   }
 
   private void read(Decoder in) {
@@ -88,24 +93,17 @@ public final class Totals {
     unerasedRegions = Math.ceilDiv(end, Region.BYTES);
   }
 
-  void flush() {
-    Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
-    out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
-    byte[] row = out.number(oldVersions).number(oldVersionRowBytes).toArray();
+  void flush(Rows rows) {
+    byte[] row = encode();
     if (!Arrays.equals(row, written)) {
       rows.put(KEY, row);
       written = row;
-      show(objects, liveBytes);
     }
   }
 
-  /** Takes this copy out of the node's figures. */
-  void close() {
-    show(0, 0);
-  }
-
-  private void show(long objectCount, long bytes) {
-    objectsGauge.show(objectCount);
-    liveBytesGauge.show(bytes);
+  private byte[] encode() {
+    Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
+    out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
+    return out.number(oldVersions).number(oldVersionRowBytes).toArray();
   }
 }

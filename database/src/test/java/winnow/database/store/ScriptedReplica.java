@@ -42,7 +42,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   private static final byte[] POSITION = Keys.of('P');
 
   final PartitionState<StoreKind.Writes> store;
-  boolean pinned;
+  boolean diskHeld;
   boolean stalled;
   boolean savesHeld;
   long memoryAsked;
@@ -228,7 +228,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   @Override
   public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
-    pace(overdueMs);
+    do {
+      pace(overdueMs);
+    } while (diskHeld);
     return slice.get();
   }
 
@@ -340,8 +342,8 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public boolean filesPinned() {
-    return pinned;
+  public Optional<Filling> filling() {
+    return Optional.empty();
   }
 
   @Override

@@ -37,10 +37,10 @@ class SpaceTest {
   @Test
   void aCleanerThatHasFallenBehindCatchesUpInBulk() {
     stores.fill(50_000, 300);
-    stores.replica().pinned = true;
+    stores.replica().diskHeld = true;
     log.reclaim(LongStream.range(0, 50_000).filter(id -> id % 10 < 5));
     stores.settle();
-    stores.replica().pinned = false;
+    stores.replica().diskHeld = false;
     stores.settle();
 
     assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
@@ -48,15 +48,15 @@ class SpaceTest {
   }
 
   @Test
-  void aStarvedCleanerReturnsSpaceInAShortGapBetweenExports() {
+  void aStarvedCleanerReturnsSpaceBeforeItHasMovedAll() {
     stores.fill(400, 100_000);
-    stores.replica().pinned = true;
+    stores.replica().diskHeld = true;
     log.reclaim(LongStream.range(0, 400).filter(id -> id % 10 < 5));
     stores.settle();
     long before = stores.fileBytes();
 
     stores.replica().turnMs = 1_000;
-    stores.replica().pinned = false;
+    stores.replica().diskHeld = false;
     stores.world.runFor(30_000);
 
     assertThat(stores.fileBytes()).isLessThan(before - 2_000_000);
@@ -137,9 +137,9 @@ class SpaceTest {
   }
 
   @Test
-  void nothingIsPunchedWhileAPeerCopiesAndTheLagShows() {
+  void theLagShowsWhileTheDiskGetsNoTurn() {
     stores.fill(10, 8_192);
-    stores.replica().pinned = true;
+    stores.replica().diskHeld = true;
     long reclaimedAt = stores.world.millis();
     log.reclaim(LongStream.range(0, 10));
     stores.settle();
@@ -147,7 +147,7 @@ class SpaceTest {
     assertThat(stores.fileBytes()).isEqualTo(10 * 8_192);
     assertThat(stores.replica().store.settledMs()).isLessThanOrEqualTo(reclaimedAt + 100);
 
-    stores.replica().pinned = false;
+    stores.replica().diskHeld = false;
     stores.settle();
     assertThat(stores.fileBytes()).isZero();
     assertThat(stores.replica().store.settledMs()).isEqualTo(stores.replica().time().clockMs());
@@ -204,14 +204,14 @@ class SpaceTest {
   @Test
   void nothingMovesForADeathThatACrashCouldUndo() {
     stores.fill(200, 1_024);
-    stores.replica().pinned = true;
+    stores.replica().diskHeld = true;
     log.reclaim(LongStream.range(0, 100));
     stores.settle();
 
     stores.replica().savesHeld = true;
     log.reclaim(LongStream.range(100, 200).filter(id -> id % 2 == 0));
     stores.world.runUntil(() -> stores.counter("store_purged_objects") == 150);
-    stores.replica().pinned = false;
+    stores.replica().diskHeld = false;
     stores.settle();
     assertThat(stores.counter("store_rewritten_bytes")).isZero();
 

@@ -5,22 +5,20 @@ package winnow.model.message;
  *
  * @param erasedMs its files hold no body that died before this time, on the log's clock. {@link
  *     #UNKNOWN} while it has files that it cannot speak for
- * @param pinned it erases nothing for now, because a peer or an export reads its files
  * @param unchecked it is new or has met damage, and has yet to check and repair all its bodies
  * @param lostBodies how many bodies are damaged here and in every other copy
  * @param lostIds the first few of the objects that those belong to
  */
-public record Upkeep(
-    long erasedMs, boolean pinned, boolean unchecked, long lostBodies, long[] lostIds) {
+public record Upkeep(long erasedMs, boolean unchecked, long lostBodies, long[] lostIds) {
   public static final long UNKNOWN = 0;
 
   /** For a copy that keeps no bodies, or is not open. */
-  public static final Upkeep NONE = new Upkeep(UNKNOWN, false, false, 0, new long[0]);
+  public static final Upkeep NONE = new Upkeep(UNKNOWN, false, 0, new long[0]);
 
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 
   public Upkeep withErasureUnknown() {
-    return new Upkeep(UNKNOWN, pinned, unchecked, lostBodies, lostIds);
+    return new Upkeep(UNKNOWN, unchecked, lostBodies, lostIds);
   }
 }

@@ -11,24 +11,15 @@ public final class CopyCalls {
 
   private CopyCalls() {}
 
-  /** Has the peer keep its rows as they are now, and its files from losing anything. */
+  /** Has the peer keep its rows as they are now. */
   public record Begin(int partition, long copy) implements Request<Offer> {}
 
-  public record Offer(byte[] bookmark, List<File> files) {}
+  /** With a seed, the state's other rows are not sent, and it fetches what it needs later. */
+  public record Offer(byte[] bookmark, List<RowPage.Row> seed) {}
 
-  public record File(String name, long size) {}
-
-  /** Asks for some rows from this key on. */
-  public record ReadRows(int partition, long copy, byte[] from) implements Request<RowPage> {}
-
-  /** Asks for part of a file, from a multiple of the page size. */
-  public record ReadFile(int partition, long copy, String name, long offset, long end)
-      implements Request<FilePart> {}
-
-  /** What lies before {@code next} and in no extent is a hole. */
-  public record FilePart(List<Extent> extents, long next) {}
-
-  public record Extent(long offset, byte[] bytes) {}
+  /** Asks for some rows, from one key and below another. */
+  public record ReadRows(int partition, long copy, byte[] from, byte[] to)
+      implements Request<RowPage> {}
 
   public record End(int partition, long copy) implements Request<Request.Done> {}
 }

@@ -1,23 +1,24 @@
 package winnow.replica.partition;
 
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import winnow.model.message.Request;
-import winnow.replica.CopySizes;
+import winnow.replica.Rows;
 import winnow.runtime.Damaged;
-import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 import winnow.runtime.Retries;
 import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
- * One attempt to copy a partition from a peer into a new generation. It runs in a fiber, at the
- * pace that the peer sets.
+ * One attempt to copy a partition's rows from a peer into a new generation. It runs in a fiber, at
+ * the pace that the peer sets.
  */
 final class CopyFetch {
   private static final long CALL_TIMEOUT_MS = 3_000;
@@ -46,7 +47,7 @@ final class CopyFetch {
   }
 
   /**
-   * Returns the finished generation, or removes what there is of it and throws.
+   * Returns the new generation, or removes what there is of it and throws.
    *
    * @param pinLog is told the position from which the copy will need the log
    */
@@ -65,9 +66,15 @@ final class CopyFetch {
     Folder folder = loop.offload(() -> Folder.fresh(disk, partition)).await();
     KeyValues table = loop.offload(folder::openTable).await();
     try {
-      copyRows(folder, table);
-      loop.awaitOffloaded(() -> table.write(lane.kind().marksOfANewCopy()));
-      offer.files().forEach(file -> copyFile(folder, file));
+      if (offer.seed().isEmpty()) {
+        copyRows(folder, table, RowPage.pastAllKeys());
+      } else {
+        copyRows(folder, table, Keys.of(Rows.FIRST_KIND));
+        List<KeyValues.Change> seed =
+            new ArrayList<>(List.of(Unfinished.mark(bookmark.position())));
+        offer.seed().forEach(row -> seed.add(new KeyValues.Change(row.key(), row.value())));
+        loop.awaitOffloaded(() -> table.write(seed));
+      }
       return loop.offload(() -> folder.finish(table, bookmark)).await();
     } catch (Unavailable | Damaged e) {
       loop.awaitOffloaded(() -> folder.abandon(table));
@@ -75,40 +82,15 @@ final class CopyFetch {
     }
   }
 
-  private void copyRows(Folder folder, KeyValues table) {
+  private void copyRows(Folder folder, KeyValues table, byte[] to) {
     byte[] from = {};
     do {
       ensureRoom(folder);
-      RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from));
+      RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from, to));
       loop.awaitOffloaded(() -> table.write(page.changesExcept(Bookmark.key())));
       bytesCopied.add(page.bytes());
       from = page.next();
     } while (from.length > 0);
-  }
-
-  private void copyFile(Folder folder, CopyCalls.File source) {
-    String path = folder.files() + "/" + source.name();
-    try (DataFile file = loop.offload(() -> disk.openFile(path)).await()) {
-      long unsynced = 0;
-      for (long offset = 0; offset < source.size(); ) {
-        ensureRoom(folder);
-        CopyCalls.FilePart part =
-            ask(new CopyCalls.ReadFile(partition, copy, source.name(), offset, source.size()));
-        long bytes = part.extents().stream().mapToLong(extent -> extent.bytes().length).sum();
-        loop.awaitOffloaded(
-            () ->
-                part.extents().forEach(it -> file.write(it.offset(), ByteBuffer.wrap(it.bytes()))));
-        bytesCopied.add(bytes);
-        offset = part.next();
-        // Small fsyncs as it goes, since one large one would stall the node's other writers.
-        unsynced += bytes;
-        if (unsynced >= lane.host().tuning(CopySizes.STANDARD).syncBytes()
-            || offset >= source.size()) {
-          loop.awaitOffloaded(file::sync);
-          unsynced = 0;
-        }
-      }
-    }
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
@@ -12,13 +13,18 @@ import winnow.runtime.KeyValues;
  * One generation of a partition's data: {@code partitions/PARTITION/GENERATION/{rows,files}}.
  *
  * <p>A copy from a peer goes into a new generation, which counts only once its table has a {@link
- * Bookmark}. Until then the old one stays. All methods that touch the disk block.
+ * Bookmark} and is not {@link Unfinished}. Until then the old one stays. All methods that touch the
+ * disk block.
  */
 record Folder(Disk disk, int partition, long generation) {
   private static final String ROOT = "partitions";
 
-  /** A finished generation, with its table open. */
-  record Opened(Folder folder, KeyValues table, Bookmark bookmark) {}
+  /** A generation with its table open. It is whole unless it was {@link Unfinished} then. */
+  record Opened(Folder folder, KeyValues table, Bookmark bookmark, boolean whole) {
+    Opened(Folder folder, KeyValues table, Bookmark bookmark) {
+      this(folder, table, bookmark, !Unfinished.marks(table));
+    }
+  }
 
   static List<Integer> partitions(Disk disk) {
     return disk.list(ROOT).stream().map(Integer::valueOf).toList();
@@ -37,20 +43,29 @@ record Folder(Disk disk, int partition, long generation) {
     return new Folder(disk, partition, all.isEmpty() ? 1 : all.getFirst().generation() + 1);
   }
 
-  /** The newest finished generation that can be opened. Newer, unfinished ones are removed. */
+  /** The newest generation that can be opened. Newer ones without a bookmark are removed. */
   static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
-    return openNewest(disk, partition, onDamage, Folder::delete);
+    return openNewest(disk, partition, onDamage, Folder::delete, _ -> true);
   }
 
-  static Optional<Opened> openNewest(
-      Disk disk, int partition, Consumer<Damaged> onDamage, Consumer<Folder> onUnfinished) {
+  /** The newest that is whole. It changes nothing. */
+  static Optional<Opened> openNewestWhole(Disk disk, int partition, Consumer<Damaged> onDamage) {
+    return openNewest(disk, partition, onDamage, _ -> {}, Opened::whole);
+  }
+
+  private static Optional<Opened> openNewest(
+      Disk disk,
+      int partition,
+      Consumer<Damaged> onDamage,
+      Consumer<Folder> onUnwanted,
+      Predicate<Opened> wanted) {
     for (Folder folder : all(disk, partition)) {
       try {
-        Optional<Opened> opened = folder.open();
+        Optional<Opened> opened = folder.open(wanted);
         if (opened.isPresent()) {
           return opened;
         }
-        onUnfinished.accept(folder);
+        onUnwanted.accept(folder);
       } catch (Damaged damage) {
         onDamage.accept(damage);
       }
@@ -80,7 +95,7 @@ record Folder(Disk disk, int partition, long generation) {
     return disk.openKeyValues(rows());
   }
 
-  /** Makes this generation count. Its files must be durable. */
+  /** Makes this the generation that a start opens. */
   Opened finish(KeyValues table, Bookmark bookmark) {
     table.write(List.of(new KeyValues.Change(Bookmark.key(), bookmark.encode())));
     return new Opened(this, table, bookmark);
@@ -108,13 +123,14 @@ record Folder(Disk disk, int partition, long generation) {
     disk.delete(path());
   }
 
-  private Optional<Opened> open() {
+  private Optional<Opened> open(Predicate<Opened> wanted) {
     KeyValues table = openTable();
     Optional<Opened> opened = Optional.empty();
     try {
       opened =
           Optional.ofNullable(table.get(Bookmark.key()))
-              .map(row -> new Opened(this, table, Bookmark.decode(row)));
+              .map(row -> new Opened(this, table, Bookmark.decode(row)))
+              .filter(wanted);
       return opened;
     } finally {
       if (opened.isEmpty()) {

@@ -99,7 +99,7 @@ final class Follower<S> {
     if (eagerPulls > 0 || upstream.isBehind()) {
       return true;
     }
-    return replicas.stream().anyMatch(replica -> replica.isAwaited() || !replica.isServing());
+    return replicas.stream().anyMatch(replica -> replica.isAwaited() || !replica.hasCaughtUpOnce());
   }
 
   private List<LocalReplica<S>> foremost() {
@@ -109,7 +109,7 @@ final class Follower<S> {
     }
     List<LocalReplica<S>> group = new ArrayList<>(replicas.size());
     for (LocalReplica<S> replica : replicas) {
-      if (replica.isServing() || replica.time().clockMs() >= newest - GROUP_SPAN_MS) {
+      if (replica.hasCaughtUpOnce() || replica.time().clockMs() >= newest - GROUP_SPAN_MS) {
         group.add(replica);
       }
     }

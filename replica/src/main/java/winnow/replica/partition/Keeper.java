@@ -32,8 +32,12 @@ import winnow.runtime.Unavailable;
 final class Keeper<S> {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long RETRY_MS = 500;
+  private static final long FILLING_POLL_MS = 100;
   private static final int LOOKS_FOR_A_PEER = 6;
   private static final long REPAIR_RETRY_MS = 5_000;
+
+  /** An unfinished copy that has had nothing for this long no longer keeps others waiting. */
+  private static final long STALLED_MS = 5_000;
 
   private final Lane<S> lane;
   private final Loop loop;
@@ -45,6 +49,9 @@ final class Keeper<S> {
   private long placedAt;
   private long position;
   private boolean damaged;
+
+  /** Whether the generation that stopped last was the only one, and had nothing in it. */
+  private boolean wasEmpty;
 
   private Keeper(Lane<S> lane, int partition) {
     this.lane = lane;
@@ -84,10 +91,11 @@ final class Keeper<S> {
   }
 
   private RoutingCalls.Location locate() {
-    if (replica == null && position == 0) {
+    LocalReplica<S> whole = replica != null && replica.isWhole() ? replica : null;
+    if (whole == null && position == 0) {
       throw new Unavailable("this copy of partition " + partition + " is not open");
     }
-    return new RoutingCalls.Location(replica == null ? position : replica.position());
+    return new RoutingCalls.Location(whole == null ? position : whole.position());
   }
 
   Siblings siblings() {
@@ -96,6 +104,11 @@ final class Keeper<S> {
 
   long placedAt() {
     return placedAt;
+  }
+
+  boolean isBeingFilled() {
+    return replica != null
+        && replica.unfinished().filter(it -> it.stalledMs() < STALLED_MS).isPresent();
   }
 
   boolean isDamaged() {
@@ -122,6 +135,11 @@ final class Keeper<S> {
     while (opened != null) {
       Stop reason = follow(opened);
       reportNotServing(0);
+      if (reason == Stop.GIVEN_UP) {
+        loop.awaitOffloaded(opened.folder()::delete);
+        loop.sleep(RETRY_MS);
+        return;
+      }
       if (reason == Stop.DIVERGED) {
         keepUntilGivenUp();
       }
@@ -171,7 +189,7 @@ final class Keeper<S> {
     damage.forEach(this::noteDamage);
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
-      position = found.get().bookmark().position();
+      position = found.get().whole() ? found.get().bookmark().position() : position;
     }
     if (!belongsHere()) {
       found.ifPresent(opened -> loop.awaitOffloaded(opened.table()::close));
@@ -205,7 +223,8 @@ final class Keeper<S> {
     } catch (Damaged damage) {
       noteDamage(damage);
       loop.awaitOffloaded(opened.table()::close);
-      return Stop.DAMAGED;
+      wasEmpty = false;
+      return opened.whole() ? Stop.DAMAGED : Stop.GIVEN_UP;
     }
     replica = running;
     review();
@@ -213,12 +232,45 @@ final class Keeper<S> {
     running.loop().spawn(() -> tidyUp(running, opened));
     Stop reason = running.run();
     replica = null;
+    if (!running.isWhole()) {
+      LOG.warn("The new copy of partition {} is given up ({})", partition, reason);
+      return Stop.GIVEN_UP;
+    }
     position = running.position();
+    wasEmpty = position == 0 && running.isOnlyGeneration();
     return reason;
+  }
+
+  /**
+   * Waits for an unfinished copy. If both generations do not fit, the old one goes, unless it may
+   * hold the last sound copy of a body. With no peer left, the old one is better than nothing.
+   */
+  private void watchFilling(LocalReplica<S> running, Unfinished filling) {
+    Loop own = running.loop();
+    for (; !filling.isFinished(); own.sleep(FILLING_POLL_MS)) {
+      if (disk.isFull() && isSafeElsewhere()) {
+        running.deleteOlderGenerations();
+      }
+      boolean forsaken =
+          !running.isOnlyGeneration()
+              && filling.stalledMs() >= STALLED_MS
+              && siblings.serving().isEmpty();
+      if (forsaken || disk.isFull()) {
+        running.stop(Stop.GIVEN_UP);
+      }
+    }
+    noteCopied(false);
+  }
+
+  private void noteCopied(boolean withDamage) {
+    damaged = withDamage;
+    lane.host().counters().get("replicas_copied").increment();
+    LOG.info("Partition {} has been copied", partition);
   }
 
   /** Once the copy is checked, older generations can go, and known damage is due for repair. */
   private void tidyUp(LocalReplica<S> running, Folder.Opened opened) {
+    running.unfinished().ifPresent(filling -> watchFilling(running, filling));
     while (!running.isServing() || running.isUnchecked()) {
       loop.sleep(RETRY_MS);
     }
@@ -317,12 +369,15 @@ final class Keeper<S> {
   private Folder.Opened copyFromPeer(Stop reason) {
     Sibling peer =
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
+    LOG.info("Partition {} ({}) is being copied, first from {}", partition, reason, peer.address());
     Folder.Opened copy =
         new CopyFetch(lane, partition, peer.address(), this::isSafeElsewhere)
             .run(placedAt, this::reportNotServing);
-    damaged = peer.standing().damaged();
-    lane.host().counters().get("replicas_copied").increment();
-    LOG.info("Partition {} ({}) has been copied from {}", partition, reason, peer.address());
+    if (copy.whole()) {
+      noteCopied(peer.standing().damaged());
+    } else if (wasEmpty) {
+      loop.awaitOffloaded(copy.folder()::deleteOthers);
+    }
     return copy;
   }
 

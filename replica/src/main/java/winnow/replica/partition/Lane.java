@@ -59,7 +59,7 @@ public final class Lane<S> {
     this.pieces = new Pieces<>(kind);
     this.pacer = new Pacer(loop, host.lanes(), host::machineLoad, host.counters());
     this.current = follower(this::adjustPace);
-    this.catchingUp = follower(this::promoteIfServing);
+    this.catchingUp = follower(this::promoteIfCaughtUp);
     loop.repeat(DISK_CHECK_MS, () -> pacer.observe(host.disk()));
   }
 
@@ -86,8 +86,8 @@ public final class Lane<S> {
 
   /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
   <T> T inCopyTurn(Supplier<T> copy) {
-    while (copying) {
-      loop.sleep(TURN_POLL_MS);
+while (copying || keepers.values().stream().anyMatch(Keeper::isBeingFilled)) {
+loop.sleep(TURN_POLL_MS);
     }
     copying = true;
     try {
@@ -128,8 +128,8 @@ public final class Lane<S> {
     pacer.observe(replica.time(), current.isBehind());
   }
 
-  private void promoteIfServing(LocalReplica<S> replica) {
-    if (replica.isServing()) {
+  private void promoteIfCaughtUp(LocalReplica<S> replica) {
+    if (replica.hasCaughtUpOnce()) {
       catchingUp.remove(replica);
       current.add(replica);
     }

@@ -31,10 +31,6 @@ final class Leases {
     this.lifetimeMs = lifetimeMs;
   }
 
-  boolean isEmpty() {
-    return leases.isEmpty();
-  }
-
   void addIfAbsent(long name, Supplier<Promise<KeyValues.Snapshot>> snapshot) {
     leases.computeIfAbsent(name, _ -> new Lease(snapshot.get(), loop.millis()));
   }

@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
@@ -25,7 +26,8 @@ import winnow.runtime.Unavailable;
  * A copy of a partition, from when its folder is opened until it is stopped.
  *
  * <p>It is <em>confirmed</em> once a feed has continued from its position, which shows that it
- * belongs to this log. It answers requests only after it has also caught up.
+ * belongs to this log. It answers requests only after it has also caught up, and is not {@link
+ * Unfinished}.
  */
 final class LocalReplica<S> implements Replica, Saver.Source {
   private static final long CHORES_MS = 100;
@@ -42,6 +44,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     BEHIND_THE_LOG,
     DIVERGED,
     OUTDATED,
+    GIVEN_UP,
     TAKEN_AWAY
   }
 
@@ -56,8 +59,10 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private final Leases checkpoints;
   private final PositionWaiters waiters;
   private final CopySource copies;
+  private final Optional<Unfinished> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
   private boolean confirmed;
+  private boolean caughtUpOnce;
   private boolean onlyGeneration;
   private boolean behind = true;
 
@@ -73,18 +78,19 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.saver =
         new Saver(scope, table, rows, this, opened.bookmark().position(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
+    this.unfinished = Unfinished.in(this, rows);
     this.applier =
         new Applier<>(
             rows,
             opened.bookmark(),
             tuning(ReplicaTuning.STANDARD).folding(),
-            marker -> checkpoints.addIfAbsent(marker, saver::snapshot),
+            this::keepCheckpoint,
             lane.kind()::isOutdatedBy);
 
     this.waiters =
         new PositionWaiters(
             scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
-    this.copies = new CopySource(this, saver);
+    this.copies = new CopySource(this, saver, lane.kind());
   }
 
   /** In a fiber of the lane: follows the log until stopped, and then closes everything. */
@@ -119,6 +125,18 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     return scope.isServing();
   }
 
+  boolean hasCaughtUpOnce() {
+    return caughtUpOnce;
+  }
+
+  boolean isWhole() {
+    return unfinished().isEmpty();
+  }
+
+  Optional<Unfinished> unfinished() {
+    return unfinished.filter(it -> !it.isFinished());
+  }
+
   boolean isAwaited() {
     return !waiters.isEmpty();
   }
@@ -137,7 +155,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
           } else if (position() == records.through()) {
             confirmed = true;
             behind = stillBehind;
-            if (!behind) {
+            caughtUpOnce |= !behind;
+            if (!behind && isWhole()) {
               scope.startServing();
             }
           }
@@ -148,6 +167,12 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     scope.run(saver::saveIfDue);
     while (!isStopped() && saver.isFullerThan(share)) {
       lane.loop().sleep(ROOM_POLL_MS);
+    }
+  }
+
+  private void keepCheckpoint(long marker) {
+    if (isWhole()) {
+      checkpoints.addIfAbsent(marker, saver::snapshot);
     }
   }
 
@@ -162,7 +187,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         .report(
             new Heartbeat.Progress(
                 partition(),
-                confirmed,
+                confirmed && isWhole(),
                 position(),
                 saver.durable(),
                 time().clockMs(),
@@ -185,6 +210,10 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   void deleteOlderGenerations() {
     scope.awaitOffloaded(folder::deleteOthers);
     onlyGeneration = true;
+  }
+
+  boolean isOnlyGeneration() {
+    return onlyGeneration;
   }
 
   private Upkeep upkeep() {
@@ -262,8 +291,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
-  public boolean filesPinned() {
-    return copies.isActive();
+  public Optional<Filling> filling() {
+    return unfinished().map(it -> it);
   }
 
   @Override

@@ -22,10 +22,10 @@ public record SavedCopy(
     Disk disk,
     String files) {
 
-  /** Blocks. Opens those that the node would at its next start, and changes nothing. */
+  /** Blocks. Opens the newest whole copy of each partition, and changes nothing. */
   public static List<SavedCopy> openAll(Disk disk, Consumer<Damaged> onDamage) {
     return Folder.partitions(disk).stream()
-        .flatMap(partition -> Folder.openNewest(disk, partition, onDamage, _ -> {}).stream())
+        .flatMap(partition -> Folder.openNewestWhole(disk, partition, onDamage).stream())
         .map(SavedCopy::of)
         .toList();
   }

@@ -6,10 +6,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import winnow.database.backup.Courier;
-import winnow.database.backup.Frozen;
+import winnow.database.backup.Pass;
+import winnow.database.backup.Passes;
 import winnow.database.backup.TransferFailure;
+import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.runtime.Loop;
 
@@ -25,7 +29,15 @@ public final class Export {
    */
   public record Result(long tid, long objects, IdSet lost) {}
 
-  private Export() {}
+  private final ExportFile file;
+  private final Visit cluster;
+  private final IdSet lost = new IdSet();
+  private boolean replacesObjects;
+
+  private Export(ExportFile file, Visit cluster) {
+    this.file = file;
+    this.cluster = cluster;
+  }
 
   public static Result write(Visit cluster, Path path, boolean binary, Progress progress) {
     return ExportFile.write(path, binary, progress, file -> fill(file, cluster));
@@ -41,47 +53,92 @@ public final class Export {
   }
 
   private static Result fill(ExportFile file, Visit cluster) {
-    Frozen snapshot = cluster.call(Frozen::take);
-    file.start(snapshot.tid(), snapshot.nextId());
-    AtomicInteger nextPartition = new AtomicInteger();
-    List<CompletableFuture<IdSet>> readers =
-        Stream.generate(
-                () -> cluster.start(courier -> read(courier, snapshot, nextPartition, file)))
-            .limit(READERS)
-            .toList();
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
-    readers.forEach(
-        reader -> {
-          var _ = reader.thenApply(_ -> true).exceptionally(all::completeExceptionally);
-        });
-    var _ =
-        cluster.start(
-            courier -> {
-              while (!all.isDone()) {
-                snapshot.keep(courier);
-                courier.loop().sleep(Frozen.KEEP_EVERY_MS);
-              }
-              return true;
-            });
-    Visit.await(all);
-    IdSet lost = new IdSet();
-    readers.forEach(reader -> lost.addAll(reader.join()));
-    return new Result(snapshot.tid(), file.objects(), lost);
+    Export export = new Export(file, cluster);
+    Pass last = cluster.call(courier -> Passes.run(courier, export.new Reader(courier.loop())));
+    return new Result(last.tid(), file.objects(), export.lost);
   }
 
-  private static IdSet read(
-      Courier courier, Frozen snapshot, AtomicInteger nextPartition, ExportFile file) {
-    Loop loop = courier.loop();
-    IdSet lost = new IdSet();
-    for (int p = nextPartition.getAndIncrement();
-        p < courier.partitions();
-        p = nextPartition.getAndIncrement()) {
-      lost.addAll(
-          snapshot.readObjects(
-              courier, p, items -> loop.awaitOffloaded(() -> file.addObjects(items))));
-      snapshot.readReclaimed(courier, p, ids -> loop.awaitOffloaded(() -> file.addReclaimed(ids)));
+  private void readObjects(Pass pass) {
+    if (pass.after() == 0) {
+      file.start(pass.tid(), pass.nextId());
+    } else {
+      file.later(pass.tid(), pass.nextId());
     }
-    return lost;
+    forEachPartition(
+        (courier, partition) ->
+            pass.readObjects(
+                courier,
+                partition,
+                (items, itsLost) -> courier.loop().awaitOffloaded(() -> add(items, itsLost))));
+  }
+
+  private void readReclaimed(Pass pass, long marker) {
+    forEachPartition(
+        (courier, partition) ->
+            Passes.readReclaimed(
+                courier,
+                partition,
+                marker,
+                ids -> courier.loop().awaitOffloaded(() -> addReclaimed(ids, pass))));
+  }
+
+  private void add(List<BulkCalls.Item> items, IdSet itsLost) {
+    file.addObjects(items);
+    synchronized (this) {
+      if (!lost.isEmpty()) {
+        items.forEach(item -> lost.remove(item.id()));
+      }
+      lost.addAll(itsLost);
+    }
+  }
+
+  private synchronized void addReclaimed(IdSet ids, Pass pass) {
+    if (!replacesObjects && file.hasAny(ids)) {
+      replacesObjects = true;
+      file.later(pass.tid(), pass.nextId());
+    }
+    file.addReclaimed(ids);
+    lost.removeAll(ids);
+  }
+
+  /** Blocks. Runs the work in fibers on all the loops, and fails as soon as one does. */
+  private void forEachPartition(ObjIntConsumer<Courier> work) {
+    AtomicInteger next = new AtomicInteger();
+    Function<Courier, Boolean> reader =
+        courier -> {
+          for (int p = next.getAndIncrement();
+              p < courier.partitions();
+              p = next.getAndIncrement()) {
+            work.accept(courier, p);
+          }
+          return true;
+        };
+    List<CompletableFuture<Boolean>> readers =
+        Stream.generate(() -> cluster.start(reader)).limit(READERS).toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
+    for (CompletableFuture<Boolean> each : readers) {
+      var _ = each.exceptionally(all::completeExceptionally);
+    }
+    Visit.await(all);
+  }
+
+  /** Keeps the blocking work off the loop that runs the passes. */
+  private final class Reader implements Passes.Reader {
+    private final Loop loop;
+
+    Reader(Loop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void objects(Pass pass) {
+      loop.awaitOffloaded(() -> readObjects(pass));
+    }
+
+    @Override
+    public void reclaimed(Pass pass, long marker) {
+      loop.awaitOffloaded(() -> readReclaimed(pass, marker));
+    }
   }
 }

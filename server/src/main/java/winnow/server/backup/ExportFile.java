@@ -15,7 +15,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
@@ -32,7 +31,12 @@ final class ExportFile {
   private final Format format;
   private final OutputStream file;
   private final Progress progress;
-  private final AtomicLong objects = new AtomicLong();
+
+  /** The objects that count: each once, and not those that were reclaimed afterwards. */
+  private final IdSet objects = new IdSet();
+
+  private long objectRecords;
+  private int laters;
   private long bytes;
   private long digest;
 
@@ -111,26 +115,46 @@ final class ExportFile {
     append(List.of(new Part.Start(tid, nextId)));
   }
 
-  void addObjects(List<BulkCalls.Item> items) {
-    objects.addAndGet(items.size());
-    append(items.stream().<Part>map(Part.Stored::new).toList());
+  /** What is added after this replaces what was added before. */
+  synchronized void later(long tid, long nextId) {
+    laters++;
+    append(List.of(new Part.Later(tid, nextId)));
   }
 
+  void addObjects(List<BulkCalls.Item> items) {
+    append(items.stream().<Part>map(Part.Stored::new).toList());
+    synchronized (this) {
+      items.forEach(item -> objects.add(item.id()));
+      objectRecords += items.size();
+    }
+  }
+
+  /** Only after {@link #later} may they include objects that were added. */
   void addReclaimed(IdSet ids) {
     List<Part> runs = new ArrayList<>();
     ids.forEachRun((first, count) -> runs.add(new Part.Gone(first, count)));
     append(runs);
+    synchronized (this) {
+      objects.removeAll(ids);
+    }
   }
 
-  long objects() {
-    return objects.get();
+  synchronized boolean hasAny(IdSet ids) {
+    return ids.intersects(objects);
+  }
+
+  synchronized long objects() {
+    return objects.size();
   }
 
   private synchronized void end() {
-    append(List.of(new Part.EndWithDigest(objects(), digest)));
+    append(List.of(new Part.EndWithDigest(objectRecords, digest)));
   }
 
   private void append(List<Part> parts) {
+    if (parts.isEmpty()) {
+      return;
+    }
     long sum = parts.stream().mapToLong(Part::digest).sum();
     byte[] encoded = format.encode(parts);
     synchronized (this) {
@@ -140,7 +164,7 @@ final class ExportFile {
         throw new TransferFailure("cannot write the export: " + e);
       }
       bytes += encoded.length;
-      digest += sum;
+      digest += Part.weighted(sum, laters);
       progress.at("exporting", bytes, 0);
     }
   }

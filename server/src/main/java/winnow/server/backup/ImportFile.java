@@ -27,7 +27,8 @@ public final class ImportFile {
 
   private ImportFile(Path path, Progress progress) {
     reader = new ImportReader(path, progress);
-    try (ScratchGraph graph = new ScratchGraph()) {
+    try (ScratchGraph graph = new ScratchGraph();
+        ScratchGraph recounted = new ScratchGraph()) {
       reader.read(
           "checking",
           placed -> {
@@ -36,6 +37,11 @@ public final class ImportFile {
               graph.add(item.id(), item.refs(), item.body().length);
             }
           });
+      if (inventory.hasReplaced()) {
+        reader.read(
+            "checking the newest objects",
+            inventory.recount(item -> recounted.add(item.id(), item.refs(), item.body().length)));
+      }
       IdSet missing = inventory.close();
       if (!missing.isEmpty()) {
         findDangling(missing);
@@ -44,7 +50,7 @@ public final class ImportFile {
           throw new TransferFailure(path + ", " + String.join("\n", dangling));
         }
       }
-      unreached = Unreached.in(graph, inventory.defined);
+      unreached = Unreached.in(inventory.hasReplaced() ? recounted : graph, inventory.defined);
     } catch (Format.Flaw flaw) {
       throw reader.failure(flaw);
     }
@@ -89,11 +95,7 @@ public final class ImportFile {
     try {
       reader.read(
           "loading",
-          placed -> {
-            if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-              writer.add(item.id(), item.refs(), item.body());
-            }
-          });
+          inventory.counting((_, item) -> writer.add(item.id(), item.refs(), item.body())));
       writer.flush();
       load.finish(
           objects(),
@@ -113,17 +115,16 @@ public final class ImportFile {
   private void findDangling(IdSet missing) {
     reader.read(
         "looking for dangling references",
-        placed -> {
-          if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-            for (long ref : item.refs()) {
-              if (dangling.size() < MAX_DANGLING_NAMED && missing.remove(ref)) {
-                dangling.add(
-                    "%s: object %d refers to %d, which is not an object in the file"
-                        .formatted(reader.describe(placed.place()), item.id(), ref));
+        inventory.counting(
+            (placed, item) -> {
+              for (long ref : item.refs()) {
+                if (dangling.size() < MAX_DANGLING_NAMED && missing.remove(ref)) {
+                  dangling.add(
+                      "%s: object %d refers to %d, which is not an object in the file"
+                          .formatted(reader.describe(placed.place()), item.id(), ref));
+                }
               }
-            }
-          }
-        });
+            }));
     if (!missing.isEmpty()) {
       dangling.add("%,d more ids are referred to and missing".formatted(missing.size()));
     }

@@ -1,5 +1,10 @@
 package winnow.server.backup;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Api;
 import winnow.database.store.BulkCalls;
@@ -19,7 +24,13 @@ final class Inventory {
 
   final IdSet reclaimed = new IdSet();
   final IdSet defined = new IdSet();
-  private final IdSet referenced = new IdSet();
+  private IdSet referenced = new IdSet();
+
+  /** The objects after each {@link Part.Later}, up to the next. */
+  private final List<IdSet> laterObjects = new ArrayList<>();
+
+  private boolean hasReplaced;
+  private long tid;
 
   private Part.@Nullable Start start;
   private boolean ended;
@@ -33,14 +44,17 @@ final class Inventory {
     boolean first = place < 0;
     place = placed.place();
     require(!ended, "more follows the record that ends the export");
-    digest += placed.digest();
+
     switch (placed.part()) {
       case Part.Start given -> {
         require(first, "the record that starts an export must come first");
-        require(given.tid() >= 0 && given.tid() < EXPORT_LIMIT, "the TID is out of range");
-        require(given.nextId() >= 0 && given.nextId() <= EXPORT_LIMIT, "nextId is out of range");
         start = given;
-        nextId = given.nextId();
+        moveTo(given.tid(), given.nextId());
+      }
+      case Part.Later later -> {
+        require(restores(), "only an export can move on to a later TID");
+        moveTo(later.tid(), later.nextId());
+        laterObjects.add(new IdSet());
       }
       case Part.Stored(BulkCalls.Item item) -> add(item);
       case Part.Gone gone -> add(gone);
@@ -58,6 +72,57 @@ final class Inventory {
         hasDigest = true;
       }
     }
+    digest += Part.weighted(placed.digest(), laterObjects.size());
+  }
+
+  /**
+   * Whether some objects in the file do not count, so that those that do must be {@link
+   * #recount}ed.
+   */
+  boolean hasReplaced() {
+    return hasReplaced;
+  }
+
+  /** After the last record: for one reading of the file, hands on the objects that count. */
+  Consumer<Format.Placed> counting(BiConsumer<Format.Placed, BulkCalls.Item> receiver) {
+    int[] laters = {0};
+    return placed -> {
+      if (placed.part() instanceof Part.Later) {
+        laters[0]++;
+      } else if (placed.part() instanceof Part.Stored(BulkCalls.Item item)
+          && !isReplaced(item.id(), laters[0])) {
+        receiver.accept(placed, item);
+      }
+    };
+  }
+
+  /** For one more reading, which forgets the references of objects that were replaced. */
+  Consumer<Format.Placed> recount(Consumer<BulkCalls.Item> receiver) {
+    defined.removeAll(reclaimed);
+    referenced = new IdSet();
+    return counting(
+        (_, item) -> {
+          LongStream.of(item.refs()).forEach(referenced::add);
+          receiver.accept(item);
+        });
+  }
+
+  private boolean isReplaced(long id, int laters) {
+    return hasReplaced
+        && (reclaimed.contains(id)
+            || laterObjects.stream().skip(laters).anyMatch(later -> later.contains(id)));
+  }
+
+  private void moveTo(long givenTid, long givenNextId) {
+    require(givenTid >= tid && givenTid < EXPORT_LIMIT, "the TID is out of range");
+    require(givenNextId >= 0 && givenNextId <= EXPORT_LIMIT, "nextId is out of range");
+    tid = givenTid;
+    nextId = Math.max(nextId, givenNextId);
+  }
+
+  /** The objects since the newest {@link Part.Later}, or since the start. */
+  private IdSet newestObjects() {
+    return laterObjects.isEmpty() ? defined : laterObjects.getLast();
   }
 
   /** After the last record. Returns the ids that are referred to and missing. */
@@ -71,7 +136,7 @@ final class Inventory {
   }
 
   long objects() {
-    return objects;
+    return defined.size();
   }
 
   /**
@@ -97,7 +162,7 @@ final class Inventory {
 
   /** The highest of the database that was exported, or 0. */
   long tid() {
-    return start == null ? 0 : start.tid();
+    return tid;
   }
 
   private void end(long declared) {
@@ -115,9 +180,10 @@ final class Inventory {
           "object %d is too large: the limits are %d references, and %d bytes counting 8 for a reference"
               .formatted(id, Api.MAX_REFS, Api.MAX_COMMIT_BYTES));
     }
-    if (reclaimed.contains(id) || !defined.add(id)) {
+    if (reclaimed.contains(id) || !newestObjects().add(id)) {
       throw repeated(id);
     }
+    hasReplaced |= !laterObjects.isEmpty() && !defined.add(id);
     for (long ref : item.refs()) {
       referenced.add(checked(ref));
     }
@@ -130,10 +196,12 @@ final class Inventory {
         gone.count() > 0 && gone.count() <= MAX_RUN, "a run of reclaimed ids has 1 to " + MAX_RUN);
     long first = checked(gone.first());
     long last = checked(first + gone.count() - 1);
-    long taken = defined.next(first);
+    long taken = newestObjects().next(first);
     if (taken >= 0 && taken <= last) {
       throw repeated(taken);
     }
+    long earlier = defined.next(first);
+    hasReplaced |= earlier >= 0 && earlier <= last;
     for (long from = first, to; from <= last; from = to) {
       to = Math.min(last + 1, Ids.nextBlock(from));
       reclaimed.addRun(from, (int) (to - from));

@@ -84,6 +84,10 @@ final class JsonLine {
         json.writeStringField("reclaimed", Long.toString(gone.first()));
         json.writeNumberField("count", gone.count());
       }
+      case Part.Later later -> {
+        json.writeStringField("later", Long.toString(later.tid()));
+        json.writeStringField("nextId", Long.toString(later.nextId()));
+      }
       case Part.End end -> json.writeStringField("objects", Long.toString(end.objects()));
       case Part.EndWithDigest end -> {
         json.writeStringField("objects", Long.toString(end.objects()));
@@ -123,7 +127,7 @@ final class JsonLine {
         repeated = data != null;
         data = base64();
       }
-      case "id", "version", "export", "tid", "nextId", "reclaimed", "count", "objects" ->
+      case "id", "version", "export", "tid", "later", "nextId", "reclaimed", "count", "objects" ->
           repeated = numbers.put(name, number(name)) != null;
       case "digest" -> repeated = numbers.put(name, digest()) != null;
       default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
@@ -137,6 +141,9 @@ final class JsonLine {
     if (numbers.containsKey("export")) {
       Format.requireKnown(take("export"), line);
       return new Part.Start(take("tid"), take("nextId"));
+    }
+    if (numbers.containsKey("later")) {
+      return new Part.Later(take("later"), take("nextId"));
     }
     if (numbers.containsKey("reclaimed")) {
       return new Part.Gone(take("reclaimed"), take("count"));

@@ -28,8 +28,20 @@ sealed interface Part {
   record EndWithDigest(long objects, long sum) implements Part {}
 
   /**
+   * Moves an export on to a later TID. An id that comes again after this, as an object or as
+   * reclaimed, replaces its earlier object.
+   */
+  @Tag(5)
+  record Later(long tid, long nextId) implements Part {}
+
+  /** What a digest counts for in the sum, so that no record can move past a {@link Later}. */
+  static long weighted(long digest, int latersSoFar) {
+    return digest * (2L * latersSoFar + 1);
+  }
+
+  /**
    * The first 8 bytes of the SHA-256 of the record's kind and values. Their sum does not depend on
-   * the file's form, its spelling or the order of its records.
+   * the file's form, its spelling or the order of the records between two {@link Later}s.
    */
   default long digest() {
     return switch (this) {
@@ -37,6 +49,7 @@ sealed interface Part {
       case Stored(BulkCalls.Item item) ->
           digest(1, item.id(), item.refs().length, item.refs(), item.body());
       case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
+      case Later later -> digest(5, later.tid(), later.nextId(), new long[0], new byte[0]);
       case End _, EndWithDigest _ -> 0;
     };
   }

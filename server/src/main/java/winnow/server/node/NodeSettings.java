@@ -62,7 +62,9 @@ public record NodeSettings(
             "memory-mib",
             "Memory to plan for (a third of the machine's for a store or collector, else two thirds).")
         .put("log", "The log file (logs/node.log in its folder).")
-        .put("partitions", "For the ledger of a new database: how many partitions (64).")
+        .put(
+            "partitions",
+            "For the ledger of a new database: how many partitions (16 for each store, from 64 to 4,096).")
         .put("grace", "Likewise: the grace window (10m).")
         .put("stores", "Likewise: the stores to wait for before placing partitions (3).")
         .put("collectors", "Likewise: the collectors to wait for (3).")
@@ -74,6 +76,7 @@ public record NodeSettings(
     Role role = given.required("role", NodeSettings::role);
     Address address = given.required("address", Address::parse);
     Path dir = given.required("dir", Path::of).toAbsolutePath();
+    int stores = given.optional("stores", between(1, 10_000), 3);
     Share usual = Share.machine().inFleet(role);
     NodeSettings settings =
         new NodeSettings(
@@ -91,9 +94,9 @@ public record NodeSettings(
                 given.optional(
                     "memory-mib", between(Share.LEAST_MEMORY_MIB, 1 << 22), usual.memoryMib())),
             given.optional("log", Path::of, dir.resolve("logs/node.log")),
-            given.optional("partitions", between(1, 65_536), 64),
+            given.optional("partitions", between(1, 65_536), Math.clamp(16L * stores, 64, 4_096)),
             given.optional("grace", NodeSettings::grace, DEFAULT_GRACE),
-            given.optional("stores", between(1, 10_000), 3),
+            stores,
             given.optional("collectors", between(1, 10_000), 3));
     given.refuseRest();
     settings.checkLedgers();

@@ -9,6 +9,9 @@ final class Mutants {
   record Told(Mutant mutant, String stories, String story, String symptom) {}
 
   private static final String VISIT = "database/store/freeing/Visit";
+  private static final String FILLER = "database/store/bulk/Filler";
+  private static final String REPLICA = "replica/partition/LocalReplica";
+  private static final String COPIES = "CopyStoriesTest";
   private static final String PLANS = "PlanStoriesTest";
   private static final String PLANNER = "database/store/freeing/Planner";
   private static final String ADMISSION = "database/ledger/leader/Admission";
@@ -604,9 +607,7 @@ final class Mutants {
               "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
               "damaged reads"),
           new Told(
-              new Mutant(
-                  "check_new_copy",
-                  swap("database/store/StoreKind", "List.of(Damage.newCheck())", "List.of()")),
+              new Mutant("check_new_copy", never(FILLER, "stored.checksum() != checksum")),
               "DamageStoriesTest",
               "damageInOneStoreDoesNotSpreadWhenTheOthersAreReplacedInTurn",
               "every body is read"),
@@ -628,17 +629,78 @@ final class Mutants {
               "the wait of a re-link"),
           new Told(
               new Mutant(
+                  "copy_skips_the_dead",
+                  swap(FILLER, "!replica.reclaimed().contains(item.id()) &&", "")),
+              COPIES,
+              "bothPeersSendAndFreeSpaceMeanwhileAndWhatDiesOnTheWayIsErased",
+              "to be erased"),
+          new Told(
+              new Mutant(
+                  "copy_keeps_the_newer",
+                  swap(FILLER, "&& contents.headers().get(item.id()) == null", "")),
+              COPIES,
+              "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant(
+                  "copied_versions_pruned",
+                  swap(
+                      "database/store/objects/OldVersions",
+                      "copied.add(put(version));",
+                      "put(version);")),
+              COPIES,
+              "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
+              "live bytes"),
+          new Told(
+              new Mutant(
+                  "peer_has_caught_up",
+                  swap(FILLER, "long need = replica.position();", "long need = filling.start();")),
+              COPIES,
+              "peersThatLagBehindItDoNotCostItAVersion",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant("copy_has_caught_up", drop(FILLER, "replica.awaitPosition(position);")),
+              COPIES,
+              "itIsNotWholeBeforeItIsAsFarInTheLogAsItsPeersWere",
+              "finished copies"),
+          new Told(
+              new Mutant("unfinished_is_silent", swap(REPLICA, "!behind && isWhole()", "!behind")),
+              COPIES,
+              "itAnswersNothingWhileUnfinishedAndKeepsNoCheckpointFromThen",
+              "an unfinished copy answered"),
+          new Told(
+              new Mutant(
+                  "unfinished_has_no_checkpoint",
+                  swap(REPLICA, "if (isWhole()) { checkpoints", "if (true) { checkpoints")),
+              COPIES,
+              "itAnswersNothingWhileUnfinishedAndKeepsNoCheckpointFromThen",
+              "a partial checkpoint was kept"),
+          new Told(
+              new Mutant(
+                  "unfinished_is_not_salvaged",
+                  swap("replica/partition/Folder", "Opened::whole", "_ -> true")),
+              COPIES,
+              "theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo",
+              "the salvaged position"),
+          new Told(
+              new Mutant(
+                  "export_ends_in_its_window",
+                  swap("database/backup/Pass", ".oldestSnapshot() <= tid", "!= null")),
+              "ExportStoriesTest",
+              "spaceComesBackMeanwhileAndTheExportIsOneMomentThoughEveryStoreRestarts",
+              "in the export"),
+          new Told(
+              new Mutant("export_takes_a_hold", drop("database/backup/Passes", "hold.take();")),
+              "ExportStoriesTest",
+              "ifEveryPassOutlastsTheWindowTheLastIsHeldAndTheStatusNamesIt",
+              "the export has ended"),
+          new Told(
+              new Mutant(
                   "fsync_after_punch",
                   swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),
-          new Told(
-              new Mutant(
-                  "pin_while_copied", swap("database/store/Store", "replica.filesPinned() ||", "")),
-              "PunchStoriesTest",
-              "aSlowCopyGetsTheBodiesThatItsPeerWouldMoveMeanwhile",
-              "damaged reads"),
           new Told(
               new Mutant(
                   "reclaimed_stays_reclaimed",

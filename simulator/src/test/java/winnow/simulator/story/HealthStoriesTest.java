@@ -4,20 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import winnow.database.store.BulkCalls;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.partition.CopyCalls;
 import winnow.replica.stream.StreamCalls;
-import winnow.runtime.Host;
-import winnow.runtime.Loop;
-import winnow.runtime.Network;
 import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
 
 class HealthStoriesTest {
+  private static final int STALLED_DISK_MS = 120_000;
+
   private final Story story = new Story();
 
   @Test
@@ -90,21 +88,14 @@ class HealthStoriesTest {
   void thePurgeLagIsThatOfTheSlowestCopy() {
     long[] folder = story.folder(100, 10_000);
     story.settle();
-    Host pinner = story.world.host("pinner");
-    Loop loop = pinner.newLoop("main");
-    Network network = pinner.network(loop);
+    story.world.machine("store-1").setSlowestOffload(STALLED_DISK_MS);
     story.unlink(Story.ROOT, folder[0]);
 
-    for (int second = 0; second < 60; second++) {
-      for (int partition = 0; partition < Story.PARTITIONS; partition++) {
-        var pin = new BulkCalls.Pin(partition, 0);
-        story.world.call(loop, () -> network.call("store-1", pin, 1_000).await());
-      }
-      story.world.runFor(1_000);
-    }
+    story.world.runFor(60_000);
     assertThat(story.status().purgeLagMs()).isBetween(50_000L, 65_000L);
 
-    story.world.runFor(2 * BulkCalls.PIN_MS);
+    story.world.machine("store-1").setSlowestOffload(2);
+    story.world.runFor(STALLED_DISK_MS + 30_000);
     assertThat(story.status().purgeLagMs()).isZero();
   }
 
@@ -179,19 +170,17 @@ class HealthStoriesTest {
   }
 
   @Test
-  void erasureThatAnExportHoldsUpShowsWithItsReason() {
+  void erasureThatASlowDiskHoldsUpShowsWithItsStore() {
     Story held = new Story();
     held.unlink(Story.ROOT, held.folder(16, 300)[0]);
-    for (int second = 0; second < 90; second++) {
-      for (int partition = 0; partition < Story.PARTITIONS; partition++) {
-        held.send("store-1", new BulkCalls.Pin(partition, 0));
-      }
-      held.world.runFor(1_000);
-    }
+    held.world.machine("store-1").setSlowestOffload(STALLED_DISK_MS);
+    held.world.runFor(90_000);
 
     assertThat(held.status().erasureLagMs()).isGreaterThan(80_000);
-    assertThat(held.status().blockers()).anyMatch(it -> it.matches("erasure.*store-1.*export.*"));
+    assertThat(held.status().blockers())
+        .anyMatch(it -> it.matches("erasure.*store-1 has work left.*"));
 
+    held.world.machine("store-1").setSlowestOffload(2);
     held.world.runFor(200_000);
     assertThat(held.status().erasureLagMs()).isLessThan(60_000);
   }

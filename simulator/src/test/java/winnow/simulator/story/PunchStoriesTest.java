@@ -7,14 +7,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
-import winnow.model.Role;
-import winnow.replica.partition.CopyCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
 
-/** A punch, torn from its save or made during a copy. Random seeds almost never do that. */
+/** A punch, torn from its save. Random seeds almost never do that. */
 class PunchStoriesTest {
   private static final int TELLINGS = 8;
 
@@ -68,45 +66,6 @@ class PunchStoriesTest {
           .isLessThanOrEqualTo(lean)
           .isLessThan(16 * 30_000 / 4);
     }
-  }
-
-  @Test
-  void aSlowCopyGetsTheBodiesThatItsPeerWouldMoveMeanwhile() {
-    Story story = new Story(1, new Layout(3, 0, 3, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
-    Node wiped = story.fleet.node("store-1");
-    long[] folder = story.folder(600, 1_500);
-    List<Long> kept = LongStream.of(folder).skip(1).filter(id -> id % 2 == 1).boxed().toList();
-    story.world.runFor(60_000);
-    boolean[] copying = {false};
-    story
-        .world
-        .wires()
-        .watch(message -> copying[0] |= message.request() instanceof CopyCalls.ReadRows);
-    story
-        .world
-        .wires()
-        .delay(
-            message ->
-                message.request() instanceof CopyCalls.ReadFile && message.reply() == null
-                    ? 8_000
-                    : 0);
-    wiped.wipe();
-    wiped.start();
-    story.world.runUntil(() -> copying[0]);
-
-    story.commit(draft -> draft.write(folder[0]).retainAll(kept));
-    story.world.runUntil(() -> wiped.counter("replicas_copied") > 0);
-    story.world.runFor(60_000);
-
-    List<Node> peers =
-        story.fleet.nodes(Role.STORE).stream().filter(node -> !node.equals(wiped)).toList();
-    assertThat(peers).allMatch(peer -> peer.counter("store_rewritten_bytes") > 0);
-    peers.forEach(peer -> peer.machine().crash());
-    Promise<?> read =
-        story.client.loop().fork(() -> story.client.insist(() -> story.client.read(folder, 0)));
-    story.world.runUntil(() -> read.isDone() || wiped.counter("store_damaged_reads") > 0);
-    assertThat(wiped.counter("store_damaged_reads")).as("damaged reads").isZero();
-    assertThat(story.present(folder)).containsAll(kept);
   }
 
   private static long segmentBytes(Node store) {

@@ -6,10 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.database.store.BulkCalls;
-import winnow.runtime.Host;
-import winnow.runtime.Loop;
-import winnow.runtime.Network;
 
 /** One store whose disk takes 120 ms a step, under steady rewrites of scattered bodies. */
 class SlowStoreStoriesTest {
@@ -17,12 +13,9 @@ class SlowStoreStoriesTest {
   private static final int BODY_BYTES = 8_192;
 
   private final Story story = new Story();
-  private final Host exporter = story.world.host("exporter");
-  private final Loop loop = exporter.newLoop("main");
-  private final Network network = exporter.network(loop);
 
   @Test
-  void itsLagLevelsOffThoughExportsStopItsCleaningHalfOfTheTime() {
+  void itsLagLevelsOff() {
     long[] documents =
         LongStream.range(0, 4)
             .flatMap(_ -> Arrays.stream(story.folder(3_000, BODY_BYTES)).skip(1))
@@ -35,22 +28,13 @@ class SlowStoreStoriesTest {
 
     for (int second = 0; second < 12 * 60; second++) {
       long endMs = story.world.millis() + 1_000;
-      if (second % 60 < 30 - BulkCalls.PIN_MS / 1_000) {
-        pin();
-      }
+
       rewriteSome(documents);
       worstMs = Math.max(worstMs, story.status().purgeLagMs());
       story.world.runFor(Math.max(0, endMs - story.world.millis()));
     }
 
     assertThat(worstMs).isBetween(60_000L, 125_000L);
-  }
-
-  private void pin() {
-    for (int partition = 0; partition < Story.PARTITIONS; partition++) {
-      var pin = new BulkCalls.Pin(partition, 0);
-      story.world.call(loop, () -> network.call(SLOW, pin, 1_000).await());
-    }
   }
 
   private void rewriteSome(long[] documents) {

@@ -5,17 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Courier;
-import winnow.database.backup.Frozen;
 import winnow.database.backup.Loading;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.store.BulkCalls.Item;
@@ -25,12 +19,10 @@ import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
-import winnow.replica.Membership;
-import winnow.runtime.Host;
-import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
-import winnow.simulator.oracle.Life;
+import winnow.simulator.oracle.Exported;
+import winnow.simulator.workload.Exporter;
 
 /** Objects go in and out past the log, while nodes fail. */
 class TransferStoriesTest {
@@ -38,7 +30,7 @@ class TransferStoriesTest {
   private static final long NEXT_ID = 1_000_000;
 
   private final Story story = new Story();
-  private final Courier courier = visitor();
+  private final Courier courier = Exporter.visitor(story.fleet);
   private final List<Item> items = new ArrayList<>(chain(40));
 
   @Test
@@ -54,10 +46,8 @@ class TransferStoriesTest {
     assertThat(story.ask(() -> story.client.allocate(1))).isEqualTo(NEXT_ID);
     assertThat(story.child(items.getLast().id())).isPositive();
     assertThat(story.oracle.lastCommit()).isGreaterThan(FAR_TID);
-    IdSet reclaimed = new IdSet();
-    Frozen snapshot = call(() -> Frozen.take(courier));
-    forEachPartition(partition -> snapshot.readReclaimed(courier, partition, reclaimed::addAll));
-    assertThat(reclaimed).isEqualTo(IdSet.of(5, 6, 70_000));
+    assertThat(call(() -> Exporter.take(courier, _ -> {})).reclaimed())
+        .isEqualTo(IdSet.of(5, 6, 70_000));
     assertThat(call(() -> courier.cluster().askLedger(new Status.Get())).pauseReason())
         .contains("restored");
   }
@@ -70,21 +60,12 @@ class TransferStoriesTest {
       var disk = store.machine().disk();
       disk.files("partitions").forEach(file -> disk.damage(file, 1_000));
     }
-    Frozen snapshot = call(() -> Frozen.take(courier));
-    IdSet lost = new IdSet();
-    Map<Long, Integer> sizes = new TreeMap<>();
+    Exported exported = call(() -> Exporter.take(courier, _ -> {}));
 
-    forEachPartition(
-        partition ->
-            lost.addAll(
-                snapshot.readObjects(
-                    courier,
-                    partition,
-                    batch -> batch.forEach(item -> sizes.put(item.id(), item.body().length)))));
-
-    assertThat(lost.size()).isPositive();
+    assertThat(exported.lost().size()).isPositive();
     for (long id : folder) {
-      assertThat(sizes).containsEntry(id, lost.contains(id) ? 0 : 3_000);
+      assertThat(exported.objects().get(id).body())
+          .hasSize(exported.lost().contains(id) ? 0 : 3_000);
     }
   }
 
@@ -194,55 +175,6 @@ class TransferStoriesTest {
     assertThat(story.present(story.child(Story.ROOT))).hasSize(1);
   }
 
-  @Test
-  void anExportShowsOneMomentThoughItsObjectsAreReclaimedAndAStoreDiesMeanwhile() {
-    long[] folder = story.folder(50, 10_000);
-    Map<Long, String> expected = new TreeMap<>();
-    for (Life life : story.oracle.graph().present()) {
-      expected.put(life.id(), life.newest().refs() + Arrays.toString(life.newest().body()));
-    }
-    Frozen snapshot = call(() -> Frozen.take(courier));
-    long[] keepUntil = {Long.MAX_VALUE};
-    courier
-        .loop()
-        .repeat(
-            Frozen.KEEP_EVERY_MS,
-            () -> {
-              if (story.world.millis() < keepUntil[0]) {
-                snapshot.keep(courier);
-              }
-            });
-    story.unlink(Story.ROOT, folder[0]);
-    story.world.runFor(90_000);
-    assertThat(story.present(folder)).isEmpty();
-    story.restart(List.of(story.fleet.node("store-1")));
-
-    Map<Long, String> exported = new TreeMap<>();
-    forEachPartition(
-        partition ->
-            snapshot.readObjects(
-                courier,
-                partition,
-                page ->
-                    page.forEach(
-                        item ->
-                            exported.put(
-                                item.id(),
-                                Arrays.toString(item.refs()) + Arrays.toString(item.body())))));
-    assertThat(exported).isEqualTo(expected);
-
-    keepUntil[0] = 0;
-    story.settle();
-    story.rest.checkSpace();
-  }
-
-  private Courier visitor() {
-    Host host = story.world.host("visitor");
-    Loop loop = host.newLoop("visitor");
-    List<String> ledgers = story.fleet.nodes(Role.LEDGER).stream().map(Node::name).toList();
-    return new Courier(loop, host.network(loop), Membership.visitor(host, ledgers).cluster(loop));
-  }
-
   /** From the root through one object in each block. */
   private static List<Item> chain(int length) {
     return LongStream.range(0, length)
@@ -292,10 +224,6 @@ class TransferStoriesTest {
 
   private static int partitionOf(Item item) {
     return Ids.partition(item.id(), Story.PARTITIONS);
-  }
-
-  private void forEachPartition(IntConsumer work) {
-    run(() -> IntStream.range(0, Story.PARTITIONS).forEach(work));
   }
 
   private <T> T call(Supplier<T> work) {

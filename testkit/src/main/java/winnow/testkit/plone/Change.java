@@ -25,6 +25,11 @@ final class Change {
     return writes.size();
   }
 
+  /** Gives all its bodies these sizes. */
+  void resize(Bodies.Sizes sizes) {
+    writes.replaceAll((_, pending) -> new Pending(pending.refs(), sizes));
+  }
+
   Edit.Receipt commit(Session session) {
     Edit edit = session.edit();
     writes.forEach(

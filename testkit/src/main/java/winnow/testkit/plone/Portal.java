@@ -100,6 +100,8 @@ public final class Portal implements Part {
       lasting.add(catalog.add(change, fresh()).object());
     }
     catalog.fill(change, Math.max(1, count * WRITES_AN_ITEM));
+    // It reaches the many small buckets that everyday work leaves alone: 17 MB in 44,000 writes.
+    change.resize(PICKLE);
     return change.commit(session);
   }
 

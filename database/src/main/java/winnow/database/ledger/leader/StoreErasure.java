@@ -75,9 +75,7 @@ final class StoreErasure {
   }
 
   private static String obstacle(Heartbeat.Progress progress) {
-    if (progress.upkeep().pinned()) {
-      return "is being read by a peer's copy or an export";
-    }
+
     return progress.upkeep().erasedMs() == Upkeep.UNKNOWN
         ? "is copying a partition or clearing older files"
         : "has work left";

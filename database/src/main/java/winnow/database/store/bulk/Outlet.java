@@ -1,79 +1,92 @@
 package winnow.database.store.bulk;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import winnow.database.store.BulkCalls;
+import winnow.database.store.Contents;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
+import winnow.database.store.objects.OldVersions;
 import winnow.database.store.repair.Bodies;
 import winnow.model.IdSet;
 import winnow.model.log.Write;
-import winnow.model.message.Request;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
-import winnow.runtime.Unavailable;
 
 /**
- * Serves exports: headers from a checkpoint, and bodies from segments that are pinned meanwhile.
+ * Serves the stream of objects from which copies and exports are made. It keeps nothing between
+ * calls and holds nothing back, so any copy can answer any call, and what has died is left out.
  */
 public final class Outlet {
   private static final int MAX_BLOCKS = 256;
 
   private final Replica replica;
+  private final Contents contents;
   private final Bodies bodies;
   private final StoreTuning.Reading tuning;
-  private long pinnedSince;
-  private long pinnedUntilMs = Long.MIN_VALUE;
 
-  public Outlet(Replica replica, Bodies bodies, StoreTuning.Reading tuning) {
-    this.tuning = tuning;
+  public Outlet(Replica replica, Contents contents, Bodies bodies) {
     this.replica = replica;
+    this.contents = contents;
     this.bodies = bodies;
+    tuning = contents.tuning().reading();
   }
 
-  public boolean isPinned() {
-    return replica.loop().millis() < pinnedUntilMs;
-  }
-
-  public Request.Done pin(BulkCalls.Pin request) {
-    if (request.marker() != 0) {
-      pinnedCheckpoint(request.marker());
-    } else if (!isPinned()) {
-      pinnedSince = replica.position();
-    }
-    pinnedUntilMs = replica.loop().millis() + BulkCalls.PIN_MS;
-    return new Request.Done();
-  }
-
-  public BulkCalls.Items items(BulkCalls.GetItems request) {
+  public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
+    replica.awaitPosition(request.at());
     replica.pace(0);
-    Replica.Checkpoint checkpoint = pinnedCheckpoint(request.marker());
-    Reclaimed reclaimed = checkpoint.reclaimed();
-    List<Header> listed =
-        HeaderPage.scan(checkpoint.rows(), _ -> true, request.from(), tuning.exportObjects());
+    long position = replica.position();
     List<Header> headers = new ArrayList<>();
-    List<long[]> refs = new ArrayList<>();
-    long next = -1;
+    long next = list(request, headers);
+    IdSet lost = IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
+    byte[][] bytes = request.repaired() ? soundOrEmpty(headers, lost) : bodies.readAsIs(headers);
+    List<BulkCalls.Version> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      Header header = headers.get(i);
+      var item = new BulkCalls.Item(header.id(), header.refs(replica.rows()), bytes[i]);
+      versions.add(new BulkCalls.Version(item, header.version(), header.body().checksum()));
+    }
+    return new BulkCalls.Objects(versions, next, position, lost);
+  }
+
+  public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
+    replica.awaitPosition(request.need());
+    replica.pace(0);
+    long position = replica.position();
+    List<OldVersions.Listed> listed =
+        contents.oldVersions().list(request.from(), tuning.streamObjects());
+    List<OldVersions.Listed> wanted = new ArrayList<>();
+    byte[] next = {};
     long size = 0;
-    for (int i = 0; i < listed.size() && size < tuning.exportBytes(); i++) {
-      Header header = listed.get(i);
-      next = header.id() + 1;
-      if (!reclaimed.contains(header.id())) {
-        headers.add(header);
-        refs.add(header.refs(checkpoint.rows()));
-        size += Write.bytes(refs.getLast(), header.body().size());
+    for (int i = 0; i < listed.size() && size < tuning.streamBytes(); i++) {
+      OldVersions.Listed old = listed.get(i);
+      next = old.nextKey();
+      if (request.stripe().has(old.header().id())
+          && old.header().version() <= request.at()
+          && old.replacedAt() > replica.time().oldestSnapshot()
+          && !replica.reclaimed().contains(old.header().id())) {
+        wanted.add(old);
+        size += Write.bytes(old.refs().middle(), old.header().body().size());
       }
     }
-    IdSet lost = IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
-    byte[][] sound = bodies.read(headers.stream().filter(it -> !lost.contains(it.id())).toList());
-    List<BulkCalls.Item> items = new ArrayList<>();
-    for (int i = 0, read = 0; i < headers.size(); i++) {
-      long id = headers.get(i).id();
-      items.add(
-          new BulkCalls.Item(id, refs.get(i), lost.contains(id) ? new byte[0] : sound[read++]));
+    byte[][] bytes = bodies.readAsIs(wanted.stream().map(OldVersions.Listed::header).toList());
+    List<BulkCalls.OldVersion> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      OldVersions.Listed old = wanted.get(i);
+      Header header = old.header();
+      versions.add(
+          new BulkCalls.OldVersion(
+              header.id(),
+              header.version(),
+              old.replacedAt(),
+              old.refs(),
+              header.body().checksum(),
+              bytes[i]));
     }
-    return new BulkCalls.Items(items, next, lost);
+    return new BulkCalls.OldVersions(versions, next, position);
   }
 
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
@@ -81,11 +94,37 @@ public final class Outlet {
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
   }
 
-  private Replica.Checkpoint pinnedCheckpoint(long marker) {
-    Replica.Checkpoint checkpoint = replica.checkpoint(marker);
-    if (!isPinned() || pinnedSince >= marker) {
-      throw new Unavailable("this copy has not kept the bodies of snapshot " + marker);
-    }
-    return checkpoint;
+  /** Adds headers that hold their references, so that they outlast a wait. Returns the next id. */
+  private long list(BulkCalls.GetObjects request, List<Header> headers) {
+    contents.headers().flush();
+    long snapshot = Math.max(request.at(), replica.time().oldestSnapshot());
+    long[] size = {0};
+    return HeaderPage.walk(
+        replica.rows(),
+        request.from(),
+        request.stripe()::has,
+        tuning.streamObjects(),
+        newest -> {
+          Header header =
+              newest.version() <= request.after() || replica.reclaimed().contains(newest.id())
+                  ? null
+                  : OldVersions.at(replica.rows(), newest, snapshot);
+          if (header != null
+              && header.version() > request.after()
+              && header.version() <= request.at()) {
+            long[] refs = header.refs(replica.rows());
+            headers.add(new Header(header.id(), header.version(), header.body(), refs));
+            size[0] += Write.bytes(refs, header.body().size());
+          }
+          return headers.size() < tuning.streamObjects() && size[0] < tuning.streamBytes();
+        });
+  }
+
+  private byte[][] soundOrEmpty(List<Header> headers, IdSet lost) {
+    List<Header> others = headers.stream().filter(it -> !lost.contains(it.id())).toList();
+    Iterator<byte[]> sound = Arrays.asList(bodies.read(others)).iterator();
+    return headers.stream()
+        .map(header -> lost.contains(header.id()) ? new byte[0] : sound.next())
+        .toArray(byte[][]::new);
   }
 }

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import winnow.database.store.Contents;
 import winnow.database.store.StoreTuning;
@@ -14,9 +13,6 @@ import winnow.replica.Replica;
 /**
  * Erases dead bytes and gives their space back. One fiber makes every {@link Visit}, so no two meet
  * in a segment. It takes executed sets, everyday deaths and the preparing of open sets in turn.
- *
- * <p>A visit begins only while the files are not pinned. Its deaths are then from before any pin
- * that comes later, and of no use to whoever holds that.
  */
 public final class Cleaner {
   private static final long POLL_MS = 100;
@@ -35,15 +31,15 @@ public final class Cleaner {
   private final StoreTuning.Cleaning tuning;
   private final Deaths deaths;
   private final Planner planner;
-  private final BooleanSupplier pinned;
+
   private long deathsVisitedMs;
   private boolean keepsUp;
 
-  public Cleaner(Replica replica, Contents contents, Planner planner, BooleanSupplier pinned) {
+  public Cleaner(Replica replica, Contents contents, Planner planner) {
     this.replica = replica;
     this.contents = contents;
     this.planner = planner;
-    this.pinned = pinned;
+
     tuning = contents.tuning().cleaning();
     deaths = contents.deaths();
     deathsVisitedMs = replica.loop().millis();
@@ -95,7 +91,7 @@ public final class Cleaner {
 
   private boolean freePlan() {
     Plan plan = planner.plans().stream().filter(Plan::mayFree).findFirst().orElse(null);
-    if (plan == null || pinned.getAsBoolean()) {
+    if (plan == null) {
       return false;
     }
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
@@ -111,7 +107,7 @@ public final class Cleaner {
       return false;
     }
     List<Deaths.Dead> due = deaths.due(tuning.regionsAVisit());
-    if (due.isEmpty() || pinned.getAsBoolean()) {
+    if (due.isEmpty()) {
       return false;
     }
     Map<Long, Deaths.Dead> byRegion = new LinkedHashMap<>();
@@ -134,7 +130,7 @@ public final class Cleaner {
             .filter(it -> it.isToPrepare() && it.nextVisitMs() <= nowMs)
             .findFirst()
             .orElse(null);
-    if (plan == null || pinned.getAsBoolean()) {
+    if (plan == null) {
       return false;
     }
     int readyPercent = contents.tuning().planning().readyPercent();
@@ -145,7 +141,7 @@ public final class Cleaner {
   }
 
   private Visit visit(long dueMs) {
-    return new Visit(replica, contents, pinned, dueMs);
+    return new Visit(replica, contents, dueMs);
   }
 
   private long clockMs() {

@@ -91,9 +91,9 @@ public final class Deaths {
    * Records that nothing points to these bodies any more. They are dated by the oldest work whose
    * deaths will queue behind them, so that the first item's date is always the oldest.
    */
-  public void add(Ranges bodies) {
+  public void add(Ranges bodies, long dueMs) {
     if (bodies.count() > 0) {
-      backlog.add(sourcesSettledMs(replica.time().clockMs()), bodies);
+      backlog.add(sourcesSettledMs(dueMs), bodies);
 
       cleaner.signal();
     }

@@ -140,7 +140,7 @@ public final class Purge {
           }
         }
       } while (next < ids.length && slice.hasRoom());
-      contents.deaths().add(bodies.build());
+      contents.deaths().add(bodies.build(), replica.time().clockMs());
       onRemoved.accept(removed);
     }
   }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -31,7 +30,7 @@ import winnow.runtime.Keys;
  * A start wipes all that the maps of marked regions do not name. All methods run in a fiber.
  */
 final class Visit {
-  private static final long PINNED_POLL_MS = 250;
+
   private static final int FREE_SPACE_SHARE = 256;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
   private static final Codec<long[]> MARK = Codec.of(long[].class);
@@ -41,7 +40,7 @@ final class Visit {
   private final StoreTuning.Cleaning tuning;
   private final Segments segments;
   private final Space space;
-  private final BooleanSupplier pinned;
+
   private final long dueMs;
   private final Wipe wipe = new Wipe();
 
@@ -53,10 +52,10 @@ final class Visit {
   private long returnedBytes;
 
   /** {@code dueMs} is on the log's clock. */
-  Visit(Replica replica, Contents contents, BooleanSupplier pinned, long dueMs) {
+  Visit(Replica replica, Contents contents, long dueMs) {
     this.replica = replica;
     this.contents = contents;
-    this.pinned = pinned;
+
     this.dueMs = dueMs;
     tuning = contents.tuning().cleaning();
     segments = contents.segments();
@@ -190,18 +189,12 @@ final class Visit {
   }
 
   private void inTurn(Runnable work) {
-    while (!replica.paceDisk(overdueMs(), () -> runUnlessPinned(work))) {
-      replica.loop().sleep(PINNED_POLL_MS);
-    }
-  }
-
-  /** A pin that comes after this check is for maps in which these pages are already free. */
-  private boolean runUnlessPinned(Runnable work) {
-    if (pinned.getAsBoolean()) {
-      return false;
-    }
-    work.run();
-    return true;
+    replica.paceDisk(
+        overdueMs(),
+        () -> {
+          work.run();
+          return true;
+        });
   }
 
   private void count(String counter, long amount) {

@@ -6,12 +6,12 @@ import winnow.runtime.Promise;
 public final class Wakeup {
   private Promise<Boolean> signalled = new Promise<>();
 
-  void signal() {
+  public void signal() {
     signalled.complete(true);
   }
 
   /** In a fiber. */
-  void await() {
+  public void await() {
     signalled.await();
     signalled = new Promise<>();
   }

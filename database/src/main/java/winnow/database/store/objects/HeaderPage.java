@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.Kinds;
 import winnow.model.codec.Decoder;
@@ -93,18 +94,48 @@ public final class HeaderPage {
   /** Up to {@code limit} headers of wanted ids, ascending from {@code from}. */
   public static List<Header> scan(KeyValueReader rows, LongPredicate wanted, long from, int limit) {
     List<Header> found = new ArrayList<>();
+    walk(
+        rows,
+        from,
+        _ -> true,
+        Integer.MAX_VALUE,
+        header -> {
+          if (wanted.test(header.id())) {
+            found.add(header);
+          }
+          return found.size() < limit;
+        });
+    return found;
+  }
+
+  /**
+   * Visits headers, ascending from {@code from}, until the visitor returns false or so many pages
+   * have been passed. Returns the id at which to go on, or a negative one at the end.
+   *
+   * @param wantedPage is asked about each page's first id
+   */
+  public static long walk(
+      KeyValueReader rows,
+      long from,
+      LongPredicate wantedPage,
+      int maxPages,
+      Predicate<Header> visitor) {
     try (KeyValueReader.Scan scan = rows.scan(key(numberOf(from)), Keys.after(Kinds.HEADERS))) {
-      while (found.size() < limit && scan.next()) {
-        HeaderPage page = new HeaderPage(Keys.number(scan.key(), 0), scan.value());
-        for (int slot = 0; slot < SLOTS && found.size() < limit; slot++) {
-          long id = page.number * SLOTS + slot;
-          if (page.has(slot) && id >= from && wanted.test(id)) {
-            found.add(page.header(slot));
+      for (int pages = 0; scan.next(); pages++) {
+        long first = Keys.number(scan.key(), 0) * SLOTS;
+        if (pages == maxPages) {
+          return first;
+        }
+        HeaderPage page =
+            new HeaderPage(numberOf(first), wantedPage.test(first) ? scan.value() : NO_ROW);
+        for (int slot = 0; slot < SLOTS; slot++) {
+          if (page.has(slot) && first + slot >= from && !visitor.test(page.header(slot))) {
+            return first + slot + 1;
           }
         }
       }
     }
-    return found;
+    return -1;
   }
 
   public long number() {

@@ -10,6 +10,7 @@ import winnow.database.store.Kinds;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
 import winnow.database.store.freeing.Deaths;
+import winnow.database.store.freeing.Wakeup;
 import winnow.database.store.segments.Ranges;
 import winnow.model.codec.Codec;
 import winnow.model.log.Notice;
@@ -37,8 +38,8 @@ public final class OldVersions {
   /** In TID order. */
   record Group(List<Replaced> versions) {}
 
-  /** A version without its references, and the TID that replaced it. */
-  public record Listed(Header header, long replacedAt) {
+  /** A version, the TID that replaced it, and its references as its row has them. */
+  public record Listed(Header header, long replacedAt, Write.Splice refs) {
     public byte[] nextKey() {
       return key(header.id(), replacedAt + 1);
     }
@@ -53,6 +54,8 @@ public final class OldVersions {
   private final StoreTuning.Purging tuning;
   private final Backlog<Group> toPrune;
   private final List<Replaced> recent = new ArrayList<>();
+  private final CopiedVersions copied;
+  private final Wakeup wakeup = new Wakeup();
   private final LongAdder pruned;
 
   /** All that was due at this time, on the log's clock, is pruned. */
@@ -68,13 +71,23 @@ public final class OldVersions {
     this.totals = totals;
     this.deaths = deaths;
     toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
+    copied = new CopiedVersions(rows);
     pruned = replica.counters().get("store_pruned_versions");
     prunedThroughMs = deaths.newestDueMs(replica.time().clockMs());
     deaths.comeFrom(this::settledMs);
   }
 
   public void start() {
-    toPrune.workOff(replica.loop(), this::prune);
+    replica
+        .loop()
+        .repeat(
+            1,
+            () -> {
+              while (!isEmpty()) {
+                prune();
+              }
+              wakeup.await();
+            });
   }
 
   /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
@@ -82,15 +95,20 @@ public final class OldVersions {
     boolean whole =
         previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
     Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
-    Body body = previous.body();
-    byte[] row = ROW.encode(new Row(previous.version(), body, refs));
-    rows.put(key(write.id(), tid), row);
-    totals.oldVersions++;
-    totals.oldVersionRowBytes += row.length;
-    recent.add(new Replaced(write.id(), tid, body.address(), body.size()));
+    recent.add(put(new Listed(previous, tid, refs)));
     if (recent.size() == tuning.versionsAnItem()) {
       flush();
     }
+  }
+
+  /** Keeps a version that came from a peer. It is older than any of its object's from the log. */
+  public void keepCopied(Listed version) {
+    wake();
+    copied.add(put(version));
+  }
+
+  public boolean has(long id, long replacedAt) {
+    return rows.get(key(id, replacedAt)) != null;
   }
 
   /** The object at a snapshot, or null if it was created later or that version is pruned. */
@@ -125,7 +143,7 @@ public final class OldVersions {
       while (found.size() < limit && scan.next()) {
         Row row = ROW.decode(scan.value());
         var header = new Header(Keys.number(scan.key(), 0), row.version(), row.body(), null);
-        found.add(new Listed(header, Keys.number(scan.key(), 1)));
+        found.add(new Listed(header, Keys.number(scan.key(), 1), row.refs()));
       }
     }
     return found;
@@ -143,11 +161,31 @@ public final class OldVersions {
 
   public void flush() {
     if (!recent.isEmpty()) {
-      if (toPrune.size() == 0) {
-        prunedThroughMs = replica.time().clockMs();
-      }
+      wake();
       toPrune.add(replica.time().clockMs(), new Group(recent));
       recent.clear();
+    }
+  }
+
+  private Replaced put(Listed version) {
+    Header header = version.header();
+    byte[] row = ROW.encode(new Row(header.version(), header.body(), version.refs()));
+    rows.put(key(header.id(), version.replacedAt()), row);
+    totals.oldVersions++;
+    totals.oldVersionRowBytes += row.length;
+    return new Replaced(
+        header.id(), version.replacedAt(), header.body().address(), header.body().size());
+  }
+
+  private boolean isEmpty() {
+    return toPrune.size() == 0 && copied.oldest() == CopiedVersions.NONE;
+  }
+
+  /** Before something is added. */
+  private void wake() {
+    if (isEmpty()) {
+      prunedThroughMs = replica.time().clockMs();
+      wakeup.signal();
     }
   }
 
@@ -158,21 +196,30 @@ public final class OldVersions {
   private void prune() {
     Notice.Tick start = replica.time();
     while (isDue(start)) {
-      Group group = toPrune.get(0).work();
       replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
+
+      List<Replaced> versions = takeOldest(start);
       Ranges.Builder bodies = new Ranges.Builder();
-      for (Replaced version : group.versions()) {
+      for (Replaced version : versions) {
         rows.delete(key(version.id(), version.tid()));
         bodies.add(version.address(), version.address() + version.size());
       }
-      deaths.add(bodies.build());
-      toPrune.removeOldest(1);
-      oldestDueAt = 0;
-      countRemoved(group.versions().size());
-      pruned.add(group.versions().size());
+      deaths.add(bodies.build(), prunedThroughMs);
+      countRemoved(versions.size());
+      pruned.add(versions.size());
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);
+  }
+
+  private List<Replaced> takeOldest(Notice.Tick time) {
+    if (copied.oldest() <= time.oldestSnapshot()) {
+      return copied.take(time.oldestSnapshot(), tuning.versionsAnItem());
+    }
+    Group group = toPrune.get(0).work();
+    toPrune.removeOldest(1);
+    oldestDueAt = 0;
+    return group.versions();
   }
 
   /**
@@ -191,7 +238,8 @@ public final class OldVersions {
     if (oldestDueAt == 0 && toPrune.size() > 0) {
       oldestDueAt = toPrune.get(0).work().versions().getLast().tid();
     }
-    return oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot();
+    return (oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot())
+        || copied.oldest() <= time.oldestSnapshot();
   }
 
   private static byte[] key(long id, long replacedAt) {

@@ -16,7 +16,7 @@ import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
 /**
- * Reads bodies. One that fails its checksum, or that the disk cannot read, is never returned: it is
+ * Reads bodies. One that fails its checksum, or that the disk cannot read, is never served: it is
  * repaired from another copy. All methods take headers that were looked up since the last wait.
  */
 public final class Bodies {
@@ -51,6 +51,15 @@ public final class Bodies {
   }
 
   /**
+   * In a fiber: for a peer that checks them itself. It waits for no repair, as in {@link #supply}.
+   */
+  public byte[][] readAsIs(List<Header> headers) {
+    byte[][] bytes = readUnchecked(headers);
+    findDamaged(headers, bytes, true);
+    return bytes;
+  }
+
+  /**
    * In a fiber: checks the bodies and repairs those that it can. The rest stay in {@link Damage}.
    *
    * @param spotCheck whether finding damage has all bodies checked
@@ -74,9 +83,7 @@ public final class Bodies {
     if (header.isEmpty()) {
       return new StoreCalls.Fetched(true, new byte[0]);
     }
-    byte[][] bytes = readUnchecked(List.of(header.get()));
-    findDamaged(List.of(header.get()), bytes, true);
-    return new StoreCalls.Fetched(false, bytes[0]);
+    return new StoreCalls.Fetched(false, readAsIs(List.of(header.get()))[0]);
   }
 
   /** The header of a version that a snapshot can still read. A header alone does not prove that. */

@@ -14,7 +14,6 @@ import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
-import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
 
@@ -69,11 +68,6 @@ public final class Damage {
     }
   }
 
-  /** The row that makes a copy check all its bodies. */
-  public static KeyValues.Change newCheck() {
-    return new KeyValues.Change(CHECK_KEY, CHECK.encode(new Check(FIRST, false)));
-  }
-
   /** Damage seldom comes alone, so any sign of it has every body checked. */
   public void checkAll(String why) {
     if (check.isEmpty()) {
@@ -101,7 +95,7 @@ public final class Damage {
   }
 
   /** Notes that a body is damaged. False if that was known. */
-  boolean add(Header header) {
+  public boolean add(Header header) {
     if (get(header.id(), header.version()).isPresent()) {
       return false;
     }

@@ -1,0 +1,136 @@
+package winnow.database.backup;
+
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Outcome;
+import winnow.replica.Checkpoints;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/**
+ * Reads one snapshot of a database that goes on committing and freeing space.
+ *
+ * <p>Each {@link Pass} reads what was written during the one before, until one ends inside its own
+ * window. The snapshot is the newest of each object that was read, less the ids that are reclaimed
+ * at a marker inside that window: none of those was reachable at the last pass's TID.
+ *
+ * <p>If the window is so short that passes stop getting much nearer to it, the next takes a hold.
+ */
+public final class Passes {
+  private static final long HOLD_MS = 15_000;
+
+  /** Its methods run in a fiber, and read every partition. */
+  public interface Reader {
+    void objects(Pass pass);
+
+    /** Comes last, and calls {@link #readReclaimed}. */
+    void reclaimed(Pass last, long marker);
+  }
+
+  private Passes() {}
+
+  /** In a fiber. Returns the last pass, whose TID is the snapshot's. */
+  public static Pass run(Courier courier, Reader reader) {
+    Loop loop = courier.loop();
+    boolean held = false;
+    long lastMs = Long.MAX_VALUE;
+    for (Pass pass = Pass.since(courier, 0); ; pass = Pass.since(courier, pass.tid())) {
+      long beganMs = loop.millis();
+      long marker;
+      try (Hold hold = new Hold(courier, pass.tid())) {
+        if (held) {
+          hold.take();
+        }
+        reader.objects(pass);
+        marker = mark(courier);
+        marker = pass.isExact(courier) ? marker : 0;
+      }
+      if (marker != 0) {
+        try (var _ =
+            new Checkpoints(
+                loop, courier.network(), courier.cluster().topology(), marker, Role.STORE)) {
+          reader.reclaimed(pass, marker);
+        }
+        return pass;
+      }
+      held |= loop.millis() - beganMs > lastMs / 2;
+      lastMs = loop.millis() - beganMs;
+    }
+  }
+
+  /** In a fiber: hands over a partition's reclaimed ids in batches. The receiver may wait. */
+  public static void readReclaimed(
+      Courier courier, int partition, long marker, Consumer<IdSet> receiver) {
+    inBatches(
+        from -> courier.askAnyCopy(new BulkCalls.GetReclaimed(partition, marker, from)).ids(),
+        receiver);
+  }
+
+  /** Pages through a source that gives whole blocks from an id on, and none at the end. */
+  static void inBatches(LongFunction<IdSet> source, Consumer<IdSet> receiver) {
+    for (IdSet ids = source.apply(0); !ids.isEmpty(); ) {
+      long next = Ids.nextBlock(ids.last());
+      receiver.accept(ids);
+      ids = source.apply(next);
+    }
+  }
+
+  private static long mark(Courier courier) {
+    Outcome marked = courier.askLedger(new LedgerCalls.Submit(new Notice.Marker()));
+    if (!(marked instanceof Outcome.Accepted(long tid))) {
+      throw new TransferFailure("the ledger refused to mark a snapshot: " + marked);
+    }
+    return tid;
+  }
+
+  /** One that is refused or lapses only costs another pass, since each pass is checked. */
+  private static final class Hold implements AutoCloseable {
+    private final Courier courier;
+    private final long from;
+    private final String name;
+    private boolean wanted;
+
+    Hold(Courier courier, long from) {
+      this.courier = courier;
+      this.from = from;
+      name = "export-" + from;
+    }
+
+    void take() {
+      wanted = true;
+      renew();
+    }
+
+    @Override
+    public void close() {
+      if (wanted) {
+        wanted = false;
+        give(new Order.ReleaseHold(name));
+      }
+    }
+
+    private void renew() {
+      if (wanted) {
+        courier.loop().after(HOLD_MS / 5, () -> courier.loop().spawn(this::renew));
+        give(new Order.Hold(name, HOLD_MS, from, false));
+      }
+    }
+
+    private void give(Order order) {
+      try {
+        long position = courier.askLedger(LedgerCalls.GetMoment.NOW).position();
+        var ticket = new Order.Ticket(position, courier.loop().random().nextLong());
+        courier.askLedger(new Order.Give(ticket, true, order));
+      } catch (Unavailable e) {
+        // The hold lapses by itself.
+      }
+    }
+  }
+}
