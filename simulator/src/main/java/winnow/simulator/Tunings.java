@@ -185,7 +185,8 @@ final class Tunings {
                 dice.oneOf(0L, 4_096L),
                 dice.oneOf(10L, 5_000L),
                 upTo(dice, 2),
-                upTo(dice, 3))),
+                upTo(dice, 3),
+                1)),
         dice.oneOf(
             standard.reading(),
             new StoreTuning.Reading(

@@ -15,6 +15,9 @@ public final class Kinds {
   /** By id and version: a body that failed its checksum, and is not repaired yet. */
   public static final char DAMAGED = 'd';
 
+  /** One row: the segments that have been deleted, whose regions have no rows. */
+  public static final char DELETED = 'e';
+
   /** By stripe, while a new copy is being filled: how far that has got. */
   public static final char TO_FILL = 'f';
 

@@ -6,6 +6,7 @@ import winnow.database.store.bulk.Outlet;
 import winnow.database.store.freeing.Cleaner;
 import winnow.database.store.freeing.Compaction;
 import winnow.database.store.freeing.Deaths;
+import winnow.database.store.freeing.Evacuation;
 import winnow.database.store.freeing.Planner;
 import winnow.database.store.freeing.Purge;
 import winnow.database.store.objects.OldVersions;
@@ -21,6 +22,7 @@ import winnow.model.message.StoreCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
+import winnow.runtime.Gauge;
 import winnow.runtime.Network;
 
 /**
@@ -83,6 +85,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
             () -> {
               replica.filling().ifPresent(it -> new Filler(replica, it, contents).run());
               new Scrub(replica, contents, bodies).start();
+              new Evacuation(replica, contents).start();
             });
   }
 

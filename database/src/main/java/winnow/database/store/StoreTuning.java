@@ -7,7 +7,7 @@ public record StoreTuning(
       new StoreTuning(
           new Planning(1_024, 4_096, 64, 70, 10_000),
           new Purging(32_768, 1_024, 512, 256, 32, 100),
-          new Cleaning(250, 2_000, 65_536, 4_096, 2_048, 16 << 20, 1_000, 8, 256),
+          new Cleaning(250, 2_000, 65_536, 4_096, 2_048, 16 << 20, 1_000, 8, 256, 32),
           new Reading(256 << 10, 256, 256 << 10, 4_096, 2 << 20),
           new Checking(5_000, 512, 1 << 20, 64, 2_000));
 
@@ -45,6 +45,7 @@ public record StoreTuning(
    * @param movedBytesAVisit moving takes space before it gives any, and holes wait for the last
    *     move
    * @param longestMovingMs so that a starved cleaner gets to its holes
+   * @param sparseSegments fewer are not worth reading all headers for
    */
   public record Cleaning(
       long leastWaitMs,
@@ -55,7 +56,8 @@ public record StoreTuning(
       long movedBytesAVisit,
       long longestMovingMs,
       int punchesASlice,
-      int zeroingsASlice) {}
+      int zeroingsASlice,
+      int sparseSegments) {}
 
   /**
    * Answering gateways, exports and new copies.

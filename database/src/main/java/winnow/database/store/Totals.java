@@ -6,8 +6,6 @@ import winnow.database.store.segments.Space;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
-import winnow.runtime.Counters;
-import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.runtime.RowPage;

@@ -86,8 +86,8 @@ public final class Lane<S> {
 
   /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
   <T> T inCopyTurn(Supplier<T> copy) {
-while (copying || keepers.values().stream().anyMatch(Keeper::isBeingFilled)) {
-loop.sleep(TURN_POLL_MS);
+    while (copying || keepers.values().stream().anyMatch(Keeper::isBeingFilled)) {
+      loop.sleep(TURN_POLL_MS);
     }
     copying = true;
     try {

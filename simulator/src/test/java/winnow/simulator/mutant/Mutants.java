@@ -696,6 +696,23 @@ final class Mutants {
               "the export has ended"),
           new Told(
               new Mutant(
+                  "evacuate_only_the_newest",
+                  swap("database/store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
+              "ChurnStoriesTest",
+              "oneThatIsRewrittenWhileItIsReadKeepsItsNewVersion",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant(
+                  "evacuate_no_member",
+                  swap(
+                      "database/store/freeing/Evacuation",
+                      "set.condemned().contains(id)",
+                      "false")),
+              "ChurnStoriesTest",
+              "oneThatAPlanHasFoundStaysWhereItIsAndIsErasedOnTime",
+              "live bytes"),
+          new Told(
+              new Mutant(
                   "fsync_after_punch",
                   swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),
               "PunchStoriesTest",

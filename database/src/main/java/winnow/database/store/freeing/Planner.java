@@ -93,6 +93,11 @@ public final class Planner {
         || (lastFreedDueMs <= clockMs && replica.time().clockMs() < restEndsMs);
   }
 
+  /** Whether the space of what was reclaimed at this time is likely to be back. */
+  boolean hasFreed(long clockMs) {
+    return lastFreedDueMs != 0 && lastFreedDueMs <= clockMs;
+  }
+
   /** What any plan has found in a region. */
   Ranges doomed(long region) {
     Ranges.Builder all = new Ranges.Builder();

@@ -53,7 +53,7 @@ public final class Purge {
   }
 
   public void start() {
-    everyday.workOff(replica.loop(), () -> turn(everyday));
+    everyday.workOff(replica.loop(), () -> turn(everyday, 0));
     bulk.workOff(replica.loop(), this::bulkTurn);
     atLeisure.workOff(replica.loop(), this::leisureTurn);
   }
@@ -71,15 +71,16 @@ public final class Purge {
 
   /** A plan returns the space much sooner, and needs the headers and the loop's time for that. */
   private void bulkTurn() {
-    if (planner.isFreeing(bulk.settledMs(replica.time().clockMs()))) {
+    long dueMs = bulk.settledMs(replica.time().clockMs());
+    if (planner.isFreeing(dueMs)) {
       replica.loop().sleep(GATHER_MS);
     } else {
-      turn(bulk);
+      turn(bulk, planner.hasFreed(dueMs) ? Replica.LAZY_MS : 0);
     }
   }
 
   /** Small items are done together, because the budget counts slices, however little they hold. */
-  private void turn(Backlog<IdSet> backlog) {
+  private void turn(Backlog<IdSet> backlog, long slackMs) {
     long dueMs = backlog.get(0).dueMs();
     replica.loop().sleep(Math.max(0, GATHER_MS - (replica.time().clockMs() - dueMs)));
     IdSet gathered = new IdSet();
@@ -90,7 +91,7 @@ public final class Purge {
     IdSet erased = planner.erasedAmong(gathered);
     remove(
         gathered.without(erased),
-        () -> Slice.await(replica, dueMs, tuning.pagesASlice()),
+        () -> Slice.await(replica, dueMs + slackMs, tuning.pagesASlice()),
         removed -> {
           countPurged(removed);
           contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
@@ -112,7 +113,8 @@ public final class Purge {
           if (atLeisure.size() * ids.size() < contents.totals().objects) {
             replica.loop().sleep(tuning.leisureMs());
           }
-          return Slice.await(replica, replica.time().clockMs(), tuning.pagesASlice());
+          return Slice.await(
+              replica, replica.time().clockMs() + Replica.LAZY_MS, tuning.pagesASlice());
         },
         removed -> removedAtLeisure += removed);
     atLeisure.removeOldest(1);

@@ -178,6 +178,7 @@ final class Visit {
       long[] unused = space.unusedWith(part.file());
       if (unused.length > 0) {
         inTurn(() -> segments.delete(unused));
+        space.deletedWith(part.file(), replica.rows());
       } else if (segments.size(part.file()) > 0) {
         for (Consumer<SegmentFiles> slice : part.slices(tuning)) {
           inTurn(() -> segments.offload(slice));

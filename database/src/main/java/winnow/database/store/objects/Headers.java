@@ -53,6 +53,11 @@ public final class Headers {
     return previous;
   }
 
+  /** Points the newest version at another copy of its body. */
+  public void move(Header newest, Body body) {
+    set(newest.id(), new Header(newest.id(), newest.version(), body, newest.inlineRefs()));
+  }
+
   /** Returns what was removed. */
   public @Nullable Header remove(long id) {
     Header previous = get(id) == null ? null : set(id, null);

@@ -44,16 +44,17 @@ public final class FileCheck {
   }
 
   private void round() {
-    long segments = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
+    long end = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
+    long[] segments = contents.space().segmentsBelow(end).toArray();
     // The newest comes first, before a save can lengthen it again.
-    for (long segment = segments - 1; segment >= 0; segment--) {
-      contents.space().lengths(segment, contents.segments().written()).forEach(this::check);
+    for (int i = segments.length - 1; i >= 0; i--) {
+      contents.space().lengths(segments[i], contents.segments().written()).forEach(this::check);
       replica.paceBriefly(0);
     }
     checkedOnce = true;
     usedBytes.show(
         replica.loop().offload(() -> replica.disk().allocatedBytes(replica.filesFolder())).await());
-    replica.loop().sleep(segments * PAUSE_MS_A_SEGMENT);
+    replica.loop().sleep(segments.length * PAUSE_MS_A_SEGMENT);
   }
 
   private void check(long file, long length) {

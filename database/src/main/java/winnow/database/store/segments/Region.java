@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
 import winnow.runtime.DataFile;
 
 /**
@@ -32,15 +34,25 @@ public final class Region {
   private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
   private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
 
+  // The flags of a piece in a row: two bits for where it lies, and one for its offset.
+  private static final int AT_HOME = 0;
+  private static final int AFTER_THE_LAST = 1;
+  private static final int AFTER_THE_LAST_IN_THE_AREA = 2;
+  private static final int ELSEWHERE = 3;
+  private static final int AFTER_A_GAP = 4;
+  private static final int FLAG_BITS = 3;
+
   /** Consecutive pages of a doomed file. Areas lie back to back, so that they go in one piece. */
   public record Area(int firstPage, int pages) {
     static final Area NONE = new Area(0, 0);
-    private static final int ROW_BYTES = 2 * Character.BYTES;
 
     /** That of the region with this row. */
     static Area of(byte[] row) {
-      ByteBuffer in = ByteBuffer.wrap(row);
-      return row.length % Long.BYTES == 0 ? NONE : new Area(in.getChar(), in.getChar());
+      return row.length % Long.BYTES == 0 ? NONE : read(new Decoder(row));
+    }
+
+    private static Area read(Decoder in) {
+      return new Area((int) in.number(), (int) in.number());
     }
   }
 
@@ -82,7 +94,7 @@ public final class Region {
 
   private final Area area;
 
-  /** Ascending, and of fixed width, so that a read searches them without decoding. */
+  /** Ascending. */
   private final long[] pieces;
 
   private Region(long number, Area area, long[] pieces) {
@@ -96,27 +108,63 @@ public final class Region {
     if (row == null) {
       return new Region(number, Area.NONE, new long[] {piece(0, 0, BYTES)});
     }
-    long[] pieces = new long[row.length / Long.BYTES];
-    ByteBuffer.wrap(row).position(row.length % Long.BYTES).asLongBuffer().get(pieces);
     if (row.length % Long.BYTES == 0) {
+      long[] pieces = new long[row.length / Long.BYTES];
+      ByteBuffer.wrap(row).asLongBuffer().get(pieces);
       Arrays.setAll(pieces, i -> widen(pieces[i]));
+      return new Region(number, Area.NONE, pieces);
     }
-    return new Region(number, Area.of(row), pieces);
+    Decoder in = new Decoder(row);
+    Area area = Area.read(in);
+    long[] pieces = new long[in.count()];
+    int[] ends = new int[ELSEWHERE];
+    for (int i = 0; i < pieces.length; i++) {
+      int head = (int) in.number();
+      int offset = ends[AT_HOME] + ((head & AFTER_A_GAP) == 0 ? 0 : (int) in.number());
+      ends[AT_HOME] = offset;
+      int place = (head & ELSEWHERE) == ELSEWHERE ? (int) in.number() : ends[head & ELSEWHERE];
+      pieces[i] = piece(offset, place, head >> FLAG_BITS);
+      noteEnds(pieces[i], ends);
+    }
+    return new Region(number, area, pieces);
   }
 
-  /** A row of version 0.1.0 has no area, and one bit less for a place. */
+  /** A row of version 0.1.0 is whole longs. It has no area, and one bit less for a place. */
   private static long widen(long piece) {
     return piece(piece >> (2 * LENGTH_BITS), (piece >> LENGTH_BITS) & LENGTH_MASK, length(piece));
   }
 
+  /** A piece is its length and flags, and then whatever the flags do not imply. */
   public byte[] encode() {
     if (pieces.length == 0) {
       return new byte[0];
     }
-    ByteBuffer row = ByteBuffer.allocate(Area.ROW_BYTES + pieces.length * Long.BYTES);
-    row.putChar((char) area.firstPage()).putChar((char) area.pages());
-    row.asLongBuffer().put(pieces);
-    return row.array();
+    Encoder out = new Encoder(16 + 4 * pieces.length);
+    out.number(area.firstPage()).number(area.pages()).number(pieces.length);
+    int[] ends = new int[ELSEWHERE];
+    for (long piece : pieces) {
+      int gap = offset(piece) - ends[AT_HOME];
+      ends[AT_HOME] = offset(piece);
+      int where = 0;
+      while (where < ELSEWHERE && ends[where] != place(piece)) {
+        where++;
+      }
+      out.number(((long) length(piece) << FLAG_BITS) | (gap == 0 ? 0 : AFTER_A_GAP) | where);
+      if (gap != 0) {
+        out.number(gap);
+      }
+      if (where == ELSEWHERE) {
+        out.number(place(piece));
+      }
+      noteEnds(piece, ends);
+    }
+    return (out.size() % Long.BYTES == 0 ? out.number(0) : out).toArray();
+  }
+
+  private static void noteEnds(long piece, int[] ends) {
+    ends[AT_HOME] = offset(piece) + length(piece);
+    ends[place(piece) < OWN_PAGES * PAGE ? AFTER_THE_LAST : AFTER_THE_LAST_IN_THE_AREA] =
+        place(piece) + length(piece);
   }
 
   public long number() {

@@ -4,29 +4,75 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import winnow.database.store.Kinds;
 import winnow.database.store.objects.Body;
 import winnow.database.store.segments.SegmentFiles.Span;
+import winnow.model.codec.Codec;
+import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /**
  * The map from addresses to the files: a row for each {@link Region} in which something has died.
  *
- * <p>The row of a region that is all dead is empty, and stays. That is what makes it harmless to
- * apply a death again after a crash.
+ * <p>The row of a region that is all dead is empty, and stays until its segment is listed as
+ * deleted. That is what makes it harmless to apply a death again after a crash.
  */
 public final class Space {
   private static final long REGIONS_A_SEGMENT = SegmentFiles.SEGMENT_BYTES / Region.BYTES;
 
+  private static final byte[] DELETED_KEY = Keys.of(Kinds.DELETED);
+  private static final Codec<Ranges> DELETED = Codec.of(Ranges.class);
+
   private final KeyValueReader rows;
+
+  /** Numbers of segments. There is at most one range for each segment that is left. */
+  private Ranges deleted;
 
   public Space(KeyValueReader rows) {
     this.rows = rows;
+    byte[] row = rows.get(DELETED_KEY);
+    deleted = row == null ? Ranges.NONE : DELETED.decode(row);
   }
 
   public Region region(long number) {
-    return Region.decode(number, rows.get(key(number)));
+    return Region.decode(
+        number, isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number)));
+  }
+
+  /** Those that are not deleted, ascending. */
+  public LongStream segmentsBelow(long end) {
+    Ranges left = Ranges.of(0, end).without(deleted);
+    return IntStream.range(0, left.count())
+        .mapToObj(i -> LongStream.range(left.start(i), left.end(i)))
+        .flatMapToLong(range -> range);
+  }
+
+  public long liveBytes(long segment) {
+    return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
+  }
+
+  /**
+   * After the files that {@link #unusedWith} named are gone: forgets the maps of a whole segment.
+   */
+  public void deletedWith(long file, Rows out) {
+    long segment = SegmentFiles.segmentOf(file);
+    if (isEmptied(segment)) {
+      regionsOf(segment).forEach(number -> out.delete(key(number)));
+      deleted = new Ranges.Builder().add(deleted).add(segment, segment + 1).build();
+      out.put(DELETED_KEY, DELETED.encode(deleted));
+    }
+  }
+
+  private boolean isDeleted(long segment) {
+    return deleted.overlaps(segment, segment + 1);
+  }
+
+  private static LongStream regionsOf(long segment) {
+    return LongStream.range(segment * REGIONS_A_SEGMENT, (segment + 1) * REGIONS_A_SEGMENT);
   }
 
   /** Where each body lies, paired with its bytes in memory. What has died is left out. */
@@ -47,7 +93,8 @@ public final class Space {
 
   /** The least length of each of a segment's files that holds live bytes below {@code written}. */
   public Map<Long, Long> lengths(long segment, long written) {
-    Map<Long, Long> lengths = new TreeMap<>();
+    long[] files = SegmentFiles.filesOf(segment);
+    long[] ends = new long[files.length];
     long first = segment * REGIONS_A_SEGMENT;
     long end = Math.min(first + REGIONS_A_SEGMENT, Math.ceilDiv(written, Region.BYTES));
     for (long number = first; number < end; number++) {
@@ -56,17 +103,18 @@ public final class Space {
           0,
           (int) Math.min(Region.BYTES, written - region.start()),
           (_, place, length) -> {
-            long position = region.position(place);
-            lengths.merge(
-                position / SegmentFiles.SEGMENT_BYTES,
-                position % SegmentFiles.SEGMENT_BYTES + length,
-                Math::max);
+            int file = files.length - 1 - place / Region.BYTES;
+            ends[file] =
+                Math.max(ends[file], region.position(place) % SegmentFiles.SEGMENT_BYTES + length);
           });
     }
-    return lengths;
+    return IntStream.range(0, files.length)
+        .filter(i -> ends[i] > 0)
+        .boxed()
+        .collect(Collectors.toMap(i -> files[i], i -> ends[i], Math::max, TreeMap::new));
   }
 
-  /** The size of all addresses that have ever been freed. It reads every map. */
+  /** The size of the freed addresses that have a map. It reads them all. */
   public long freedBytes() {
     long bytes = 0;
     try (KeyValueReader.Scan scan = rows.scan(key(0), Keys.after(Kinds.REGIONS))) {
@@ -86,7 +134,7 @@ public final class Space {
         empty++;
       }
     }
-    return empty == REGIONS_A_SEGMENT;
+    return empty == REGIONS_A_SEGMENT || isDeleted(segment);
   }
 
   /** The positions in a segment's doomed file that are in no region's area. */
