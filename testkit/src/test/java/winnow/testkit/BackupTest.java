@@ -3,14 +3,17 @@ package winnow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +80,39 @@ class BackupTest {
       assertThat(second.client.read(9).getState().name()).isEqualTo("RECLAIMED");
       assertThat(second.client.newId()).isGreaterThan(afterTheExport);
       assertThat(second.client.status().getPauseReason()).contains("restored");
+    }
+  }
+
+  @Test
+  void anExportThatOutlastsTheWindowRestoresWhatWasCommittedMeanwhile() throws IOException {
+    Path file = folder.resolve("export");
+    long doomed;
+    long tid;
+    try (LocalRun run = new LocalRun(folder.resolve("first"), Duration.ofSeconds(1))) {
+
+      run.client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.copyFromUtf8("doomed"))));
+      doomed = run.client.read(0).getRefs(0);
+      var once = new AtomicBoolean();
+      Progress slow =
+          (_, bytes, _) -> {
+            // Past the first record, so the first pass has begun.
+            if (bytes > 40 && !once.getAndSet(true)) {
+              run.client.update(tx -> tx.unlink(0, doomed));
+              while (run.client.status().getObjectsReclaimed() == 0) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+              }
+            }
+          };
+      tid = Export.write(run.visit, file, true, slow).tid();
+      assertThat(tid).isGreaterThanOrEqualTo(run.client.read(0).getVersion());
+    }
+
+    try (LocalRun run = new LocalRun(folder.resolve("second"))) {
+      ImportFile.check(file, QUIET).loadInto(run.visit);
+
+      assertThat(run.client.read(0).getRefsList()).isEmpty();
+      assertThat(run.client.read(0).getVersion()).isGreaterThan(tid);
+      assertThat(run.client.read(doomed).getState().name()).isEqualTo("RECLAIMED");
     }
   }
 
@@ -152,10 +188,20 @@ class BackupTest {
     final Visit visit;
 
     LocalRun(Path dir) {
+      this(dir, Duration.ofMinutes(10));
+    }
+
+    LocalRun(Path dir, Duration grace) {
       cluster =
           LocalCluster.up(
               dir,
-              new LocalCluster.Options().port(0).ledgers(1).stores(2).collectors(1).gateways(1));
+              new LocalCluster.Options()
+                  .port(0)
+                  .ledgers(1)
+                  .stores(2)
+                  .collectors(1)
+                  .gateways(1)
+                  .grace(grace));
       client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token());
       visit = Visit.local(dir);
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ class ImportFileTest {
           new Part.Start(99, 70_000),
           new Part.Stored(new BulkCalls.Item(0, new long[] {7, 7, 0}, new byte[0])),
           new Part.Stored(new BulkCalls.Item(7, new long[0], new byte[] {-1, -2, 0, 1})),
+          new Part.Later(100, 80_000),
           new Part.Gone(4_090, 10),
           new Part.End(2));
 
@@ -87,6 +89,7 @@ class ImportFileTest {
           {"id": "7"                             | one JSON object
           [7]                                    | one JSON object
           {"export": 1, "tid": 1, "nextId": 1}   | must come first
+          {"later": 5, "nextId": 1}              | only an export
           {"export": 3}                          | format 3
           {"objects": "5"}                       | made with 5 objects, but 1
           """)
@@ -94,6 +97,45 @@ class ImportFileTest {
     assertThatThrownBy(() -> check("{\"id\": \"0\"}\n" + line + "\n"))
         .isInstanceOf(TransferFailure.class)
         .hasMessageContainingAll("line 2: ", problem);
+  }
+
+  @Test
+  void whatComesAgainLaterReplacesAnObjectWithItsReferences() throws IOException {
+    for (boolean binary : List.of(true, false)) {
+      ImportFile file = check(exportInTwoPasses(binary));
+
+      assertThat(file.objects()).isEqualTo(3);
+      assertThat(file.dangling()).isEmpty();
+      assertThat(file.unreached().objects()).isEqualTo(1);
+      assertThat(file.unreached().bytes()).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void theDigestNoticesTwoVersionsThatHaveChangedPlaces() throws IOException {
+    List<String> lines =
+        new ArrayList<>(
+            new String(exportInTwoPasses(false), StandardCharsets.UTF_8).lines().toList());
+    Collections.swap(lines, 1, 5);
+
+    assertThatThrownBy(() -> check(String.join("\n", lines))).hasMessageContaining("digest");
+  }
+
+  private static byte[] exportInTwoPasses(boolean binary) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ExportFile.stream(
+        bytes,
+        binary,
+        QUIET,
+        file -> {
+          file.start(99, 100);
+          file.addObjects(List.of(item(0, 1, 7, 9, 50), item(7, 70, 51), item(9, 90)));
+          file.later(200, 300);
+          file.addObjects(List.of(item(0, 2, 8), item(8, 80)));
+          file.addReclaimed(IdSet.of(7, 50, 51));
+          return true;
+        });
+    return bytes.toByteArray();
   }
 
   @Test

@@ -609,7 +609,7 @@ final class Mutants {
           new Told(
               new Mutant("check_new_copy", never(FILLER, "stored.checksum() != checksum")),
               "DamageStoriesTest",
-              "damageInOneStoreDoesNotSpreadWhenTheOthersAreReplacedInTurn",
+              "aNewCopyRepairsWhatArrivedDamagedBeforeItCounts",
               "every body is read"),
           new Told(
               new Mutant("seal_unlinks", never(SWEEPS, "anySealed(write.undo().middle())")),

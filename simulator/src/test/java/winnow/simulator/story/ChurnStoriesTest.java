@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
 import winnow.database.store.StoreTuning;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -18,7 +17,7 @@ class ChurnStoriesTest {
   private static final int SIZE = 500;
 
   private final Story story =
-      new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, Limits.STANDARD));
+      new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, EarlySweepStoriesTest.LIMITS));
   private final Node store = story.fleet.node("store-1");
   private final long[] survivors = story.folder(200, SIZE);
   private final long restartedMs;
@@ -75,6 +74,8 @@ class ChurnStoriesTest {
     story.commit(
         draft -> Arrays.stream(doomed).forEach(id -> draft.unlink(survivors[0], id).link(top, id)));
     story.unlink(ROOT, top);
+    runUntil(EVACUATION_MS - 1_000);
+    assertThat(story.oracle.condemned()).hasSize(1 + doomed.length);
     runUntil(EVACUATION_MS + 60_000);
 
     assertThat(story.present(doomed)).isEmpty();

@@ -39,6 +39,24 @@ class DamageStoriesTest {
   }
 
   @Test
+  void aNewCopyRepairsWhatArrivedDamagedBeforeItCounts() {
+    for (int seed = 0; seed < 4; seed++) {
+      Story story = story(seed);
+      long[] folder = story.folder(3_000, BODY_BYTES);
+      story.world.runFor(LOG_IS_CUT_MS);
+      damage(story.fleet.node("store-1"));
+
+      replace(story, "store-2");
+      story.fleet.node("store-1").machine().crash();
+      story.fleet.node("store-3").machine().crash();
+
+      Promise<?> read =
+          story.client.loop().fork(() -> story.client.insist(() -> story.client.read(folder, 0)));
+      assertThat(story.world.runUntil(read::isDone, 20_000)).as("every body is read").isTrue();
+    }
+  }
+
+  @Test
   void aBodyThatIsLostEverywhereIsReportedAndHoldsUpNoCopy() {
     Story story = story(1);
     long[] folder = story.folder(3_000, BODY_BYTES);

@@ -3,12 +3,16 @@ package winnow.testkit.chaos.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import winnow.database.backup.TransferFailure;
 import winnow.server.backup.Export;
 import winnow.server.backup.Visit;
@@ -34,36 +38,51 @@ public record Exporter(Supplier<Visit> visits, Path file, Recorder recorder) {
     }
   }
 
+  /** An object counts unless its id comes again, as an object or as reclaimed. */
   private Entry.Export summarise(long sent, long received) throws IOException {
-    var sums = new Sums();
+    var newestLine = new Long2LongOpenHashMap();
     var reclaimed = new LongArrayList();
+    long[] start = new long[2];
+    long[] declared = {-1};
+    read(
+        (line, number) -> {
+          if (line.has("nextId")) {
+            start[0] = line.path(line.has("later") ? "later" : "tid").asLong();
+            start[1] = line.path("nextId").asLong();
+          } else if (line.has("reclaimed")) {
+            long first = line.path("reclaimed").asLong();
+            long count = line.path("count").asLong();
+            reclaimed.addAll(LongList.of(first, count));
+            LongStream.range(first, first + count).forEach(newestLine::remove);
+          } else if (line.has("objects")) {
+            declared[0] = line.path("objects").asLong();
+          } else {
+            newestLine.put(line.path("id").asLong(), number);
+          }
+        });
+    var sums = new Sums();
+    read(
+        (line, number) -> {
+          if (line.has("id") && newestLine.getOrDefault(line.path("id").asLong(), -1L) != number) {
+            declared[0]--;
+          } else if (line.has("id")) {
+            var object = (Write) Json.read(line, Write.newBuilder());
+            sums.add(
+                object.getId(),
+                Longs.toArray(object.getRefsList()),
+                Digest.value(Digest.of(object.getData())));
+          }
+        });
+    return new Entry.Export(
+        sent, received, start[0], start[1], declared[0], reclaimed, sums.pairs());
+  }
+
+  private void read(ObjLongConsumer<JsonNode> numberedLines) throws IOException {
     try (MappingIterator<JsonNode> lines =
         Json.MAPPER.readerFor(JsonNode.class).readValues(file.toFile())) {
-      JsonNode start = lines.nextValue();
-      long declared = -1;
-      while (lines.hasNextValue()) {
-        JsonNode line = lines.nextValue();
-        if (line.has("reclaimed")) {
-          reclaimed.add(line.path("reclaimed").asLong());
-          reclaimed.add(line.path("count").asLong());
-        } else if (line.has("objects")) {
-          declared = line.path("objects").asLong();
-        } else {
-          var object = (Write) Json.read(line, Write.newBuilder());
-          sums.add(
-              object.getId(),
-              Longs.toArray(object.getRefsList()),
-              Digest.value(Digest.of(object.getData())));
-        }
+      for (long number = 0; lines.hasNextValue(); number++) {
+        numberedLines.accept(lines.nextValue(), number);
       }
-      return new Entry.Export(
-          sent,
-          received,
-          start.path("tid").asLong(),
-          start.path("nextId").asLong(),
-          declared,
-          reclaimed,
-          sums.pairs());
     }
   }
 }
