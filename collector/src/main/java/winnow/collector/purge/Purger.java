@@ -31,8 +31,13 @@ public final class Purger {
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
 
-  /** Leaves most of the promised ten minutes for the sweeps of what is released. */
-  private static final long DEADLINE_MS = 240_000;
+  /** Releases count in the reclaim lag, for which an alert fires at this age. */
+  private static final long DEADLINE_MS = 120_000;
+
+  /** A large set's releases wait this long, while the stores beside them return its space. */
+  private static final long HEAD_START_MS = 10_000;
+
+  private static final int LARGE_BATCH = 1_024;
 
   /** About as many releases as three copies apply in one slice, when their blocks are cold. */
   private static final int RELEASES_A_SLICE = 32;
@@ -58,21 +63,28 @@ public final class Purger {
   }
 
   private void purge() {
-    for (boolean more = true; more && !index.dead().batches().isEmpty() && replica.leads(); ) {
-      List<DeadRows.Batch> batches = nextBatches();
-      more = batches.size() < index.dead().batches().size();
+    for (boolean more = true; more && replica.leads(); ) {
+      List<DeadRows.Batch> ready = index.dead().batches().stream().filter(this::isReady).toList();
+      if (ready.isEmpty()) {
+        return;
+      }
+      List<DeadRows.Batch> batches = nextRound(ready);
+      more = batches.size() < ready.size();
       new Round(batches).run();
     }
   }
 
+  private boolean isReady(DeadRows.Batch batch) {
+    return batch.size() < LARGE_BATCH
+        || replica.time().clockMs() - batch.clockMs() >= HEAD_START_MS;
+  }
+
   /** The oldest batch, and small ones from behind it, which a large sweep must not hold up. */
-  private List<DeadRows.Batch> nextBatches() {
-    List<DeadRows.Batch> chosen = new ArrayList<>();
+  private List<DeadRows.Batch> nextRound(List<DeadRows.Batch> ready) {
+    List<DeadRows.Batch> chosen = new ArrayList<>(List.of(ready.getFirst()));
     int small = 0;
-    for (DeadRows.Batch batch : index.dead().batches()) {
-      if (chosen.isEmpty()) {
-        chosen.add(batch);
-      } else if (small + batch.size() < batchSize) {
+    for (DeadRows.Batch batch : ready.subList(1, ready.size())) {
+      if (small + batch.size() < batchSize) {
         chosen.add(batch);
         small += batch.size();
       }
