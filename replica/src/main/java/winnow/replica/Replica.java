@@ -14,6 +14,9 @@ public interface Replica {
   /** How far off the deadline is of work for which nothing waits. */
   long LAZY_MS = 600_000;
 
+  /** Work that restores a lost copy counts as this late, which assures it a third of the time. */
+  long REPAIR_OVERDUE_MS = 160_000;
+
   int partition();
 
   int partitions();
