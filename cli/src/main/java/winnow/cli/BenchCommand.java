@@ -135,6 +135,12 @@ final class BenchCommand implements Runnable {
   Optional<Duration> relinkAfter = Optional.empty();
 
   @Option(
+      names = "--repository",
+      paramLabel = "DIR",
+      description = "The git repository whose objects the scenario git takes (this folder).")
+  Path repository = Path.of(".");
+
+  @Option(
       names = "--import",
       negatable = true,
       description =
@@ -185,7 +191,8 @@ final class BenchCommand implements Runnable {
             parents,
             graphBodies,
             Objects.requireNonNullElse(
-                imports, dir.isEmpty() && (fleet != null || !where.isElsewhere()))),
+                imports, dir.isEmpty() && (fleet != null || !where.isElsewhere())),
+            repository),
         bodies.orElse(scenario.bodies()),
         rate,
         connections,

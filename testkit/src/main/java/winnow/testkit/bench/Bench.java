@@ -18,6 +18,8 @@ import winnow.testkit.editorial.Pace;
 import winnow.testkit.graph.Archive;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Census;
+import winnow.testkit.graph.GitHistory;
+import winnow.testkit.graph.GitObjects;
 import winnow.testkit.graph.Imported;
 import winnow.testkit.graph.Region;
 import winnow.testkit.graph.Session;
@@ -126,6 +128,15 @@ final class Bench {
       site = imported.site();
       awaitBootstrap();
       return imported.archive();
+    }
+  }
+
+  GitHistory importHistory(GitObjects objects) {
+    try (Visit nodes = cluster.visit()) {
+      var history = new GitHistory(nodes, session, objects);
+      site = history.site();
+      awaitBootstrap();
+      return site.add(history);
     }
   }
 

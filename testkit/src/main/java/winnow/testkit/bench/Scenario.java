@@ -40,6 +40,7 @@ public final class Scenario {
           new Scenario("list", bench -> LiveChains.run(bench, Kind.LIST), 1_000_000, 20, 5),
           new Scenario("versions", bench -> LiveChains.run(bench, Kind.VERSIONS), 1_000_000, 20, 5),
           new Scenario("queue", bench -> LiveChains.run(bench, Kind.QUEUE), 1_000_000, 20, 5),
+          new Scenario("git", GitRun::run, 0, 0, 1),
           new Scenario("moved", Shapes::moved, 50_000_000, 0, 5),
           new Scenario("dead-hub", Shapes::deadHub, 3_000_000, 0, 5),
           new Scenario("candidates", Shapes::candidates, 1_000_000, 0, 5),

@@ -1,5 +1,6 @@
 package winnow.testkit.bench;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public record Settings(
    * @param live the live objects that lie among it, for each of its own
    * @param parents whether a subtree has parent pointers, and references to live objects
    * @param imports whether a scenario that opens with the graph imports it, and commits no part
+   * @param repository the git repository whose objects the scenario of that name takes
    */
   public record Graph(
       long size,
@@ -40,7 +42,18 @@ public record Settings(
       double live,
       boolean parents,
       Bodies.Sizes bodies,
-      boolean imports) {
+      boolean imports,
+      Path repository) {
+    public Graph(
+        long size,
+        Layout layout,
+        double live,
+        boolean parents,
+        Bodies.Sizes bodies,
+        boolean imports) {
+      this(size, layout, live, parents, bodies, imports, Path.of("."));
+    }
+
     public Graph {
       require("size", size, 0, 2_000_000_000);
       require("live", (long) Math.ceil(live), 0, 30);
