@@ -84,7 +84,7 @@ class RandomHistoryTest {
           Limits.STANDARD.searching(),
           Limits.STANDARD.sweeping(),
           new Limits.Early(upTo(4), upTo(4), 120_000),
-          new Limits.Spreading(upTo(6) - 1, upTo(4), upTo(4), upTo(4), upTo(3), 120_000),
+          new Limits.Spreading(upTo(6) - 1, upTo(4), upTo(4), upTo(4), upTo(3), 120_000, upTo(3)),
           new Limits.Storage(upTo(40), upTo(3), 1, 1, 1, Limits.STANDARD.storage().hinting()));
     }
 

@@ -25,7 +25,8 @@ class SpreadCostTest {
   private final Scene scene =
       new Scene(
           1,
-          Limits.STANDARD.with(new Limits.Spreading(SPREAD_ROWS, 64, 64, 131_072, 256, 120_000)));
+          Limits.STANDARD.with(
+              new Limits.Spreading(SPREAD_ROWS, 64, 64, 131_072, 256, 120_000, 32)));
 
   /** Of requests and replies, by the request's name. */
   private final Map<String, Long> bytes = new TreeMap<>();

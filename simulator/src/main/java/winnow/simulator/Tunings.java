@@ -77,7 +77,8 @@ final class Tunings {
                 upTo(dice, 8),
                 upTo(dice, 4),
                 upTo(dice, 3),
-                dice.oneOf(2_000L, 120_000L))),
+                dice.oneOf(2_000L, 120_000L),
+                upTo(dice, 3))),
         either(
             dice,
             standard.storage(),

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
@@ -75,6 +76,16 @@ final class Block {
       return current(delta);
     }
     return base.seek(id) ? current(base) : null;
+  }
+
+  /** In no order. It includes removed rows, and may name an id more than once. */
+  void forEachId(LongConsumer visitor) {
+    for (PackedRows rows : List.of(base, delta)) {
+      for (boolean more = rows.first(); more; more = rows.next()) {
+        visitor.accept(rows.id());
+      }
+    }
+    changedIds.forEach(visitor);
   }
 
   /** Null removes the row. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
@@ -80,6 +81,14 @@ public final class Index {
   /** Null if the object was never created, or is purged. */
   public @Nullable Row row(long id) {
     return rows.get(id);
+  }
+
+  /**
+   * Visits the ids of the block that covers {@code from}, some of which may have no row now.
+   * Returns where the next block begins, which is negative after the last.
+   */
+  public long idsOfBlock(long from, LongConsumer visitor) {
+    return rows.idsOfBlock(from, visitor);
   }
 
   public Alarm alarm() {

@@ -59,7 +59,7 @@ public record Limits(
         new Searching(48, 128, 131_072, 1L << 36, 20_000),
         new Sweeping(4, 2_048, 40, 2_000, 64, 131_072, 8),
         new Early(4_096, 4, 120_000),
-        new Spreading(65_536, 512, 64, 131_072, 256, 120_000),
+        new Spreading(65_536, 512, 64, 131_072, 256, 120_000, 32),
         new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 512)));
   }
 
@@ -162,9 +162,16 @@ public record Limits(
    * @param batchIds ids of each kind in one message between them
    * @param orderedIds a request with so many ids follows no edge to another block by itself
    * @param marksMs how long workers keep their marks without a coordinator
+   * @param sampleEvery along a chain, walks start from one link in so many
    */
   public record Spreading(
-      int rows, int roundTrips, int workers, int batchIds, int orderedIds, long marksMs) {}
+      int rows,
+      int roundTrips,
+      int workers,
+      int batchIds,
+      int orderedIds,
+      long marksMs,
+      int sampleEvery) {}
 
   /**
    * How rows are packed, and sorted for a build.

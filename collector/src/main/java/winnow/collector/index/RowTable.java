@@ -3,6 +3,7 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
@@ -50,6 +51,12 @@ final class RowTable {
 
   @Nullable Row get(long id) {
     return id < 0 ? null : blockOf(id).row(id);
+  }
+
+  long idsOfBlock(long from, LongConsumer visitor) {
+    Block block = blockOf(from);
+    block.forEachId(visitor);
+    return block.bound() + 1;
   }
 
   void put(Row row) {

@@ -149,10 +149,18 @@ final class Flood {
   }
 
   private boolean spread(IdSet seeds, Course course) {
-    SpreadFlood flood = new SpreadFlood(scout, along, seeds, findings.members);
+    return spread(seeds, course, true);
+  }
+
+  /** The way from an anchor is found among what was visited, so that must have no gaps. */
+  private boolean spread(IdSet seeds, Course course, boolean mayJump) {
+    SpreadFlood flood = new SpreadFlood(scout, along, seeds, findings.members, mayJump);
     findings.spread.add(flood);
     IntStream.range(0, scout.replica().partitions()).forEach(findings.claimedIn::add);
     SearchCalls.Followed all = flood.run();
+    if (all.halt().keeps() && flood.mayHaveJumped()) {
+      return spread(seeds, course, false);
+    }
     depth += flood.depth();
     return absorb(all, course);
   }

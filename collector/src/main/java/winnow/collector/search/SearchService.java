@@ -12,6 +12,7 @@ import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.chain.ChainService;
 import winnow.collector.search.spread.Workers;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
@@ -47,6 +48,7 @@ public final class SearchService {
     network.serve(SearchCalls.NoteSupports.class, partition, service::noteSupports);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     Workers.serve(replica, index.limits());
+    ChainService.serve(replica, index);
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
   }
 

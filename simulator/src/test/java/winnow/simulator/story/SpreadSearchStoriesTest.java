@@ -37,7 +37,7 @@ class SpreadSearchStoriesTest {
           Limits.STANDARD.searching(),
           Limits.STANDARD.sweeping(),
           new Limits.Early(Integer.MAX_VALUE, 0, 0),
-          new Limits.Spreading(8, 8, 64, 16, 256, 120_000),
+          new Limits.Spreading(8, 8, 64, 16, 256, 120_000, Integer.MAX_VALUE),
           Limits.STANDARD.storage());
 
   private final Story story =

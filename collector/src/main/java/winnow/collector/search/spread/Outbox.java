@@ -104,6 +104,11 @@ final class Outbox {
     return started;
   }
 
+  /** The node whose worker has this partition. */
+  String addressOf(int partition) {
+    return routes.get(routeOfPartition[partition]).to.address();
+  }
+
   /** Whether all has been acknowledged. */
   boolean isIdle() {
     return routes.stream().noneMatch(route -> route.sending || route.hasUnsent());

@@ -2,6 +2,7 @@ package winnow.collector.search.spread;
 
 import java.util.List;
 import winnow.collector.search.SearchCalls.Followed;
+import winnow.collector.search.chain.Survey;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
 
@@ -26,8 +27,9 @@ final class SpreadCalls {
    * Keeps the worker going. It carries the plan until the worker has confirmed that.
    *
    * @param mostWaiting the greatest {@link Report#waiting} of the poll before
+   * @param surveys whether the flood has turned out to be on a long chain
    */
-  record Poll(int partition, long worker, List<Plan> plan, long mostWaiting)
+  record Poll(int partition, long worker, List<Plan> plan, long mostWaiting, boolean surveys)
       implements Request<Report> {}
 
   /**
@@ -44,10 +46,12 @@ final class SpreadCalls {
       long version,
       long changes,
       boolean idle,
+      long visited,
       long waiting,
       long depth,
       long[] unreachable,
-      List<Followed> halted) {}
+      List<Followed> halted,
+      Survey.News news) {}
 
   /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
   record Deliver(int partition, long worker, long depth, IdSet leads, IdSet ids, IdSet aside)

@@ -7,10 +7,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.collector.index.Limits;
 import winnow.collector.search.Scout;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.SearchCalls.Halt;
+import winnow.collector.search.chain.Joiner;
 import winnow.collector.search.spread.SpreadCalls.Report;
 import winnow.model.IdSet;
 import winnow.runtime.Loop;
@@ -32,12 +34,20 @@ public final class SpreadFlood {
 
   private static final long LONGEST_PAUSE_MS = 100;
 
+  /**
+   * It is on a chain if a hop visits fewer rows than so many times the distance between samples.
+   */
+  private static final long NARROW = 4;
+
   private final Scout scout;
   private final Loop loop;
   private final Roster roster;
   private final IdSet dead;
   private final Outbox seeds;
   private final boolean adopted;
+  private final boolean mayJump;
+  private final Joiner joiner;
+  private boolean surveys;
   private Plan plan;
   private boolean planConfirmed;
   private boolean running = true;
@@ -50,16 +60,20 @@ public final class SpreadFlood {
    * workers. {@link #dismiss} must follow.
    *
    * @param dead objects whose referrers are all among them
+   * @param mayJump false to begin anew, and to visit each link of a chain only after the one before
    */
-  public SpreadFlood(Scout scout, Along along, IdSet from, IdSet dead) {
+  public SpreadFlood(Scout scout, Along along, IdSet from, IdSet dead, boolean mayJump) {
     this.scout = scout;
     this.dead = dead;
+    this.mayJump = mayJump;
+    joiner = new Joiner(scout.limits().mostShared());
     loop = scout.replica().loop();
     roster = new Roster(scout);
     var name = new Plan.Name(scout.replica().partition(), along, from.next(0), from.size());
     // An early sweep would only lose by the lower horizon that older marks call for.
     Optional<Plan> left =
-        roster.find(name).filter(old -> !scout.isEarly() || old.since() >= scout.view().horizon());
+        (mayJump ? roster.find(name) : Optional.<Plan>empty())
+            .filter(old -> !scout.isEarly() || old.since() >= scout.view().horizon());
     adopted = left.isPresent();
     Plan first =
         left.orElseGet(
@@ -85,6 +99,11 @@ public final class SpreadFlood {
   /** How many messages followed one another, at most. */
   public long depth() {
     return depth;
+  }
+
+  /** Whether what it visited may have gaps, if it ended early. */
+  public boolean mayHaveJumped() {
+    return surveys;
   }
 
   /** In a fiber: the whole flood, as if one partition had answered for it. */
@@ -141,7 +160,7 @@ public final class SpreadFlood {
     List<Plan> news = planConfirmed ? List.of() : List.of(plan);
     List<Promise<Report>> replies = new ArrayList<>();
     for (Plan.Contact worker : plan.workers()) {
-      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting);
+      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys);
       replies.add(roster.fork(() -> roster.call(worker.address(), request)));
     }
     IdSet lost = IdSet.of(seeds.unreachable());
@@ -157,12 +176,24 @@ public final class SpreadFlood {
       lost.addAll(IdSet.of(report.unreachable()));
       depth = Math.max(depth, report.depth());
     }
+    jumpAlongChains(reports);
     mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
     planConfirmed = lost.isEmpty();
     if (!planConfirmed) {
       replace(lost);
     }
     return reports;
+  }
+
+  private void jumpAlongChains(List<Report> reports) {
+    Limits.Spreading limits = scout.limits().spreading();
+    long visited = reports.stream().mapToLong(Report::visited).sum();
+    boolean narrow = visited / NARROW / limits.sampleEvery() < depth;
+    if (mayJump && !surveys && narrow && depth > limits.roundTrips()) {
+      surveys = true;
+      scout.replica().counters().get("searches_surveyed").increment();
+    }
+    reports.forEach(report -> seeds.add(new IdSet(), joiner.add(report.news()), new IdSet()));
   }
 
   private void replace(IdSet lost) {

@@ -13,6 +13,7 @@ import winnow.collector.reading.Copies;
 import winnow.collector.search.Inbox;
 import winnow.collector.search.SearchCalls;
 import winnow.collector.search.SearchCalls.Followed;
+import winnow.collector.search.chain.Survey;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
@@ -59,7 +60,9 @@ final class Worker {
   private final LongArrayList shared = new LongArrayList();
   private List<Followed> halted = List.of();
   private @Nullable Plan plan;
+  private @Nullable Survey survey;
   private String address = "";
+  private int[] partitions = {};
   private long polledAtMs;
   private long changes;
   private long depth;
@@ -67,6 +70,7 @@ final class Worker {
   private long visiting;
   private boolean resting = true;
   private boolean walking;
+  private boolean surveying;
   private boolean broken;
 
   Worker(Replica replica, Limits limits, long id, IdSet dead) {
@@ -102,15 +106,20 @@ final class Worker {
       outbox.flush(depth);
     }
     wake();
+    if (poll.surveys()) {
+      wakeSurvey();
+    }
     return new SpreadCalls.Report(
         current.walker().sweep(),
         current.version(),
         changes,
         !walking && !hasWork() && outbox.isIdle(),
+        visited.size(),
         waiting() + visiting,
         depth,
         outbox.unreachable(),
-        halted);
+        halted,
+        survey == null ? Survey.News.none() : survey.takeNews());
   }
 
   void receive(SpreadCalls.Deliver batch) {
@@ -160,7 +169,11 @@ final class Worker {
     plan = newer;
     newer.workers().stream()
         .filter(worker -> worker.id() == id)
-        .forEach(worker -> address = worker.address());
+        .forEach(
+            worker -> {
+              address = worker.address();
+              partitions = worker.partitions();
+            });
     outbox.follow(newer);
     changes++;
   }
@@ -224,6 +237,28 @@ final class Worker {
     walking = false;
   }
 
+  private void wakeSurvey() {
+    if (survey == null) {
+      survey = new Survey(replica, limits, partitions);
+    }
+    Survey own = survey;
+    if (!surveying && !own.isDone()) {
+      surveying = true;
+      replica.loop().fork(() -> survey(own)).whenDone(() -> surveying = false);
+    }
+  }
+
+  /** If it fails, the next poll starts it again. */
+  private boolean survey(Survey own) {
+    while (isActive() && !own.isDone()) {
+      Plan current = Objects.requireNonNull(plan);
+      own.advance(
+          new Survey.Terms(
+              current.view(), current.name().along(), outbox::addressOf, current.workers().size()));
+    }
+    return true;
+  }
+
   private void step(Plan current) {
     int budget = Inbox.budget(visited.size(), inboxes.size(), limits);
     List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
@@ -252,6 +287,9 @@ final class Worker {
     }
     if (reply.halt() == SearchCalls.Halt.NONE) {
       outbox.add(reply.leads(), reply.next(), reply.aside());
+      if (survey != null) {
+        outbox.add(new IdSet(), survey.onVisit(reply.visited()).without(visited), new IdSet());
+      }
     } else {
       halted = List.of(reply.haltedAfter(new IdSet()));
     }
