@@ -19,6 +19,8 @@ import winnow.runtime.Unavailable;
  * A store copy's part in audits: it sums its headers, and follows references inside its partition.
  */
 public final class StoreWitness {
+  /** A chain brings a few objects at a time, and must not wait for the pacer at each link. */
+  private static final int GLANCES_A_STEP = 512;
 
   /** One audit's marks in this partition. */
   private static final class Marking {
@@ -103,11 +105,16 @@ public final class StoreWitness {
           });
     }
     LongAdder objects = new LongAdder();
+    int rows = Math.ceilDiv(slices.stepRows(), GLANCES_A_STEP);
+    if (!marking.todo.isEmpty() && marking.todo.size() <= rows) {
+      objects.add(
+          slices.glance(request.marker(), view -> follow(view, rows, marking, elsewhere, missing)));
+    }
     if (!marking.todo.isEmpty()) {
       slices.slice(
           request.marker(),
           view -> {
-            objects.add(follow(view, marking, elsewhere, missing));
+            objects.add(follow(view, slices.stepRows(), marking, elsewhere, missing));
             return !marking.todo.isEmpty();
           });
     }
@@ -119,10 +126,10 @@ public final class StoreWitness {
     return new Calls.Marked(objects.sum(), missing, frontiers, !marking.todo.isEmpty());
   }
 
-  /** Reads one step's worth of objects that are still to do, and returns how many existed. */
-  private long follow(StoreView view, Marking marking, IdBits elsewhere, IdSet missing) {
+  /** Reads so many of the objects that are still to do, and returns how many existed. */
+  private long follow(StoreView view, int rows, Marking marking, IdBits elsewhere, IdSet missing) {
     long objects = 0;
-    for (int left = slices.stepRows(); left > 0 && !marking.todo.isEmpty(); ) {
+    for (int left = rows; left > 0 && !marking.todo.isEmpty(); ) {
       IdSet ids = marking.todo.take(left);
       IdBits found = new IdBits();
       view.read(

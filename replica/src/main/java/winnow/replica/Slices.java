@@ -30,6 +30,11 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** In a fiber. */
   public <T> T step(long marker, Function<V, T> work) {
     replica.pace(0);
+    return glance(marker, work);
+  }
+
+  /** In a fiber: a step that reads too few rows to be worth a turn of the pacer. */
+  public <T> T glance(long marker, Function<V, T> work) {
     Replica.Checkpoint checkpoint = replica.checkpoint(marker);
     return replica.loop().offload(() -> work.apply(view.apply(checkpoint))).await();
   }
