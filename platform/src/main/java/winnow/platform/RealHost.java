@@ -1,9 +1,7 @@
 package winnow.platform;
 
 import com.google.common.base.Suppliers;
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.Thread.UncaughtExceptionHandler;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,9 +44,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   /** Each reading covers the time since the last, which the kernel counts in steps of 10 ms. */
   private static final Supplier<Double> MACHINE_LOAD =
-      Suppliers.memoizeWithExpiration(
-          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
-          Duration.ofMillis(250));
+      Suppliers.memoizeWithExpiration(new CoreLoad()::read, Duration.ofMillis(250));
 
   private final int lanes;
   private final UncaughtExceptionHandler onFatal;
