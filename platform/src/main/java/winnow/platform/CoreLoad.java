@@ -48,7 +48,7 @@ final class CoreLoad {
         idle += fields[4] + fields[5]; // Idle, and waiting for a disk.
       }
     }
-    double load = (busy - busyBefore) / Math.max(1.0, busy - busyBefore + idle - idleBefore);
+    double load = (double) (busy - busyBefore) / Math.max(1, busy - busyBefore + idle - idleBefore);
     busyBefore = busy;
     idleBefore = idle;
     return load;
