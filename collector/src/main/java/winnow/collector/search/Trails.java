@@ -27,7 +27,6 @@ final class Trails {
 
   private static final class Trail {
     SearchCalls.Walker walker;
-    final SearchCalls.Along along;
     final IdSet fence;
     final IdBits visited = new IdBits();
 
@@ -35,7 +34,6 @@ final class Trails {
 
     Trail(SearchCalls.Follow request) {
       walker = request.walker();
-      along = request.along();
       fence = request.fence();
     }
   }

@@ -96,11 +96,14 @@ final class Reclamations {
     return owned().filter(set -> set.horizon() > replica.time().floor()).count();
   }
 
-  /** Those of the ids that some set holds which is due by this horizon. */
+  /**
+   * Those of the ids that some set holds which is due by this horizon. Another's set that is not
+   * closed does not count: its coordinator may have died, and the ledger ends it only on demand.
+   */
   IdSet held(IdSet ids, long horizon) {
     IdSet held = new IdSet();
     for (OpenSet set : replica.reclaimed().openSets()) {
-      if (set.horizon() <= horizon) {
+      if (set.horizon() <= horizon && (set.close().isPresent() || running.contains(set.sweep()))) {
         held.addAll(set.membersAmong(ids));
       }
     }
