@@ -1,7 +1,7 @@
 package winnow.testkit.bench;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import winnow.testkit.Time;
 import winnow.testkit.graph.GitHistory;
 import winnow.testkit.graph.GitObjects;
@@ -22,7 +22,7 @@ final class GitRun {
   /** The time counts from the detach, so that a sweep inside the window hides none of it. */
   private static void drop(Bench bench, GitHistory history, String half, long... kept) {
     long before = history.census().dead();
-    var taken = new AtomicReference<Duration>();
+    var taken = new AtomicLong();
     bench.report().progress("detaching the " + half + " half");
     Phase phase =
         Phase.of(
@@ -34,13 +34,13 @@ final class GitRun {
                   bench.session().window().plus(bench.settings().patience()),
                   () -> "%d of %d orphans are reclaimed".formatted(bench.site().reclaimed(), dead),
                   () -> bench.site().reclaimed() >= dead);
-              taken.set(Time.since(detached));
+              taken.set(Time.since(detached).toNanos());
               bench.awaitCaughtUp();
             });
     long objects = history.census().dead() - before;
     bench.report().add("the " + half + " half", "%s", phase.rowsReadFor(objects));
     bench.report().figure(half + "_objects", objects);
-    bench.report().figure(half + "_s", taken.get());
+    bench.report().figure(half + "_s", Duration.ofNanos(taken.get()));
     bench.report().figure(half + "_rows_per_dead", (double) phase.rowsRead() / objects);
   }
 }
