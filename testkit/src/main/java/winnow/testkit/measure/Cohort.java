@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import winnow.testkit.Parallel;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
@@ -61,6 +62,7 @@ public final class Cohort {
   private final List<Path> folders;
   private final String mark;
   private final Map<Path, Map<Long, Held>> bytesByPage = new ConcurrentHashMap<>();
+  private final LongAdder marksFound = new LongAdder();
   private final long total;
 
   /** The whole is what is found in {@code stores}; a copy anywhere in {@code folders} is kept. */
@@ -106,6 +108,13 @@ public final class Cohort {
   public double searchAndCount() {
     search(folders);
     return returned();
+  }
+
+  /** Whether a fresh search finds the start of any body, whether or not its page is in use. */
+  public boolean isAnyMarkLeft() {
+    marksFound.reset();
+    search(folders);
+    return marksFound.sum() > 0;
   }
 
   private double returned() {
@@ -157,6 +166,7 @@ public final class Cohort {
       String text = latin(chunk, length);
       int limit = Math.min(CHUNK - 1, length - Bodies.MARK_BYTES);
       for (int at = text.indexOf(mark); at >= 0 && at <= limit; at = text.indexOf(mark, at + 1)) {
+        marksFound.increment();
         long end =
             Math.min(file.length(), base + at + ByteBuffer.wrap(chunk).getInt(at + Long.BYTES));
         for (long from = base + at; from < end; from = (from / PAGE + 1) * PAGE) {
