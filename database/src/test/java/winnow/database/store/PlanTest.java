@@ -78,7 +78,7 @@ class PlanTest {
   @Test
   void longRunsOfDoomedPagesStayWhereTheyAre() {
     stores.fill(IDS, 512);
-    long sweep = log.condemn(LongStream.range(0, IDS).filter(id -> id / 1_024 % 2 == 0), WINDOW_MS);
+    long sweep = log.condemn(LongStream.range(0, IDS).filter(id -> id / 2_048 % 2 == 0), WINDOW_MS);
     stores.world.runFor(WINDOW_MS);
     log.execute(sweep);
     stores.settle();
