@@ -56,12 +56,14 @@ final class Audit {
       IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();
       IdSet tops = mark.cover(missed); // Their references may dangle too.
 
+      IdSet unsupported = comparison.unsupported().without(missed);
       List<String> examples =
           Stream.of(
                   describe("references lead to objects that do not exist: ", mark.missing()),
                   describe(
                       "orphans that the collector would never have found: ",
                       newIndex ? new IdSet() : missed),
+                  describe("objects that no referrer of lower rank supports: ", unsupported),
                   comparison.replicaMismatches(),
                   comparison.indexMismatches())
               .flatMap(List::stream)
@@ -78,17 +80,19 @@ final class Audit {
               comparison.replicaMismatches().size(),
               examples);
       // Only its lowest object is sure to find a dead set. In a new index all rank the same.
-      actOn(findings, newIndex ? tops : missed, newIndex);
+      actOn(findings, newIndex ? tops : missed, unsupported, newIndex);
       return findings;
     }
   }
 
-  private void actOn(AuditCalls.Findings findings, IdSet suspects, boolean newIndex) {
+  private void actOn(
+      AuditCalls.Findings findings, IdSet suspects, IdSet unsupported, boolean newIndex) {
     String summary =
         findings.examples().isEmpty()
             ? ""
             : findings.missedOrphans()
                 + " missed orphans, "
+                + (unsupported.isEmpty() ? "" : unsupported.size() + " unsupported objects, ")
                 + findings.danglingReferences()
                 + " dangling references, "
                 + findings.indexMismatches()
@@ -104,6 +108,7 @@ final class Audit {
     } else if (findings.storesAreWrong()) {
       cluster.submit(new Notice.Pause(reason));
     }
+    suspects.addAll(unsupported);
     while (!suspects.isEmpty()) {
       cluster.submit(new CollectorRecord.Suspect(suspects.take(tuning.suspectIds())));
     }

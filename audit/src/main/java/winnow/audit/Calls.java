@@ -2,6 +2,7 @@ package winnow.audit;
 
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Rank;
 import winnow.model.message.Request;
 
 /**
@@ -27,7 +28,16 @@ final class Calls {
   record SumIndex(int partition, long marker, long from) implements Request<IndexSums> {}
 
   /** {@code edges} covers every referrer of every living row, reclaimed referrers included. */
-  record IndexSums(long next, long rows, long edges, List<Unreleased> unreleased) {}
+  record IndexSums(
+      long next, long rows, long edges, List<Unreleased> unreleased, List<Sampled> sample) {}
+
+  /** An object whose rank is to be checked, with all its referrers. */
+  record Sampled(long id, Rank rank, long[] referrers) {}
+
+  record GetRanks(int partition, long marker, long[] ids) implements Request<Ranks> {}
+
+  /** In the order of the ids. */
+  record Ranks(List<Rank> ranks) {}
 
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}

@@ -29,11 +29,13 @@ final class Comparison {
   private final List<String> replicaMismatches = new ArrayList<>();
   private final List<String> indexMismatches = new ArrayList<>();
   private final IdSet covered = new IdSet();
+  private final RankCheck ranks;
   private final List<Witness> soundStores = new ArrayList<>();
 
   /** In a fiber. */
   Comparison(Loop loop, Panel panel) {
     this.panel = panel;
+    ranks = new RankCheck(panel);
     objects = new long[panel.partitions()];
     expectedRows = new long[panel.partitions()];
     expectedEdges = new long[panel.partitions()];
@@ -73,6 +75,11 @@ final class Comparison {
     return covered;
   }
 
+  /** In a fiber: sampled objects that are not covered, and have no referrer of lower rank. */
+  IdSet unsupported() {
+    return ranks.finish().without(covered);
+  }
+
   List<String> replicaMismatches() {
     return replicaMismatches;
   }
@@ -105,6 +112,7 @@ final class Comparison {
       Calls.IndexSums slice = copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from));
       rows += slice.rows();
       edges += slice.edges();
+      ranks.add(slice.sample());
       for (Calls.Unreleased share : slice.unreleased()) {
         unreleased.get(share.partition()).referrers().addAll(share.referrers());
         unreleased.get(share.partition()).targets().addAll(share.targets());

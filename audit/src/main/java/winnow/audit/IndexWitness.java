@@ -1,17 +1,29 @@
 package winnow.audit;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.view.IndexView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
 
 /** An index copy's part in audits: it sums its rows, and tells what it has yet to look at. */
 public final class IndexWitness {
+  /** A look-up in another partition costs far more than a row of the scan. */
+  private static final int SAMPLED_ONE_IN = 1_024;
+
+  /** So many of a partition's first rows are all sampled, which covers a small database. */
+  private static final int SAMPLED_FIRST = 256;
+
+  private static final int MOST_SAMPLED_REFERRERS = 64;
+
   private final Replica replica;
   private final Slices<IndexView, IndexView.Row> slices;
 
@@ -19,6 +31,7 @@ public final class IndexWitness {
   public static void attach(Replica replica, Function<Replica.Checkpoint, IndexView> view) {
     IndexWitness witness = new IndexWitness(replica, new Slices<>(replica, view));
     replica.network().serve(Calls.SumIndex.class, replica.partition(), witness::sum);
+    replica.network().serve(Calls.GetRanks.class, replica.partition(), witness::ranks);
     replica
         .network()
         .serve(Calls.FindUnreleased.class, replica.partition(), witness::findUnreleased);
@@ -41,6 +54,7 @@ public final class IndexWitness {
           long rows;
           long edges;
         };
+    List<Calls.Sampled> sample = new ArrayList<>();
     Map<Integer, Calls.Unreleased> unreleased = new TreeMap<>();
     long next =
         slices.scan(
@@ -50,6 +64,10 @@ public final class IndexWitness {
               if (!row.reclaimed()) {
                 sums.rows += Hashes.row(row.id(), row.size(), row.referents());
                 row.referrers().forEach(referrer -> sums.edges += Hashes.edge(referrer, row.id()));
+                if ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
+                    || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0) {
+                  addToSample(row, sample);
+                }
                 return;
               }
               for (long target : row.referents()) {
@@ -61,7 +79,42 @@ public final class IndexWitness {
                 share.targets().add(target);
               }
             });
-    return new Calls.IndexSums(next, sums.rows, sums.edges, List.copyOf(unreleased.values()));
+    return new Calls.IndexSums(
+        next, sums.rows, sums.edges, List.copyOf(unreleased.values()), sample);
+  }
+
+  /** Objects that are older than the ranks have no order that could be checked. */
+  private static void addToSample(IndexView.Row row, List<Calls.Sampled> sample) {
+    LongArrayList referrers = new LongArrayList();
+    row.referrers()
+        .forEach(
+            referrer -> {
+              if (referrers.size() <= MOST_SAMPLED_REFERRERS) {
+                referrers.add(referrer);
+              }
+            });
+    if (referrers.size() <= MOST_SAMPLED_REFERRERS
+        && row.id() != Ids.ROOT
+        && !row.rank().equals(Rank.OLD)) {
+      sample.add(new Calls.Sampled(row.id(), row.rank(), referrers.toLongArray()));
+    }
+  }
+
+  /** An id without a row counts as reclaimed. If it is not, the sums differ. */
+  private Calls.Ranks ranks(Calls.GetRanks request) {
+    return slices.step(
+        request.marker(),
+        view ->
+            new Calls.Ranks(
+                Arrays.stream(request.ids()).mapToObj(id -> rankOf(id, view)).toList()));
+  }
+
+  private static Rank rankOf(long id, IndexView view) {
+    return view.scan(id, 1).stream()
+        .filter(row -> row.id() == id)
+        .map(IndexView.Row::rank)
+        .findFirst()
+        .orElse(Rank.BOTTOM);
   }
 
   private Calls.FoundUnreleased findUnreleased(Calls.FindUnreleased request) {

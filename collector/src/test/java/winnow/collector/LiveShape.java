@@ -157,7 +157,8 @@ final class LiveShape {
       long to = links.getLong(draw(links.size()));
       long from = parents.get(moved);
       if (to != from
-          && LongStream.iterate(to, id -> id != holder, parents::get).noneMatch(id -> id == moved)) {
+          && LongStream.iterate(to, id -> id != holder, parents::get)
+              .noneMatch(id -> id == moved)) {
         parents.put(moved, to);
         return join(scene.edit().unlink(from, moved).unlink(moved, from), to, moved);
       }

@@ -9,7 +9,8 @@ import winnow.collector.index.Limits;
 
 /**
  * Keeping live candidates costs a few rows a commit, and delays no other garbage. It prints its
- * figures; {@code -Dlinks=N}, {@code -Dchanges=N} and {@code -DpauseMs=N} try other sizes and rates.
+ * figures; {@code -Dlinks=N}, {@code -Dchanges=N} and {@code -DpauseMs=N} try other sizes and
+ * rates.
  */
 class LiveShapeCostTest {
   private static final int LINKS = Integer.getInteger("links", 2_000);

@@ -3,6 +3,8 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.view.IndexView;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
@@ -30,7 +32,9 @@ public final class FrozenIndex implements IndexView {
       long id = row.id();
       Referrers in = visitor -> referrers.forEach(id, row.referrers(), visitor);
       long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
-      found.add(new IndexView.Row(id, reclaimed.contains(id), row.size(), out, in));
+      boolean dead = reclaimed.contains(id);
+      Rank rank = dead || id == Ids.ROOT ? Rank.BOTTOM : row.rank();
+      found.add(new IndexView.Row(id, dead, row.size(), rank, out, in));
       refs += out.length;
       if (refs >= SCAN_REFS) {
         break;

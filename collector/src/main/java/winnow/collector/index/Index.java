@@ -303,7 +303,7 @@ public final class Index {
     }
     if (!references.isEmpty()) {
       queue.addReleased(tid, queued);
-replica.counters().get("survivors_queued").add(queued.size());
+      replica.counters().get("survivors_queued").add(queued.size());
     }
   }
 

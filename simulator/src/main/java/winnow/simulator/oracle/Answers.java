@@ -182,7 +182,8 @@ public final class Answers {
         findings.missedOrphans()
             + findings.danglingReferences()
             + findings.indexMismatches()
-            + findings.replicaMismatches();
+            + findings.replicaMismatches()
+            + findings.examples().size();
     if (faults != 0 || findings.reachable() != reachable || findings.objects() != objects) {
       throw new Violation(
           UNCLEAN_AUDIT,

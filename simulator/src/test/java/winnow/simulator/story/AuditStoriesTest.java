@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.AuditCalls;
@@ -47,6 +48,20 @@ class AuditStoriesTest {
     story.world.runFor(10_000);
     assertThat(status().objectsReclaimed()).isEqualTo(2);
     assertThat(audit().missedOrphans()).isZero();
+  }
+
+  @Test
+  void aLivingObjectBelowAllItsReferrersIsFoundAndGetsASupportAgain() {
+    story.settle();
+    story.fleet.dismissOracle();
+    var line = new CollectorRecord.Lowered(child, new Rank(-1, 0), parent);
+    story.forge(
+        new LedgerCalls.Submit(new CollectorRecord.Rerank(story.oracle.position(), List.of(line))));
+
+    assertThat(audit().examples()).singleElement().asString().contains("lower rank", "" + child);
+
+    story.world.runFor(10_000);
+    assertThat(audit().examples()).isEmpty();
   }
 
   @Test

@@ -18,6 +18,8 @@ record BurstCosts(Baseline baseline, Phase window, Phase reclaiming, Phase freei
         "cpu_gross_us", phases().mapToLong(phase -> phase.total(CPU_MS)).sum() * 1e3 / deadObjects);
     report.figure("moved_per_freed", extra("store_rewritten_bytes") / deadBytes);
     report.figure("rows_per_dead", extra("index_rows_read") / deadObjects);
+    report.figure("survivors_queued", extra("survivors_queued"));
+    report.figure("ranks_lowered", extra("ranks_lowered"));
     report.figure("busiest_collector_x", reclaiming.busiestAgainstMedian("collector", CPU_MS));
   }
 
