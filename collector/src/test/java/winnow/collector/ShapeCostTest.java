@@ -210,6 +210,30 @@ class ShapeCostTest {
   }
 
   @Test
+  void survivorsThatKeepTheirSupportsAreNotQueued() {
+    long[] doomed = scene.plant(ROOT, SIZE, 10, true);
+    long[] living = scene.plant(ROOT, SIZE, 10, true);
+    Scene.Edit edit = scene.edit();
+    IntStream.range(1, SIZE / 10).forEach(i -> edit.link(doomed[10 * i], living[10 * i]));
+    edit.commit();
+    detach(doomed[0]);
+    assertCost(SIZE, 2.4 * SIZE);
+    assertThat(scene.counter("survivors_released")).isGreaterThanOrEqualTo(SIZE / 10);
+    assertThat(scene.counter("survivors_queued")).isZero();
+  }
+
+  @Test
+  void survivorsThatHangFromTheEndOfANewerChainShareOneClimb() {
+    long[] inbox = scene.plant(ROOT, 101, 100, false);
+    long[] chain = scene.plant(ROOT, SIZE, 1, false);
+    Scene.Edit edit = scene.edit();
+    IntStream.range(1, inbox.length).forEach(i -> edit.link(chain[SIZE - i], inbox[i]));
+    edit.commit();
+    detach(inbox[0]);
+    assertCost(1, 3 * SIZE);
+  }
+
+  @Test
   void aWideObjectIsEditedOneReferenceAtATime() {
     long[] ids = scene.plant(ROOT, SIZE, SIZE, false);
     for (int i = 1; i <= 10; i++) {

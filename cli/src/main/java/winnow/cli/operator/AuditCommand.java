@@ -13,7 +13,8 @@ public final class AuditCommand extends ClusterCommand {
   int run(WinnowClient client, Screen screen) {
     AuditReply audit = screen.whileWaiting("Auditing", client.operator()::audit);
     boolean clean =
-        audit.getMissedOrphans() == 0
+        audit.getExamplesCount() == 0
+            && audit.getMissedOrphans() == 0
             && audit.getDanglingReferences() == 0
             && audit.getIndexMismatches() == 0
             && audit.getReplicaMismatches() == 0

@@ -26,15 +26,18 @@ final class Climb {
   private final Scout scout;
   private final Findings findings;
   private final long id;
+
+  /** A path that keeps the object must end below this. */
   private final Rank ceiling;
+
   private IdSet visited = new IdSet();
   private Halt halt = Halt.NONE;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
-  private Climb(Scout scout, Findings findings, long id, Rank rank) {
-    ceiling = rank.plus(-scout.limits().searching().climbRoom());
-    this.scout = scout.below(ceiling);
+  private Climb(Scout scout, Findings findings, long id, Rank ceiling) {
+    this.ceiling = ceiling;
+    this.scout = scout.below(ceiling.plus(-scout.limits().searching().climbRoom()));
     this.findings = findings;
     this.id = id;
   }
@@ -45,25 +48,28 @@ final class Climb {
       return Verdict.DEAD;
     }
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
-    if (findings.keepsItself(row)) {
-      return Verdict.KEPT;
-    }
-    Climb climb = new Climb(scout, findings, id, row.rank());
-    Verdict verdict = row.rank().equals(Rank.TOP) ? Verdict.UNKNOWN : climb.run();
-    if (verdict == Verdict.KEPT) {
-      climb.lowerPath(row.rank());
-    }
-    return verdict;
+    return findings.keepsItself(row)
+        ? Verdict.KEPT
+        : new Climb(scout, findings, id, row.rank()).run(row);
   }
 
-  /** For a referent of the members. If it is kept, their release will queue it if need be. */
+  /** For a referent of the members. What ranks above any of them may hang from it. */
   static Verdict referent(Scout scout, Findings findings, long id) {
-    return new Climb(scout, findings, id, findings.lowest).run();
+    SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
+    return row.anchor() != Anchor.NONE
+        ? Verdict.KEPT
+        : new Climb(scout, findings, id, row.rank().min(findings.lowest)).run(row);
   }
 
-  private Verdict run() {
+  private Verdict run(SearchCalls.Sketch row) {
+    if (row.rank().equals(Rank.TOP)) {
+      return Verdict.UNKNOWN;
+    }
     if (flood(SearchCalls.Along.HINTS, this::onward)) {
       overReferrers();
+    }
+    if (halt.keeps()) {
+      lowerPath();
     }
     return switch (halt) {
       case NONE -> Verdict.DEAD;
@@ -83,7 +89,7 @@ final class Climb {
     if (flood(SearchCalls.Along.REFERRERS, course)) {
       findings.members.addAll(visited);
       findings.edge.addAll(referents);
-      findings.lowest = findings.lowest.min(ceiling.plus(scout.limits().searching().climbRoom()));
+      findings.lowest = findings.lowest.min(ceiling);
     }
   }
 
@@ -100,7 +106,7 @@ final class Climb {
     return halt == Halt.NONE ? reply.next().without(findings.members) : null;
   }
 
-  private void lowerPath(Rank rank) {
+  private void lowerPath() {
     if (keeper == id && halt != Halt.ROOT) {
       findings.suspects.add(id);
       return;
@@ -108,12 +114,12 @@ final class Climb {
     long count = visited.size() + 1;
     Lowering.Slots slots =
         halt == Halt.ROOT || halt == Halt.LOWER
-            ? Lowering.Slots.above(keeperRank, rank, count)
-            : Lowering.Slots.below(ceiling, count);
+            ? Lowering.Slots.above(keeperRank, ceiling, count)
+            : Lowering.Slots.below(scout.ceiling(), count);
     WayDown way = new WayDown(scout, slots, visited, id);
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
     }
-    way.lowerFrom(keeper, rank);
+    way.lowerFrom(keeper, ceiling);
   }
 }

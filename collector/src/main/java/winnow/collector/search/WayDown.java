@@ -44,8 +44,11 @@ final class WayDown {
     place(top, support);
   }
 
-  /** In a fiber. Throws {@link Unavailable} if the path has been cut meanwhile. */
-  void lowerFrom(long top, Rank targetRank) {
+  /**
+   * In a fiber. All slots lie below the ceiling, and the target does not. Throws {@link
+   * Unavailable} if the path has been cut meanwhile.
+   */
+  void lowerFrom(long top, Rank ceiling) {
     unplaced.remove(top);
     Flood flood = new Flood(scout, SearchCalls.Along.PATHS);
     flood.fence(unplaced);
@@ -60,7 +63,7 @@ final class WayDown {
     for (Placed at = placed.get(last.support()); at != null; at = placed.get(at.support())) {
       path.addFirst(at);
     }
-    lowering.support(target, targetRank, last.support());
+    lowering.support(target, ceiling, last.support());
     lower(path);
   }
 

@@ -29,6 +29,7 @@ final class Mutants {
   private static final String CAUSES = "collector/limit/Causes";
   private static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
 
+  private static final String RANK_STORIES = "RankStoriesTest";
   private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String INDEX = "collector/index/Index";
@@ -248,7 +249,7 @@ final class Mutants {
                   "!start.rank.isBelow(at.rank)"),
               swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)")),
           new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
-          new Mutant("lower_after_climb", drop(CLIMB, "climb.lowerPath(row.rank());")),
+          new Mutant("lower_after_climb", drop(CLIMB, "lowerPath();")),
           new Mutant(
               "lower_the_used",
               swap(
@@ -263,21 +264,18 @@ final class Mutants {
               "support_checked",
               swap(INDEX, "isReferrer(line.support(), row)", "line.support() >= 0")),
           new Mutant("support_dropped", swap(HINTS, "supports && keepsFirst", "supports")),
-          new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
           new Mutant(
               "top_down",
               swap(LOWERING, "Lists.partition(lines,", "Lists.partition(lines.reversed(),")),
           new Mutant(
               "suspect_afresh",
               swap(INDEX, "row.hints().unproven(), row.rank()", "row.hints(), row.rank()")),
-          new Mutant("link_into_old_ring", swap(INDEX, "? hints.unproven()", "? hints")),
           new Mutant(
               "empty_due_list",
               swap(
                   "collector/index/CandidateQueue",
                   "dueAtOnce(tid, survivors);",
                   "add(tid, 0, survivors);")),
-          new Mutant("rerank_era", swap(ERA, "hasStarted() && position >= startedAt", "true")),
           new Mutant(
               "start_after_seed", never("collector/bootstrap/RankStarter", "newest.rebuilding()")));
 
@@ -471,6 +469,28 @@ final class Mutants {
               REBUILD,
               "aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone",
               "builds"),
+          new Told(
+              new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
+              RANK_STORIES,
+              "aSupportThatIsNotedAfterItsObjectFellIsIgnored",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant("link_into_old_ring", swap(INDEX, "? hints.unproven()", "? hints")),
+              RANK_STORIES,
+              "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
+              "no candidate leads"),
+          new Told(
+              new Mutant("rerank_era", swap(ERA, "hasStarted() && position >= startedAt", "true")),
+              RANK_STORIES,
+              "ranksFromBeforeABuildAreIgnored",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant(
+                  "build_put_off",
+                  never("collector/bootstrap/HintSetter", "mayHaveBetter(row, parent)")),
+              RANK_STORIES,
+              "aBuiltIndexQueuesNoSurvivorThatKeepsItsParent",
+              "survivors queued"),
           new Told(
               new Mutant(
                   "build_hints",

@@ -3,9 +3,18 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.CollectorRecord.Lowered;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
+import winnow.world.Wires;
 
 /** Live candidates are kept by ranks, in a whole cluster. */
 class RankStoriesTest {
@@ -42,5 +51,106 @@ class RankStoriesTest {
     assertThat((story.counted("index_rows_read") - 2 * LINKS) / APPENDS)
         .as("rows an append")
         .isLessThan(5);
+  }
+
+  @Test
+  void aBuiltIndexQueuesNoSurvivorThatKeepsItsParent() {
+    long[] living = treeWithParentPointers(200);
+    long[] doomed = treeWithParentPointers(5);
+    story.commit(draft -> Arrays.stream(living).skip(100).forEach(id -> draft.link(doomed[1], id)));
+    rebuild(() -> {});
+
+    story.unlink(ROOT, doomed[0]);
+    story.settle();
+
+    assertThat(story.counted("survivors_released")).isGreaterThanOrEqualTo(100);
+    assertThat(story.counted("survivors_queued")).as("survivors queued").isZero();
+  }
+
+  @Test
+  void aRingOfGarbageThatIsLinkedDuringABuildCanStillGo() {
+    long folder = story.child(ROOT);
+    long[] ring = story.newIds(2);
+    story.commit(draft -> draft.create(ring).link(ring[0], ring[1]).link(ring[1], ring[0]));
+    // Without the flood, a sole referrer is all that the new index knows of supports.
+    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+    rebuild(() -> story.link(folder, ring[0]));
+
+    story.unlink(folder, ring[0]);
+    story.settle();
+
+    assertThat(story.present(ring)).isEmpty();
+  }
+
+  @Test
+  void ranksFromBeforeABuildAreIgnored() {
+    long parent = story.child(ROOT);
+    long child = story.child(parent);
+    long position = story.oracle.position();
+    rebuild(() -> {});
+
+    rerank(position, new Lowered(child, new Rank(-1, 0), parent));
+
+    story.settle();
+  }
+
+  @Test
+  void aSupportThatIsNotedAfterItsObjectFellIsIgnored() {
+    story.settle();
+    long older = story.child(ROOT);
+    long first = story.child(ROOT);
+    long child = story.child(first);
+    long newer = story.child(ROOT);
+    story.link(older, child);
+    List<Wires.Message> notes = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                isNamed(message.request(), "NoteSupports")
+                    && notes.isEmpty()
+                    && notes.add(message));
+    story.unlink(first, child);
+    story.settle();
+    story.link(newer, child);
+    rerank(
+        story.oracle.position(),
+        new Lowered(newer, new Rank(-1, 0), ROOT),
+        new Lowered(child, new Rank(-1, 1), newer));
+    story.world.runFor(1_000);
+
+    story.forge(notes.getFirst().to(), notes.getFirst().request());
+    story.unlink(newer, child);
+
+    story.settle();
+  }
+
+  private long[] treeWithParentPointers(int size) {
+    long[] ids = story.newIds(size);
+    story.commit(
+        draft -> {
+          draft.create(ids).link(ROOT, ids[0]);
+          for (int i = 1; i < size; i++) {
+            draft.link(ids[(i - 1) / 3], ids[i]).link(ids[i], ids[(i - 1) / 3]);
+          }
+        });
+    return ids;
+  }
+
+  private void rebuild(Runnable afterTheMarker) {
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    afterTheMarker.run();
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.settle();
+  }
+
+  private void rerank(long position, Lowered... lines) {
+    story.forge(new LedgerCalls.Submit(new CollectorRecord.Rerank(position, List.of(lines))));
+  }
+
+  private static boolean isNamed(Object request, String name) {
+    return request.getClass().getSimpleName().equals(name);
   }
 }
