@@ -23,13 +23,14 @@ class LiveShapeCostTest {
   @CsvSource({
     "LIST, 5",
     "DOUBLE_LIST, 5",
-    "OLD_PAYLOADS, 15",
     "QUEUE, 10",
     "VERSIONS, 10",
-    "RECENTLY_USED, 40",
-    "B_TREE, 20",
-    "MOVES, 20",
-    "RING, 100"
+    "RECENTLY_USED, 10",
+    "B_TREE, 10",
+    "MOVES, 10",
+    // These lower the whole chain: the first once, and the ring again and again.
+    "OLD_PAYLOADS, 40",
+    "RING, 80"
   })
   void aCommitCostsAFewRows(LiveShape.Kind kind, double mostRows) {
     LiveShape shape = new LiveShape(scene, kind, LINKS, CHANGES);

@@ -51,7 +51,6 @@ final class Tunings {
                 dice.oneOf(1, 3, 10),
                 upTo(dice, 4),
                 dice.oneOf(1, 3, 100),
-                dice.oneOf(1_000L, 1L << 36),
                 dice.oneOf(1L, 2_000L))),
         either(
             dice,

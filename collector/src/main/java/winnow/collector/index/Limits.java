@@ -56,7 +56,7 @@ public record Limits(
         purgeIds,
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
-        new Searching(48, 128, 131_072, 1L << 36, 20_000),
+        new Searching(48, 128, 131_072, 20_000),
         new Sweeping(4, 2_048, 40, 2_000, 64, 131_072, 8),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 64, 131_072, 256, 120_000, 32),
@@ -117,11 +117,9 @@ public record Limits(
    *     batch
    * @param pathIds objects that a climb remembers on its way back down. With more, it lowers them
    *     all
-   * @param climbRoom how far below its start an object must rank to end a climb
    * @param trailMs how long a partition remembers where a flood has been
    */
-  public record Searching(
-      int confirmRounds, int quickRoundTrips, int pathIds, long climbRoom, long trailMs) {}
+  public record Searching(int confirmRounds, int quickRoundTrips, int pathIds, long trailMs) {}
 
   /**
    * How much goes on at once, and for how long.

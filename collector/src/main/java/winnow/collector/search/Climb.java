@@ -9,7 +9,7 @@ import winnow.model.log.CollectorRecord;
 
 /**
  * Confirms one object however much lies above it: first up its chain of hints, then over all its
- * referrers, hints first. It ends at an anchor, or at an object that ranks so much lower that any
+ * referrers, hints first. It ends at an anchor, or at an object that ranks so much lower that the
  * path fits in between.
  */
 final class Climb {
@@ -23,6 +23,8 @@ final class Climb {
     UNKNOWN
   }
 
+  private static final int MORE_ROOM = 16;
+
   private final Scout scout;
   private final Findings findings;
   private final long id;
@@ -30,6 +32,7 @@ final class Climb {
   /** A path that keeps the object must end below this. */
   private final Rank ceiling;
 
+  private Rank goal = Rank.BOTTOM;
   private IdSet visited = new IdSet();
   private Halt halt = Halt.NONE;
   private long keeper;
@@ -37,7 +40,7 @@ final class Climb {
 
   private Climb(Scout scout, Findings findings, long id, Rank ceiling) {
     this.ceiling = ceiling;
-    this.scout = scout.below(ceiling.plus(-scout.limits().searching().climbRoom()));
+    this.scout = scout;
     this.findings = findings;
     this.id = id;
   }
@@ -65,9 +68,13 @@ final class Climb {
     if (row.rank().equals(Rank.TOP)) {
       return Verdict.UNKNOWN;
     }
-    if (flood(SearchCalls.Along.HINTS, this::onward)) {
-      overReferrers();
-    }
+    do {
+      // If it found too little room, the next walk asks for much more than that one needed.
+      goal = ceiling.plus(-MORE_ROOM * visited.size() * visited.size());
+      if (flood(SearchCalls.Along.HINTS, this::onward)) {
+        overReferrers();
+      }
+    } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
     if (halt.keeps()) {
       lowerPath();
     }
@@ -94,7 +101,7 @@ final class Climb {
   }
 
   private boolean flood(SearchCalls.Along along, Flood.Course course) {
-    Flood flood = new Flood(scout, along, findings);
+    Flood flood = new Flood(scout.below(goal), along, findings);
     visited = flood.visited();
     return flood.run(IdSet.of(id), course);
   }
@@ -111,11 +118,11 @@ final class Climb {
       findings.suspects.add(id);
       return;
     }
-    long count = visited.size() + 1;
+
     Lowering.Slots slots =
         halt == Halt.ROOT || halt == Halt.LOWER
-            ? Lowering.Slots.above(keeperRank, ceiling, count)
-            : Lowering.Slots.below(scout.ceiling(), count);
+            ? Lowering.Slots.above(keeperRank, ceiling)
+            : Lowering.Slots.below(ceiling);
     WayDown way = new WayDown(scout, slots, visited, id);
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);

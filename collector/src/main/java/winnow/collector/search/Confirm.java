@@ -244,8 +244,7 @@ final class Confirm {
   }
 
   /**
-   * Keeps the start if its way up has a lower object. A path of n objects asks for n² ranks of
-   * room, which makes it rare that later ones find none.
+   * Keeps the start if its way up has an object so much lower that the path fits in between.
    *
    * @param orTop whether the way ends at an object in use, which will do if nothing is lower
    */
@@ -255,20 +254,19 @@ final class Confirm {
     }
     List<Node> path = new ArrayList<>();
     for (Node at = start.up; at != null; at = at.up) {
-      long count = path.size();
-      if (start.rank.above(at.rank) > count * count) {
+      if (Lowering.Slots.fit(path.size(), at.rank, start.rank)) {
         boolean reclaimed = at.rank.equals(Rank.BOTTOM) && at.id != Ids.ROOT;
         var slots =
             reclaimed
-                ? Lowering.Slots.below(start.rank, count)
-                : Lowering.Slots.above(at.rank, start.rank, count);
+                ? Lowering.Slots.below(start.rank)
+                : Lowering.Slots.above(at.rank, start.rank);
         lower(start, path.reversed(), at.id, slots);
         return;
       }
       path.add(at);
     }
     if (orTop) {
-      var slots = Lowering.Slots.below(start.rank, path.size());
+      var slots = Lowering.Slots.below(start.rank);
       lower(start, path.reversed(), CollectorRecord.Lowered.NO_SUPPORT, slots);
     }
   }

@@ -1,6 +1,8 @@
 package winnow.collector.search;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,18 +15,31 @@ import winnow.model.log.CollectorRecord;
 final class Lowering {
   /** Evenly spaced ranks for a path. Its top has depth 1. */
   record Slots(Rank base, long step) {
-    /**
-     * Just above the anchor, which leaves the most room for later paths that hang from this one.
-     */
-    static Slots above(Rank anchor, Rank ceiling, long count) {
-      Rank base =
-          anchor.equals(Rank.BOTTOM) ? new Rank(Math.min(ceiling.major(), 0) - 1, 0) : anchor;
-      return new Slots(base, Math.min(Rank.GAP, ceiling.above(base) / (count + 1)));
+    /** How far below the ceiling a path goes whose top has no lasting support. */
+    private static final long FREE_FALL = 1L << 62;
+
+    /** Asking for the square of its length makes it rare that a later path finds no room. */
+    static boolean fit(long count, Rank anchor, Rank ceiling) {
+      return ceiling.above(anchor) > count * count;
     }
 
-    /** For a path whose top will soon need a support of its own, and so should fall little. */
-    static Slots below(Rank ceiling, long count) {
-      return new Slots(ceiling.plus(-(count + 1) * Rank.GAP), Rank.GAP);
+    /**
+     * Just above the anchor, and as far apart as the longest path that would {@link #fit}. That
+     * leaves room both for paths that hang from this one and for those that come in between.
+     */
+    static Slots above(Rank anchor, Rank ceiling) {
+      Rank base =
+          anchor.equals(Rank.BOTTOM) ? new Rank(Math.min(ceiling.major(), 0) - 1, 0) : anchor;
+      long room = ceiling.above(base);
+      return new Slots(
+          base, room == Long.MAX_VALUE ? Rank.GAP : LongMath.sqrt(room - 1, RoundingMode.DOWN));
+    }
+
+    /**
+     * For a path whose top will soon need another support, and so should pass few other objects.
+     */
+    static Slots below(Rank ceiling) {
+      return above(ceiling.plus(-FREE_FALL), ceiling);
     }
 
     Rank at(long depth) {

@@ -29,7 +29,7 @@ final class WayDown {
 
   private @Nullable Placed arrival;
 
-  /** The slots must be as many as the visited. */
+  /** The slots must be as many as the visited. They include the target, which needs none. */
   WayDown(Scout scout, Lowering.Slots slots, IdSet visited, long target) {
     this.scout = scout;
     this.slots = slots;

@@ -245,9 +245,12 @@ final class Mutants {
               "strictly_lower",
               swap(
                   CONFIRM,
-                  "start.rank.above(at.rank) > count * count",
+                  "Lowering.Slots.fit(path.size(), at.rank, start.rank)",
                   "!start.rank.isBelow(at.rank)"),
               swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)")),
+          new Mutant(
+              "room_for_the_path",
+              swap(LOWERING, "ceiling.above(anchor) > count * count", "anchor.isBelow(ceiling)")),
           new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
           new Mutant("lower_after_climb", drop(CLIMB, "lowerPath();")),
           new Mutant(

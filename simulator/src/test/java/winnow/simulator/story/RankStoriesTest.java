@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Rank;
+import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.CollectorRecord.Lowered;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
 
 /** Live candidates are kept by ranks, in a whole cluster. */
@@ -120,7 +122,10 @@ class RankStoriesTest {
         new Lowered(child, new Rank(-1, 1), newer));
     story.world.runFor(1_000);
 
-    story.forge(notes.getFirst().to(), notes.getFirst().request());
+    assertThat(notes).hasSize(1);
+    for (Node node : story.fleet.nodes(Role.COLLECTOR)) {
+      story.forge(node.name(), notes.getFirst().request());
+    }
     story.unlink(newer, child);
 
     story.settle();
