@@ -14,9 +14,6 @@ public interface Replica {
   /** How far off the deadline is of work for which nothing waits. */
   long LAZY_MS = 600_000;
 
-  /** Work that restores a lost copy counts as this late, which assures it a third of the time. */
-  long REPAIR_OVERDUE_MS = 160_000;
-
   int partition();
 
   int partitions();
@@ -78,6 +75,9 @@ public interface Replica {
    *     before
    */
   void pace(long overdueMs);
+
+  /** In a fiber: like {@link #pace}, for work with no deadline. It takes the time that is idle. */
+  void paceIdly();
 
   /**
    * In a fiber: like {@link #pace}, for a slice of half a millisecond or less that does all its

@@ -29,7 +29,7 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber. */
   public <T> T step(long marker, Function<V, T> work) {
-    replica.pace(0);
+    replica.paceIdly();
     return glance(marker, work);
   }
 

@@ -31,8 +31,8 @@ public final class Purger {
   /** References held at once, as a multiple of a batch. */
   private static final int REFERENCES_A_ROW = 4;
 
-  /** Releases count in the reclaim lag, for which an alert fires at this age. */
-  private static final long DEADLINE_MS = 120_000;
+  /** Leaves most of the promised ten minutes for the sweeps of what is released. */
+  private static final long DEADLINE_MS = 180_000;
 
   /** A large set's releases wait this long, while the stores beside them return its space. */
   private static final long HEAD_START_MS = 10_000;

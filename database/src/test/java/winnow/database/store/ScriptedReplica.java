@@ -222,6 +222,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public void paceIdly() {
+    pace(0);
+  }
+
+  @Override
   public void paceBriefly(long overdueMs) {
     pace(overdueMs);
   }

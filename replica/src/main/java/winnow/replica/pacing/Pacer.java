@@ -19,8 +19,9 @@ import winnow.runtime.Promise;
  *       commits are slower than usual, the lane is behind the log, or the machine has no idle time.
  * </ul>
  *
- * <p>Work that is minutes late gets more than can be spared, but never while the lane is behind the
- * log. A disk that is filling lifts every limit.
+ * <p>The slowest machine decides when a sweep ends. So whatever can be spared, work gets half of
+ * what its deadline needs, and more once it is minutes late, but neither while the lane is behind
+ * the log. A disk that is filling lifts every limit.
  */
 public final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
@@ -36,6 +37,7 @@ public final class Pacer {
   /** Work needs all the time from so long before its deadline, and half from twice as long. */
   private static final double NEEDS_ALL_AHEAD_MS = 90_000;
 
+  private static final double ASSURED_PART = 0.5;
   private static final double FLAT_OUT_AT_MS = 480_000;
 
   /** The status calls a lag a risk from the first of these, and an alert fires at the second. */
@@ -53,6 +55,7 @@ public final class Pacer {
   private final DoubleSupplier machineLoad;
   private final Queues loopQueues;
   private final Queues diskQueues;
+  private final Turns idleTurns;
   private double spareLoop = 1;
   private double spareDiskQueues = MOST_DISK_QUEUES;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
@@ -75,6 +78,7 @@ public final class Pacer {
     this.lanes = lanes;
     this.machineLoad = machineLoad;
     loopQueues = new Queues(loop, counters, "background");
+    idleTurns = new Turns(loop, counters, "background");
     diskQueues = new Queues(loop, counters, "background_disk");
   }
 
@@ -101,6 +105,11 @@ public final class Pacer {
     loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), SLICE_NANOS, Promise.of(true));
   }
 
+  /** In a fiber: like {@link #pace}, for work with no deadline. It gets what can be spared. */
+  public void paceIdly() {
+    idleTurns.await(() -> share(spareLoop, 0), SLICE_NANOS, Promise.of(true));
+  }
+
   /** In a fiber: like {@link #pace}, for a short slice that does all its work on the loop. */
   public void paceBriefly(long overdueMs) {
     loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), 0, Promise.of(true));
@@ -125,8 +134,9 @@ public final class Pacer {
   }
 
   private double loopShare(long overdueMs) {
-    double late = behind ? 0 : overdueMs / FLAT_OUT_AT_MS;
-    return share(Math.min(needed(overdueMs), spareLoop), late);
+    double needed = needed(overdueMs);
+    double assured = behind ? 0 : Math.max(needed * ASSURED_PART, overdueMs / FLAT_OUT_AT_MS);
+    return share(Math.min(needed, spareLoop), assured);
   }
 
   /** A slow disk's lag settles where lateness gives it the time that it needs. */
@@ -141,7 +151,7 @@ public final class Pacer {
     return NEEDS_ALL_AHEAD_MS / Math.max(NEEDS_ALL_AHEAD_MS, (double) -overdueMs);
   }
 
-  private double share(double harmless, double late) {
-    return diskFilling ? 1 : Math.min(1, Math.max(harmless, late));
+  private double share(double harmless, double assured) {
+    return diskFilling ? 1 : Math.min(1, Math.max(harmless, assured));
   }
 }

@@ -60,7 +60,7 @@ final class CopySource {
   }
 
   private <T> T whileLeased(long copy, Function<KeyValueReader, T> read) {
-    replica.pace(Replica.REPAIR_OVERDUE_MS);
+    replica.pace(0);
     KeyValueReader rows = leases.renew(copy);
     return replica.loop().offload(() -> read.apply(rows)).await();
   }

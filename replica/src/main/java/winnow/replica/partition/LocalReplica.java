@@ -343,6 +343,12 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public void paceIdly() {
+    awaitRoom(BACKGROUND_ROOM);
+    lane.pacer().paceIdly();
+  }
+
+  @Override
   public void paceBriefly(long overdueMs) {
     awaitRoom(BACKGROUND_ROOM);
     lane.pacer().paceBriefly(overdueMs);

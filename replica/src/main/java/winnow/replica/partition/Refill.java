@@ -178,7 +178,7 @@ final class Refill {
     opened.complete(new RefillCalls.Session(session));
 
     while (inbox.awaitPart()) {
-      lane.pacer().pace(0);
+      lane.pacer().paceIdly();
       List<PartInbox.Part> parts = inbox.take();
       step(
           () -> {
@@ -188,7 +188,7 @@ final class Refill {
     }
     long unsavedLimit = lane.unsavedLimit();
     do {
-      lane.pacer().pace(0);
+      lane.pacer().paceIdly();
     } while (step(
         () -> {
           boolean more = builder.writeSome();

@@ -61,7 +61,7 @@ final class Unfinished implements Replica.Filling {
     while (replica.disk().isFull()) {
       replica.loop().sleep(FULL_DISK_POLL_MS);
     }
-    replica.pace(Replica.REPAIR_OVERDUE_MS);
+    replica.pace(0);
   }
 
   @Override

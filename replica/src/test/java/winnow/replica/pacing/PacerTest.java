@@ -26,10 +26,10 @@ class PacerTest {
     long usual = slicesInASecond(0);
 
     tick(20, SLOW_MICROS, false);
-    assertThat(slicesInASecond(0)).isBetween(usual / 12, usual / 8);
+    assertThat(idleSlicesInASecond()).isBetween(usual / 12, usual / 8);
 
     tick(50, HEALTHY_MICROS, false);
-    assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
+    assertThat(idleSlicesInASecond()).isGreaterThan(usual * 9 / 10);
   }
 
   @Test
@@ -76,7 +76,16 @@ class PacerTest {
     assertThat(slicesInASecond(0)).isGreaterThan(usual * 9 / 10);
     machineLoad = 0.95;
     tick(20, HEALTHY_MICROS, false);
-    assertThat(slicesInASecond(0)).isLessThan(usual / 8);
+    assertThat(idleSlicesInASecond()).isLessThan(usual / 8);
+  }
+
+  @Test
+  void aBusyMachineStillGivesWorkHalfOfWhatItsDeadlineNeeds() {
+    double usual = slicesInASecond(0);
+    machineLoad = 1;
+    tick(20, SLOW_MICROS, false);
+    assertThat(slicesInASecond(0) / usual).isBetween(0.45, 0.55);
+    assertThat(slicesInASecond(-180_000) / usual).isBetween(0.2, 0.3);
   }
 
   @Test
@@ -108,7 +117,7 @@ class PacerTest {
           loop.busyNanos += 500_000;
         });
     assertThat(busyShare()).isBetween(0.25, 0.35);
-    tick(20, SLOW_MICROS, false);
+    tick(20, SLOW_MICROS, true);
     assertThat(busyShare()).isBetween(0.09, 0.11);
   }
 
@@ -161,12 +170,20 @@ class PacerTest {
   }
 
   private long slicesInASecond(long overdueMs) {
+    return slicesInASecond(() -> pacer.pace(overdueMs));
+  }
+
+  private long idleSlicesInASecond() {
+    return slicesInASecond(pacer::paceIdly);
+  }
+
+  private long slicesInASecond(Runnable turn) {
     return world.call(
         loop,
         () -> {
           long slices = 0;
           for (long end = loop.millis() + 1_000; loop.millis() < end; slices++) {
-            pacer.pace(overdueMs);
+            turn.run();
           }
           return slices;
         });

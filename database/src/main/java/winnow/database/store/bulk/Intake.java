@@ -30,7 +30,7 @@ public final class Intake {
   public BulkCalls.Loaded load(BulkCalls.Load request) {
     long tid = request.tid();
     replica.awaitPosition(tid);
-    replica.pace(0);
+    replica.paceIdly();
     if (contents.totals().loading != tid) {
       throw new Unavailable("the import that began at " + tid + " is not under way");
     }

@@ -37,7 +37,7 @@ public final class Outlet {
 
   public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
     replica.awaitPosition(request.at());
-    replica.pace(0);
+    replica.paceIdly();
     long position = replica.position();
     List<Header> headers = new ArrayList<>();
     long next = list(request, headers);
@@ -54,7 +54,7 @@ public final class Outlet {
 
   public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
     replica.awaitPosition(request.need());
-    replica.pace(0);
+    replica.paceIdly();
     long position = replica.position();
     List<OldVersions.Listed> listed =
         contents.oldVersions().list(request.from(), tuning.streamObjects());

@@ -57,7 +57,7 @@ public final class Compaction {
     if (removed > enough && !purge.isInBurst()) {
       dueMs = replica.time().clockMs();
       replica.awaitSaved();
-      replica.pace(0);
+      replica.paceIdly();
       replica.rows().compact(Keys.of('a'), Keys.after('z'));
       totals.removedRowBytes -= removed;
       dueMs = Long.MAX_VALUE;

@@ -62,7 +62,7 @@ public final class Scrub {
   /** Old versions come last, so a body that is replaced meanwhile is not missed. */
   private void checkSomeOfAll() {
     byte[] from = damage.awaitCheck();
-    replica.pace(Replica.REPAIR_OVERDUE_MS);
+    replica.pace(0);
     boolean current = from[0] == Kinds.HEADERS;
     Batch batch =
         current ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice()) : oldBodies(from);
@@ -114,7 +114,7 @@ public final class Scrub {
   /** Lost bodies are asked for too, since a node may have come back with them. */
   private void retryRepairs() {
     for (long id = 0, version = 0; !damage.isEmpty(); ) {
-      replica.pace(Replica.REPAIR_OVERDUE_MS);
+      replica.pace(0);
       List<Damage.Entry> entries = damage.list(id, version, tuning.repairsAtOnce());
       if (entries.isEmpty()) {
         return;
