@@ -34,8 +34,8 @@ public final class Purger {
   /** Leaves most of the promised ten minutes for the sweeps of what is released. */
   private static final long DEADLINE_MS = 180_000;
 
-  /** A large set's releases wait this long, while the stores beside them return its space. */
-  private static final long HEAD_START_MS = 10_000;
+  /** A large set's releases take CPU and disk, so they wait while the stores return its space. */
+  private static final long HEAD_START_MS = 20_000;
 
   private static final int LARGE_BATCH = 1_024;
 
