@@ -49,7 +49,7 @@ final class IndexPartition implements PartitionState<Share> {
     Copies copies = new Copies(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    purger = new Purger(replica, index, copies, limits);
+    purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import winnow.collector.index.DeadRows;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
@@ -45,9 +46,12 @@ public final class Purger {
   private final Replica replica;
   private final Index index;
   private final Copies copies;
+  private final BooleanSupplier sweepsAreBehind;
   private final int batchSize;
 
-  public Purger(Replica replica, Index index, Copies copies, Limits limits) {
+  public Purger(
+      Replica replica, Index index, Copies copies, Limits limits, BooleanSupplier sweepsAreBehind) {
+    this.sweepsAreBehind = sweepsAreBehind;
     this.replica = replica;
     this.index = index;
     this.copies = copies;
@@ -115,12 +119,20 @@ public final class Purger {
 
     /**
      * Copies apply releases with the log, outside their budgets. Each node releases about as much
-     * as it receives, so charging the sender comes to the same.
+     * as it receives, so charging the sender comes to the same. The sweeps of what is released
+     * share a queue with ordinary orphans, so until its deadline a large release waits for them.
      */
     private void payFor(int releases) {
       for (int slice = 0; slice < releases / RELEASES_A_SLICE; slice++) {
-        replica.pace(replica.time().clockMs() - view.dueMs());
+        while (overdueMs() < 0 && sweepsAreBehind.getAsBoolean()) {
+          replica.loop().sleep(Records.gatherMs(replica));
+        }
+        replica.pace(overdueMs());
       }
+    }
+
+    private long overdueMs() {
+      return replica.time().clockMs() - view.dueMs();
     }
 
     private void collect(Reading reading, long id) {

@@ -23,6 +23,9 @@ final class Extend {
    */
   private static final int PATIENCE = 8;
 
+  /** A few seconds of work, which leave the window to the witnesses and the stores. */
+  private static final int VAIN_BATCHES_WHEN_EARLY = 32;
+
   private final Scout scout;
   private final Findings findings;
   private final long mostRows;
@@ -134,13 +137,12 @@ final class Extend {
   }
 
   /**
-   * A set that is due does not wait for one coordinator to confirm referents that keep turning out
-   * alive. Their release will queue them, and then every partition confirms its own.
+   * A set does not wait long for one coordinator to confirm referents that keep turning out alive.
+   * Their release will queue them, and then every partition confirms its own.
    */
   private boolean isWorthConfirming() {
-    return vainlyConfirmed < scout.limits().sweepCandidates()
-        || findings.counted
-        || scout.isEarly();
+    long batches = scout.isEarly() ? VAIN_BATCHES_WHEN_EARLY : 1;
+    return findings.counted || vainlyConfirmed < batches * scout.limits().sweepCandidates();
   }
 
   /** Released one by one, the members of a component would each start a search of all of it. */

@@ -74,6 +74,11 @@ public final class Sweeper {
   }
 
   /** A new index serves during its audit, and has ranks only after that. */
+  /** Whether due candidates have been waiting for a sweep to take them. */
+  public boolean isBehind() {
+    return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs);
+  }
+
   private boolean maySweep() {
     return era.hasStarted() && replica.leads() && !replica.paused() && !replica.time().held();
   }
