@@ -63,6 +63,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowDiskFilling",node="filling"}', value: 1 }
 
+  - name: a detached set that stays in use alerts
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x4 }
+      - { series: 'winnow_sets_kept_by_use{instance="a"}', values: 0 0 0 1 1 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="WinnowDetachedInUse"}', value: 1 }
+
   - name: damaged and lost bodies alert
     interval: 1m
     input_series:

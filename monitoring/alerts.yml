@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: A body is damaged in every copy. 'winnow status' names the object.
 
+      - alert: WinnowDetachedInUse
+        expr: max(winnow_sets_kept_by_use) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Commits keep using detached objects, which therefore stay. 'winnow status' names them.
+
       - alert: WinnowNodeDown
         expr: min by (node) (winnow_node_up) == 0
         for: 2m

@@ -25,6 +25,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Outcome;
@@ -81,6 +82,7 @@ final class SmallLedger implements GateLog {
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
           network.serve(
               LedgerCalls.GetNewest.class, _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0));
+          network.serve(InUseCalls.Report.class, _ -> new InUseCalls.Answer(false));
           network.serve(
               LimitCalls.GetTerms.class,
               _ -> new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0]));

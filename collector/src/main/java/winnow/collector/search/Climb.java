@@ -51,7 +51,7 @@ final class Climb {
       return Verdict.DEAD;
     }
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
-    return findings.keepsItself(row)
+    return findings.keepsItself(row, scout)
         ? Verdict.KEPT
         : new Climb(scout, findings, id, row.rank()).run(row);
   }
@@ -114,6 +114,9 @@ final class Climb {
   }
 
   private void lowerPath() {
+    if (halt == Halt.USED) {
+      scout.keptByUse().accept(keeper);
+    }
     if (keeper == id && halt != Halt.ROOT) {
       findings.suspects.add(id);
       return;

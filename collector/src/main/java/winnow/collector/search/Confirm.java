@@ -174,7 +174,7 @@ final class Confirm {
     position = Math.max(position, row.used());
     node.row = row;
     node.rank = row.rank();
-    node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row) : node.isInUse());
+    node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row, scout) : node.isInUse());
     tryReferrers(node, 1);
   }
 
@@ -266,6 +266,10 @@ final class Confirm {
       path.add(at);
     }
     if (orTop) {
+      SearchCalls.Sketch top = Objects.requireNonNull(path.getLast().row);
+      if (top.anchor() == Anchor.USED) {
+        scout.keptByUse().accept(top.id());
+      }
       var slots = Lowering.Slots.below(start.rank);
       lower(start, path.reversed(), CollectorRecord.Lowered.NO_SUPPORT, slots);
     }

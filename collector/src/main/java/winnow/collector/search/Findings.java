@@ -40,9 +40,10 @@ final class Findings {
   IdSet wide = new IdSet();
 
   /** Whether a candidate's own row settles it, once the suspects are in the log. */
-  boolean keepsItself(SearchCalls.Sketch row) {
+  boolean keepsItself(SearchCalls.Sketch row, Scout scout) {
     if (!row.supported() && row.anchor() == Anchor.USED) {
       suspects.add(row.id());
+      scout.keptByUse().accept(row.id());
     }
     return row.supported() || row.anchor() != Anchor.NONE;
   }

@@ -2,6 +2,7 @@ package winnow.collector.search;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import winnow.collector.index.Alarm;
 import winnow.collector.index.Limits;
 import winnow.collector.reading.Copies;
@@ -18,6 +19,7 @@ import winnow.runtime.Unavailable;
  * @param startedAt its age at the ledger, which it keeps from one attempt to the next
  * @param ceiling a flood toward the root ends at an object that ranks lower
  * @param wanted turns false once the sweep can find nothing. It may not wait
+ * @param keptByUse hears of each object whose use alone keeps a candidate. It may not wait
  */
 public record Scout(
     Replica replica,
@@ -28,14 +30,17 @@ public record Scout(
     long sweep,
     long startedAt,
     Rank ceiling,
-    BooleanSupplier wanted) {
+    BooleanSupplier wanted,
+    LongConsumer keptByUse) {
 
   public Scout with(Viewpoint other) {
-    return new Scout(replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted);
+    return new Scout(
+        replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted, keptByUse);
   }
 
   Scout below(Rank other) {
-    return new Scout(replica, alarm, copies, limits, view, sweep, startedAt, other, wanted);
+    return new Scout(
+        replica, alarm, copies, limits, view, sweep, startedAt, other, wanted, keptByUse);
   }
 
   /** Whether the sweep's horizon is still inside the grace window. */

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
@@ -28,6 +29,18 @@ public final class Search {
   /** The members that have ever been a commit's candidate. */
   public IdSet queuedMembers() {
     return findings.queued.and(findings.members);
+  }
+
+  /** The last commit known to have dropped a reference to a member from outside, or 0. */
+  public long detachedBy() {
+    return scout.sketch(queuedMembers().take(scout.limits().sweepCandidates())).stream()
+        .map(SearchCalls.Sketch::drop)
+        .filter(
+            drop ->
+                drop.parent() == LastDrop.NO_PARENT || !findings.members.contains(drop.parent()))
+        .mapToLong(LastDrop::commit)
+        .max()
+        .orElse(0);
   }
 
   /** From now on it does not leave to a later sweep what it could find with more work. */

@@ -1,6 +1,7 @@
 package winnow.collector.search;
 
 import java.util.List;
+import winnow.collector.index.LastDrop;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -32,6 +33,7 @@ public final class SearchCalls {
       Rank rank,
       boolean supported,
       boolean queued,
+      LastDrop drop,
       long[] referrers,
       boolean allReferrers,
       long[] referents,

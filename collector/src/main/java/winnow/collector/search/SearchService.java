@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
+import winnow.collector.index.LastDrop;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -84,6 +85,7 @@ public final class SearchService {
         row.rank(),
         row.isSupported(),
         row.lost() != 0,
+        row.drop(),
         likeliestReferrers(row),
         allReferrers,
         referents.inline(),
@@ -98,6 +100,7 @@ public final class SearchService {
         rank,
         supported,
         false,
+        LastDrop.NONE,
         LongArrays.EMPTY_ARRAY,
         false,
         LongArrays.EMPTY_ARRAY,

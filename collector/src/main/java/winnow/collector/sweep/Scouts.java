@@ -1,6 +1,7 @@
 package winnow.collector.sweep;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Copies;
@@ -13,7 +14,10 @@ import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
-record Scouts(Replica replica, Index index, Copies copies) {
+record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUse) {
+  /** No commit is ever later. */
+  private static final long END_OF_TIME = Long.MAX_VALUE / 4;
+
   private static final int CALLS_A_SLICE = 16;
   private static final int CANDIDATES_A_SLICE = 64;
 
@@ -45,6 +49,18 @@ record Scouts(Replica replica, Index index, Copies copies) {
 
   Scout forProbe(long due) {
     return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
+  }
+
+  /**
+   * Sees the graph as if every window had ended, so that no use keeps anything. It is in no hurry.
+   */
+  Scout ignoringUses(boolean paced) {
+    long dueMs = replica.time().clockMs() + Replica.LAZY_MS;
+    return make(
+        new Viewpoint(replica.position(), END_OF_TIME, paced, dueMs),
+        newName(),
+        END_OF_TIME,
+        () -> true);
   }
 
   Scout forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
@@ -82,6 +98,7 @@ record Scouts(Replica replica, Index index, Copies copies) {
         sweep,
         startedAt,
         Rank.BOTTOM,
-        wanted);
+        wanted,
+        keptByUse);
   }
 }

@@ -55,7 +55,8 @@ public final class Sweeper {
 
     queue = index.queue();
     era = index.era();
-    scouts = new Scouts(replica, index, copies);
+    UseInspector inspector = new UseInspector(replica, index.limits());
+    scouts = new Scouts(replica, index, copies, inspector::note);
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, scouts, waste, this::scheduleEarly);
     probe = new EarlyProbe(replica, index, scouts);
@@ -65,6 +66,7 @@ public final class Sweeper {
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
+    replica.loop().repeat(2 * gatherMs, () -> inspector.run(scouts));
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 

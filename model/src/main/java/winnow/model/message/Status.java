@@ -23,6 +23,7 @@ import winnow.model.Member;
  * @param commits over the database's life
  * @param auditFindings empty unless the last audit found a fault
  * @param indexFault empty unless the index is wrong, or reclaiming is still paused because it was
+ * @param setsKeptByUse detached sets that commits have kept using for over two windows
  */
 public record Status(
     long tid,
@@ -49,7 +50,8 @@ public record Status(
     List<Hold> holds,
     List<Sweep> sweeps,
     String auditFindings,
-    String indexFault) {
+    String indexFault,
+    int setsKeptByUse) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {

@@ -49,6 +49,10 @@ final class ClusterMetrics {
     flag(
         "window_stopped", "The window's clock stands still.", !status.getWindowStopped().isEmpty());
     gauge("window_delay_seconds", "How late windows end.", status.getWindowDelayMs() / 1e3);
+    gauge(
+        "sets_kept_by_use",
+        "Detached sets in use for over two windows.",
+        status.getSetsKeptByUse());
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
     List<Sweep> early = status.getSweepsList().stream().filter(it -> it.getDueInMs() > 0).toList();

@@ -38,6 +38,7 @@ final class StatusReplies {
             .setSweepLimit(status.sweepLimit())
             .setAuditFindings(status.auditFindings())
             .setIndexFault(status.indexFault())
+            .setSetsKeptByUse(status.setsKeptByUse())
             .setLeader(status.leader());
     status.nodes().stream()
         .map(StatusReplies::node)
@@ -91,6 +92,8 @@ final class StatusReplies {
       verdict = "is suspended: a new index starts every orphan's window again";
     } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
       verdict = "is suspended for a sweep that awaits approval";
+    } else if (status.setsKeptByUse() > 0) {
+      verdict = "is suspended for detached objects that commits keep using";
     } else {
       reply.setPromiseKept(true);
       String risk = risk(status, lagMs >= WORRYING_MS ? waited : "");

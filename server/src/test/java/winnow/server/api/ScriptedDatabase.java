@@ -92,7 +92,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         holds,
         sweeps,
         auditFindings,
-        "");
+        "",
+        0);
   }
 
   /** Calls wait, until {@link #release}. */

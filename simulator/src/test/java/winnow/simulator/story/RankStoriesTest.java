@@ -57,8 +57,8 @@ class RankStoriesTest {
 
   @Test
   void aBuiltIndexQueuesNoSurvivorThatKeepsItsParent() {
-    long[] living = treeWithParentPointers(200);
-    long[] doomed = treeWithParentPointers(5);
+    long[] living = story.treeWithParentPointers(200, 3);
+    long[] doomed = story.treeWithParentPointers(5, 3);
     story.commit(draft -> Arrays.stream(living).skip(100).forEach(id -> draft.link(doomed[1], id)));
     rebuild(() -> {});
 
@@ -129,18 +129,6 @@ class RankStoriesTest {
     story.unlink(newer, child);
 
     story.settle();
-  }
-
-  private long[] treeWithParentPointers(int size) {
-    long[] ids = story.newIds(size);
-    story.commit(
-        draft -> {
-          draft.create(ids).link(ROOT, ids[0]);
-          for (int i = 1; i < size; i++) {
-            draft.link(ids[(i - 1) / 3], ids[i]).link(ids[i], ids[(i - 1) / 3]);
-          }
-        });
-    return ids;
   }
 
   private void rebuild(Runnable afterTheMarker) {

@@ -95,6 +95,19 @@ final class Story {
     return ids;
   }
 
+  /** Commits a new tree under the root. Its top comes first in the result. */
+  long[] treeWithParentPointers(int size, int fanOut) {
+    long[] ids = newIds(size);
+    commit(
+        draft -> {
+          draft.create(ids).link(ROOT, ids[0]);
+          for (int i = 1; i < size; i++) {
+            draft.link(ids[(i - 1) / fanOut], ids[i]).link(ids[i], ids[(i - 1) / fanOut]);
+          }
+        });
+    return ids;
+  }
+
   long link(long from, long to) {
     return commit(draft -> draft.link(from, to));
   }

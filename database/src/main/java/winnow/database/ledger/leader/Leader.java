@@ -18,6 +18,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
@@ -51,6 +52,7 @@ public final class Leader {
   private final RelinkWatch relinks;
   private final WrongIndexWatch wrongIndex;
   private final AwaitedApprovals approvals;
+  private final SetsInUse setsInUse;
   private final Orders orders;
   private final Imports imports;
   private final Sequencer.Appended firstRecord;
@@ -71,6 +73,7 @@ public final class Leader {
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.hear(request));
+    router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
@@ -144,6 +147,7 @@ public final class Leader {
     steward = new Steward(sequencer, state, roster, founding);
     lags = new Lags(state, roster);
     approvals = new AwaitedApprovals(loop, state);
+    setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
@@ -158,6 +162,7 @@ public final class Leader {
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
     every(CUT_EVERY_MS, lags::observe);
+    every(CUT_EVERY_MS, setsInUse::forgetEnded);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
     every(CUT_EVERY_MS, wrongIndex::check);
   }
@@ -269,6 +274,7 @@ public final class Leader {
     steward.recordAnalysis();
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
-    return new StatusReport(state, roster, peers, listed).build(lags, relinks.obstacle());
+    return new StatusReport(state, roster, peers, listed)
+        .build(lags, relinks.obstacle(), setsInUse.lasting());
   }
 }

@@ -19,6 +19,7 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.InUseCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
@@ -46,10 +47,13 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  Status build(Lags lags, Optional<String> windowStopped) {
+  Status build(Lags lags, Optional<String> windowStopped, List<InUseCalls.Sighting> inUse) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
+    note(
+        "detached objects that commits have kept using for over two windows",
+        inUse.stream().map(set -> set.used() + " (which keeps at least " + set.objects() + ")"));
     findWhatDelaysWindows(windowStopped);
     note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
     if (lags.logErasureMs() > LATE_ERASURE_MS) {
@@ -93,7 +97,8 @@ final class StatusReport {
         holds,
         sweeps,
         state.lastAudit().findings(),
-        WrongIndexWatch.describe(state));
+        WrongIndexWatch.describe(state),
+        inUse.size());
   }
 
   private void findUnhealthy() {

@@ -1,0 +1,89 @@
+package winnow.collector.sweep;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.collector.index.Limits;
+import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
+import winnow.model.IdSet;
+import winnow.model.message.InUseCalls;
+import winnow.replica.Replica;
+
+/**
+ * Finds out whether the objects whose use has kept a candidate are detached, and tells the ledger
+ * of those that are. One that is alive gets a support, and so needs no further turns. It condemns
+ * and settles nothing, and may drop work: what stays in use comes up again a window later.
+ */
+final class UseInspector {
+  private static final int MOST_SETS_A_RUN = 8;
+
+  private final Replica replica;
+  private final Limits limits;
+  private IdSet waiting = new IdSet();
+
+  UseInspector(Replica replica, Limits limits) {
+    this.replica = replica;
+    this.limits = limits;
+  }
+
+  void note(long used) {
+    if (waiting.size() < limits.sweepCandidates()) {
+      waiting.add(used);
+    }
+  }
+
+  /** In a fiber. */
+  void run(Scouts scouts) {
+    IdSet used = waiting;
+    waiting = new IdSet();
+    if (used.isEmpty()) {
+      return;
+    }
+    Scout scout = scouts.ignoringUses(false);
+    Search all = new Search(scout);
+    IdSet undecided = all.confirm(used);
+    List<InUseCalls.Sighting> sightings = new ArrayList<>();
+    IdSet detached = used.and(all.members());
+    for (int sets = 0; sets < MOST_SETS_A_RUN && !detached.isEmpty(); sets++) {
+      IdSet one = detached.take(1);
+      Search search = new Search(scout);
+      search.confirm(one);
+      sightings.addAll(sight(one, search));
+      detached.removeAll(search.members());
+    }
+    if (report(sightings, !undecided.isEmpty())) {
+      searchLong(undecided.take(1), new Search(scouts.ignoringUses(true)));
+    }
+    scouts.payFor(scout, used.size(), -Replica.LAZY_MS);
+  }
+
+  private void searchLong(IdSet one, Search search) {
+    try {
+      search.exhaust(one);
+      report(sight(one, search), false);
+    } finally {
+      search.end(false);
+    }
+  }
+
+  /** Empty unless the search has found the object detached. */
+  private List<InUseCalls.Sighting> sight(IdSet one, Search search) {
+    if (!search.members().intersects(one)) {
+      return List.of();
+    }
+    long detachedBy = search.detachedBy();
+    long lowestId = search.members().next(0);
+    search.extend(limits.early().objects());
+    return List.of(
+        new InUseCalls.Sighting(one.next(0), detachedBy, lowestId, search.members().size()));
+  }
+
+  /** Returns whether a long search may follow. */
+  private boolean report(List<InUseCalls.Sighting> sightings, boolean wantsLongSearch) {
+    return (wantsLongSearch || !sightings.isEmpty())
+        && replica
+            .cluster()
+            .askLedger(new InUseCalls.Report(sightings, wantsLongSearch))
+            .maySearchLong();
+  }
+}
