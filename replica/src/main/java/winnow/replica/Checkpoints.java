@@ -76,6 +76,11 @@ public final class Checkpoints implements AutoCloseable {
             });
   }
 
+  /** Stops keeping them, and leaves their release to another node that keeps them too. */
+  public void handOver() {
+    closed = true;
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -3,6 +3,7 @@ package winnow.collector.bootstrap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -28,8 +29,9 @@ import winnow.runtime.Unavailable;
  * partition is lost, or on an operator's order. The ledger refuses sweeps until it is done.
  *
  * <p>Each index copy that is up is built from one marker, and then follows the log from there. One
- * that fails meanwhile drops out, and later copies a peer. If a partition loses all, or this node
- * dies, the work starts again at a new marker.
+ * that fails meanwhile drops out, and later copies a peer. If a partition loses all, the work
+ * starts again at a new marker. If this node dies, its {@link Turn deputy} goes on from its last
+ * report.
  *
  * <p>A build is proven twice. Each copy must have taken exactly the sum that the stores sent it,
  * and an audit must then find its rows equal to the stores.
@@ -38,6 +40,8 @@ public final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
   private static final long CHECK_MS = 1_000;
   private static final long CALL_TIMEOUT_MS = 10_000;
+  private static final long REPORT_MS = 2_000;
+  private static final int CLAIM_ATTEMPTS = 3;
   private static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long SEED_PATIENCE_MS = 600_000;
 
@@ -47,12 +51,18 @@ public final class Bootstrap {
   private final Fanout fanout;
   private final HintFlood hints;
   private final long marker;
-  private final List<Receiver> receivers = new ArrayList<>();
+  private final Optional<String> deputy;
 
-  /** For each index partition, the sum over all that the stores have sent it. */
+  // These are its Progress.
+  private final List<Receiver> receivers;
+  private final long[] next;
   private final long[] sums;
+  private long version;
+  private boolean hinted;
 
-  private boolean over;
+  private boolean written;
+  private boolean ended;
+  private boolean takenOver;
 
   /**
    * Runs on every collector; the first that is up acts. Call on {@code loop}.
@@ -67,61 +77,128 @@ public final class Bootstrap {
       Member self,
       Limits limits,
       BooleanSupplier seed) {
-    Turn turn = new Turn(loop, cluster, self);
+    Turn turn = new Turn(loop, network, cluster, self);
     loop.repeat(
         CHECK_MS,
-        () ->
-            turn.take()
-                .ifPresent(at -> new Bootstrap(loop, network, cluster, limits, at).run(seed)));
+        () -> {
+          Optional<Progress> from = turn.take();
+          if (from.isPresent()) {
+            var deputy = turn.others().stream().findFirst();
+            turn.end(new Bootstrap(loop, network, cluster, limits, from.get(), deputy).run(seed));
+          }
+        });
   }
 
-  private Bootstrap(Loop loop, Network network, Cluster cluster, Limits limits, long marker) {
+  private Bootstrap(
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      Limits limits,
+      Progress from,
+      Optional<String> deputy) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
-    this.marker = marker;
+    this.deputy = deputy;
+    marker = from.marker();
     hints = new HintFlood(fanout, marker, limits);
-    sums = new long[cluster.topology().partitions()];
+    receivers = new ArrayList<>(from.receivers());
+    next = from.next().clone();
+    sums = from.sums().clone();
+    version = from.version();
+    hinted = from.hinted();
   }
 
-  private void run(BooleanSupplier seed) {
-    LOG.info("building the index from the stores, as of TID {}", marker);
+  /** Returns whether the deputy has taken the build over. */
+  private boolean run(BooleanSupplier seed) {
+    String how = receivers.isEmpty() ? "building" : "going on with building";
+    LOG.info("{} the index from the stores, as of TID {}", how, marker);
     try {
       build();
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Boolean> audited = loop.fork(() -> seedOnceCaughtUp(seed));
-      hints.run(cluster.topology(), audited::isDone);
+      if (claimTheHints()) {
+        hints.run(cluster.topology(), audited::isDone);
+      } else {
+        LOG.warn(
+            "the hints of the new index are left for sweeps to repair, since a collector failed");
+      }
       if (!audited.await()) {
         throw new Unavailable("its audit found that it differs from the stores");
       }
+      requireTheBuild();
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
     } catch (Unavailable e) {
-      LOG.warn("building the index starts again: {}", e.getMessage());
+      LOG.warn(
+          "building the index {}: {}", takenOver ? "has moved" : "starts again", e.getMessage());
     }
+    ended = true;
+    return takenOver;
   }
 
   private void build() {
     Topology topology = cluster.topology();
-    try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE)) {
+    var checkpoints = new Checkpoints(loop, network, topology, marker, Role.STORE);
+    try {
       loop.spawn(this::keepSessions);
-      fanout.forEach(
-          partitions(),
-          partition ->
-              fanout.forAllAtOnce(
-                  topology.copies(Role.COLLECTOR, partition).stream()
-                      .filter(Topology.Node::up)
-                      .toList(),
-                  node -> begin(partition, node.member().address())));
+      if (receivers.isEmpty()) {
+        fanout.forEach(partitions(), partition -> begin(partition, topology));
+      }
       requireEveryPartition();
+      loop.spawn(this::keepReporting);
       fanout.forAllAtOnce(partitions(), this::sendAll);
+      report();
+      requireTheBuild();
       LOG.info("the stores have sent their objects, and the new copies are writing their rows");
       fanout.forAllAtOnce(List.copyOf(receivers), this::finish);
       requireEveryPartition();
     } finally {
-      over = true;
+      written = true;
+      report();
+      if (takenOver) {
+        checkpoints.handOver();
+      } else {
+        checkpoints.close();
+      }
     }
+  }
+
+  private void keepReporting() {
+    for (; !ended && !takenOver; loop.sleep(CHECK_MS)) {
+      report();
+    }
+  }
+
+  /** In a fiber. Returns whether any collector that could go on from here knows this much. */
+  private boolean report() {
+    var progress =
+        new Progress(marker, ++version, List.copyOf(receivers), next.clone(), sums.clone(), hinted);
+    var answers = network.canvass(deputy.stream().toList(), new Turn.Report(progress), REPORT_MS);
+    takenOver |= answers.values().stream().anyMatch(Turn.Heard::takenOver);
+    return !takenOver && (deputy.isEmpty() || !answers.isEmpty());
+  }
+
+  /** The flood may run only once for a marker, so the deputy must know of it first. */
+  private boolean claimTheHints() {
+    if (hinted) {
+      return false;
+    }
+    hinted = true;
+    return IntStream.range(0, CLAIM_ATTEMPTS).anyMatch(_ -> report());
+  }
+
+  private void requireTheBuild() {
+    if (takenOver) {
+      throw new Unavailable("another collector has taken it over");
+    }
+  }
+
+  private void begin(int partition, Topology topology) {
+    fanout.forAllAtOnce(
+        topology.copies(Role.COLLECTOR, partition).stream().filter(Topology.Node::up).toList(),
+        node -> begin(partition, node.member().address()));
   }
 
   private void begin(int partition, String address) {
@@ -134,7 +211,7 @@ public final class Bootstrap {
   }
 
   private void keepSessions() {
-    while (!over) {
+    while (!written) {
       for (Receiver receiver : receivers) {
         network.call(
             receiver.address(),
@@ -146,17 +223,17 @@ public final class Bootstrap {
   }
 
   private void sendAll(int partition) {
-    for (long from = 0; from != Slices.END && !over; ) {
+    while (next[partition] != Slices.END && !written && !takenOver) {
       GraphSender.Sent sent =
           cluster.askCopy(
               Role.STORE,
-              new GraphSender.Send(partition, marker, from, List.copyOf(receivers)),
+              new GraphSender.Send(partition, marker, next[partition], List.copyOf(receivers)),
               SLICE_TIMEOUT_MS);
       if (receivers.removeAll(sent.failed())) {
         requireEveryPartition();
       }
       Arrays.setAll(sums, to -> sums[to] + sent.sums()[to]);
-      from = sent.next();
+      next[partition] = sent.next();
     }
   }
 

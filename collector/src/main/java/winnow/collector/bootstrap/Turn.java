@@ -1,49 +1,156 @@
 package winnow.collector.bootstrap;
 
-import java.util.OptionalLong;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Outcome;
+import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
+import winnow.runtime.Network;
 
 /**
- * Decides when this collector starts a build. The first that is up does. But a new marker cancels
- * the build before it, and a coordinator that is only busy can look down for some seconds. So a
- * collector replaces another's build only once it has been the first for a while.
+ * Decides when this collector starts a build, or goes on with another's.
+ *
+ * <p>The first collector that is up starts one, and reports its progress to a deputy, which takes
+ * over if the reports stop. A new marker cancels the build before it, and a coordinator that is
+ * only busy can look down for some seconds. So a build is replaced only after its own coordinator
+ * has given it up, or when no collector has spoken for it for a while.
  */
 final class Turn {
-  private static final long TAKEOVER_MS = 20_000;
+  /** With the wait for answers, this must end well inside the copies' lease. */
+  private static final long SILENCE_MS = 5_000;
+
+  private static final long ASK_MS = 2_000;
+  private static final long ABANDONED_MS = 20_000;
+
+  /** Keeps the deputy up to date. */
+  record Report(Progress progress) implements Request<Heard> {}
+
+  /** The sender must stop if the deputy has taken over. */
+  record Heard(boolean takenOver) {}
+
+  record AskRole(long marker) implements Request<Part> {}
+
+  record Part(boolean coordinates, boolean standsBy) {}
 
   private final Loop loop;
+  private final Network network;
   private final Cluster cluster;
   private final Member self;
-  private long firstSinceMs;
+  private @Nullable Progress reported;
+  private long reportedAtMs;
+  private long spokenForAtMs;
+
+  /** The build that this collector has coordinated last, unless its deputy has it now. */
   private long ownMarker;
 
-  Turn(Loop loop, Cluster cluster, Member self) {
+  private boolean coordinating;
+
+  Turn(Loop loop, Network network, Cluster cluster, Member self) {
     this.loop = loop;
+    this.network = network;
     this.cluster = cluster;
     this.self = self;
-    firstSinceMs = loop.millis();
+    spokenForAtMs = loop.millis();
+    network.serve(Report.class, this::hear);
+    network.serve(AskRole.class, this::role);
   }
 
-  /** In a fiber, about once a second: the marker of a build that this collector must now make. */
-  OptionalLong take() {
-    if (!cluster.topology().isFirstUp(self)) {
-      firstSinceMs = loop.millis();
-      return OptionalLong.empty();
+  /** In a fiber, about once a second: the build that this collector must now make or finish. */
+  Optional<Progress> take() {
+    boolean first = cluster.topology().isFirstUp(self);
+    spokenForAtMs = first ? spokenForAtMs : loop.millis();
+    if (!first && reported == null && ownMarker == 0) {
+      return Optional.empty();
     }
     var newest = cluster.askLedger(new LedgerCalls.GetNewest());
-    boolean anothers = newest.rebuildMarker() != 0 && newest.rebuildMarker() != ownMarker;
-    if (newest.rebuilding()
-        && (!anothers || loop.millis() - firstSinceMs >= TAKEOVER_MS)
-        && cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild()))
-            instanceof Outcome.Accepted marker) {
-      ownMarker = marker.tid();
-      return OptionalLong.of(ownMarker);
+    long marker = newest.rebuilding() ? newest.rebuildMarker() : 0;
+    ownMarker = ownMarker == marker ? ownMarker : 0;
+    reported = reported != null && reported.marker() == marker ? reported : null;
+    if (!newest.rebuilding()) {
+      return Optional.empty();
     }
-    return OptionalLong.empty();
+    if (reported != null) {
+      return takeOverIfSilent(marker);
+    }
+    boolean mayStart = ownMarker != 0 || (first && (marker == 0 || isAbandoned(marker)));
+    return mayStart ? start() : Optional.empty();
+  }
+
+  /** The build that {@link #take} gave has ended here. */
+  void end(boolean takenOver) {
+    coordinating = false;
+    ownMarker = takenOver ? 0 : ownMarker;
+  }
+
+  /** The other collectors that are up. */
+  List<String> others() {
+    return cluster.topology().nodes(Role.COLLECTOR).stream()
+        .filter(Topology.Node::up)
+        .filter(node -> !node.member().name().equals(self.name()))
+        .map(node -> node.member().address())
+        .toList();
+  }
+
+  private Optional<Progress> start() {
+    return cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild()))
+            instanceof Outcome.Accepted marker
+        ? coordinate(Progress.start(marker.tid(), cluster.topology().partitions()))
+        : Optional.empty();
+  }
+
+  private Optional<Progress> takeOverIfSilent(long marker) {
+    if (!isSilent() || roles(marker).stream().anyMatch(Part::coordinates) || !isSilent()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(reported).flatMap(this::coordinate);
+  }
+
+  private boolean isSilent() {
+    return loop.millis() - reportedAtMs >= SILENCE_MS;
+  }
+
+  private boolean isAbandoned(long marker) {
+    if (roles(marker).stream().anyMatch(part -> part.coordinates() || part.standsBy())) {
+      spokenForAtMs = loop.millis();
+    }
+    return loop.millis() - spokenForAtMs >= ABANDONED_MS;
+  }
+
+  private Optional<Progress> coordinate(Progress progress) {
+    reported = null;
+    ownMarker = progress.marker();
+    coordinating = true;
+    return Optional.of(progress);
+  }
+
+  private List<Part> roles(long marker) {
+    return List.copyOf(network.canvass(others(), new AskRole(marker), ASK_MS).values());
+  }
+
+  private Part role(AskRole ask) {
+    return new Part(
+        coordinating && ownMarker == ask.marker(),
+        reported != null && reported.marker() == ask.marker());
+  }
+
+  private Heard hear(Report report) {
+    Progress progress = report.progress();
+    if (progress.marker() == ownMarker) {
+      return new Heard(true);
+    }
+    if (reported == null
+        || progress.marker() > reported.marker()
+        || (progress.marker() == reported.marker() && progress.version() > reported.version())) {
+      reported = progress;
+      reportedAtMs = loop.millis();
+    }
+    return new Heard(false);
   }
 }

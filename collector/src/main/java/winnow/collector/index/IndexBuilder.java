@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
+import winnow.collector.index.block.BlockWriter;
 import winnow.collector.index.sort.EdgeSorter;
 import winnow.collector.index.sort.Spool;
 import winnow.model.Rank;
@@ -47,7 +48,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   private final long marker;
   private final Limits limits;
   private final Census census;
-  private final RowTable rows;
+  private final BlockWriter rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
   private final EdgeSorter edges;
@@ -65,7 +66,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     this.limits = limits;
     census = new Census(stored);
     new RankEra(stored).built(marker);
-    rows = new RowTable(stored, limits);
+    rows = new BlockWriter(stored, limits.storage().blockRows());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     edges = new EdgeSorter(scratch, limits.storage().runEdges(), limits.storage().frameEdges());
@@ -96,6 +97,8 @@ public final class IndexBuilder implements ReplicaKind.Builder {
         objects.addAll(PARTS.decode(spooledObjects.remove()).objects());
       }
       if (objects.isEmpty() && edges.isEmpty()) {
+        packLast();
+        rows.finish();
         return false;
       }
       work += writeNext();
@@ -110,7 +113,6 @@ public final class IndexBuilder implements ReplicaKind.Builder {
 
   @Override
   public void flush() {
-    rows.flush();
     census.flush();
   }
 
@@ -120,7 +122,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
         !objects.isEmpty() && (edges.isEmpty() || objects.getFirst().id() <= edges.target());
     long id = own ? objects.getFirst().id() : edges.target();
     if (id != last.id()) {
-      census.rowAdded();
+      packLast();
     }
     Row row = id == last.id() ? last : Row.empty(id);
     int size = row.size();
@@ -145,8 +147,14 @@ public final class IndexBuilder implements ReplicaKind.Builder {
             new Hints(hint, Hints.ABSENT, all.count() == 1, false),
             Rank.OLD,
             LastDrop.NONE);
-    rows.put(last);
     return 1 + in.length + out.length;
+  }
+
+  private void packLast() {
+    if (last.id() >= 0) {
+      census.rowAdded();
+      rows.add(last.id(), last.used(), last.encode());
+    }
   }
 
   private long[] takeReferrers(long id) {

@@ -20,11 +20,15 @@ import winnow.runtime.Promise;
  *
  * <p>A stretch holds whole batches, so a large commit makes it heavy. Heavy stretches are read one
  * at a time and not ahead, and few are kept. A small heap reads any stretch in turn.
+ *
+ * <p>After a build, every copy of the index wants the same minutes of log, each in its own time. So
+ * stretches without bodies are kept for longer, and read in turn, which leaves cores for commits.
  */
 final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
-  private static final int STRETCHES_KEPT = 32;
+  private static final int STRETCHES_KEPT = 256;
   private static final long KEEP_MS = 5_000;
+  private static final long KEEP_WITHOUT_BODIES_MS = 60_000;
 
   private final Loop loop;
   private final History history;
@@ -42,7 +46,7 @@ final class OldStretches {
     this.history = history;
     this.bodies = bodies;
     this.heap = host.heap();
-    this.splittingThreads = 2 * host.lanes();
+    this.splittingThreads = host.lanes();
     this.splitter = splitter;
   }
 
@@ -73,9 +77,11 @@ final class OldStretches {
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
     Promise<Optional<List<SplitBatch>>> stretch =
-        loop.fork(() -> heavy || heap.isSmall() ? readInTurn(position) : readAndSplit(position));
+        loop.fork(
+            () ->
+                heavy || heap.isSmall() || !bodies ? readInTurn(position) : readAndSplit(position));
     stretches.put(position, stretch);
-    loop.after(KEEP_MS, () -> stretches.remove(position));
+    loop.after(bodies ? KEEP_MS : KEEP_WITHOUT_BODIES_MS, () -> stretches.remove(position));
     if (stretches.size() > STRETCHES_KEPT) {
       stretches.remove(stretches.keySet().iterator().next());
     }

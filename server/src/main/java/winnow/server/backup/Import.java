@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.database.backup.Courier;
@@ -28,12 +27,11 @@ public final class Import {
 
   private static final long BATCH_BYTES = 2 << 20;
   private static final long WRITER_BYTES = 32 << 20;
-  private static final int IN_FLIGHT_BYTES = 192 << 20;
 
   private final Visit cluster;
   private final Loading loading;
   private final int partitions;
-  private final Semaphore room = new Semaphore(IN_FLIGHT_BYTES, true);
+  private final SendWindow window = new SendWindow();
 
   private Import(Visit cluster, Loading loading) {
     this.cluster = cluster;
@@ -117,11 +115,10 @@ public final class Import {
     private void send(int partition) {
       Batch batch = batches.get(partition);
       List<BulkCalls.Item> items = batch.items;
-      int permits = (int) Math.min(batch.bytes, IN_FLIGHT_BYTES);
+      Runnable answered = window.enter(batch.bytes);
       heldBytes -= batch.bytes;
       batch.items = new ArrayList<>();
       batch.bytes = 0;
-      room.acquireUninterruptibly(permits);
       sent.add(
           cluster
               .start(
@@ -129,7 +126,7 @@ public final class Import {
                     loading.send(courier, partition, items);
                     return true;
                   })
-              .whenComplete((_, _) -> room.release(permits)));
+              .whenComplete((_, _) -> answered.run()));
       while (!sent.isEmpty() && sent.getFirst().isDone()) {
         Visit.await(sent.remove());
       }

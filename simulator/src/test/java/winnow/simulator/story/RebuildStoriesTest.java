@@ -104,6 +104,42 @@ class RebuildStoriesTest {
     assertThat(story.present(dropped)).isEmpty();
   }
 
+  /** The slices take 12 s. The coordinator returns 10 s after its crash. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 14_000})
+  void theDeputyGoesOnWithTheBuildOfADeadCoordinator(long afterMs) {
+    List<Long> attempts = watchAttempts();
+    List<String> hinters = new ArrayList<>();
+    story.world.wires().watch(message -> noteHinter(message, hinters));
+    story
+        .world
+        .wires()
+        .delay(message -> isSlice(message) ? 12_000 : isAuditRequest(message) ? 1_500 : 0);
+    story.unlink(ROOT, dropped[0]);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    story.world.runFor(afterMs);
+
+    Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
+    story.fleet.node(first.name()).machine().crash();
+    story.world.after(10_000, story.fleet.node(first.name())::start);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.world.wires().heal();
+    story.settle();
+
+    assertThat(attempts).as("builds begun").hasSize(1);
+    assertThat(hinters.stream().distinct()).as("floods of hints").hasSize(1);
+    assertThat(story.counted("index_builds_inexact")).isZero();
+    assertThat(story.present(dropped)).isEmpty();
+  }
+
+  private static void noteHinter(Wires.Message message, List<String> hinters) {
+    if (message.reply() == null
+        && message.request().getClass().getName().endsWith("HintSetter$Enlist")) {
+      hinters.add(message.from());
+    }
+  }
+
   @Test
   void aPartitionThatIsLostBetweenItsBuildAndItsAuditIsBuiltAgainWithinAMinute() {
     // With four collectors, some partition has no copy on the first, which coordinates.
@@ -301,14 +337,11 @@ class RebuildStoriesTest {
   }
 
   private void slowTheSlices(long millis) {
-    story
-        .world
-        .wires()
-        .delay(
-            message ->
-                message.request().getClass().getEnclosingClass() == GraphSender.class
-                        && message.reply() != null
-                    ? millis
-                    : 0);
+    story.world.wires().delay(message -> isSlice(message) ? millis : 0);
+  }
+
+  private static boolean isSlice(Wires.Message message) {
+    return message.request().getClass().getEnclosingClass() == GraphSender.class
+        && message.reply() != null;
   }
 }

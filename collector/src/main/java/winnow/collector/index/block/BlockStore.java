@@ -110,8 +110,7 @@ public final class BlockStore {
     long last = -1;
     for (boolean more = rows.first(); more; more = rows.next()) {
       if (piece.count() == each || piece.size() >= mostBytes()) {
-        creation(last, piece.toBytes()).forEach(this::put);
-        bounds.add(indexOf(bound), last);
+        splitOff(last, piece);
         piece = new RowPacker(piece.size());
       }
       rows.copyTo(piece);
@@ -125,6 +124,16 @@ public final class BlockStore {
     bounds.removeLong(indexOf(bound));
     stored.delete(Keys.of(BOUND, bound));
     stored.delete(Keys.of(BASE, bound));
+  }
+
+  boolean isFull(RowPacker rows) {
+    return rows.count() >= blockRows || rows.size() >= mostBytes();
+  }
+
+  /** Makes a new block of these rows, whose ids the block above gives up. */
+  void splitOff(long bound, RowPacker rows) {
+    creation(bound, rows.toBytes()).forEach(this::put);
+    bounds.add(indexOf(bound), bound);
   }
 
   private void put(KeyValues.Change change) {
