@@ -20,13 +20,14 @@ import winnow.runtime.Keys;
  * An executed set counts from its Execute on, and is folded into the rows later.
  */
 final class ReclaimedIds implements Reclaimed {
-  private static final char KIND = 'R';
+  static final char KIND = 'R';
   private static final int IN_BLOCK = (1 << Ids.BLOCK_BITS) - 1;
 
   /** A megabyte at most, covering eight million ids. */
   private static final int CACHED_BLOCKS = 2_048;
 
   private final KeyValueReader rows;
+  private final ReclaimedWindow window;
   private final OpenSets sweeps;
   private final List<OpenSet> unfolded;
   private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
@@ -34,6 +35,7 @@ final class ReclaimedIds implements Reclaimed {
   /** With the open sweeps that the rows hold now. */
   ReclaimedIds(KeyValueReader rows) {
     this.rows = rows;
+    window = new ReclaimedWindow(rows);
     sweeps = OpenSets.load(rows);
     unfolded = new ArrayList<>(sweeps.executed());
   }
@@ -97,12 +99,17 @@ final class ReclaimedIds implements Reclaimed {
     ids.forEachRun(
         (first, length) ->
             changed
-                .computeIfAbsent(Ids.block(first), (long block) -> bits(block))
+                .computeIfAbsent(Ids.block(first), (long block) -> lookUp(block))
                 .set(offset(first), offset(first) + length));
     changed.forEach((block, bits) -> out.put(Keys.of(KIND, block), bits.toByteArray()));
+    changed.keySet().forEach(window::forget);
   }
 
   private BitSet bits(long block) {
+    return !cache.containsKey(block) && window.covers(block) ? window.bits(block) : lookUp(block);
+  }
+
+  private BitSet lookUp(long block) {
     BitSet bits = cache.getAndMoveToLast(block);
     if (bits == null) {
       byte[] row = rows.get(Keys.of(KIND, block));

@@ -35,7 +35,7 @@ final class Worker {
    * before that one does, and a small step reads as many blocks and sends as many batches as a
    * large one.
    */
-  private static final int GATHER_DIVISOR = 4;
+  private static final int GATHER_DIVISOR = 2;
 
   /** For how long it believes what a poll said of the other workers. */
   private static final long NEWS_MS = 1_000;

@@ -1,0 +1,52 @@
+package winnow.replica.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.runtime.Host;
+import winnow.runtime.KeyValueReader;
+import winnow.world.World;
+
+class ReclaimedIdsTest {
+  private int reads;
+
+  @Test
+  void passesOverFarApartIdsSeeEveryAdditionAndLookFewUp() {
+    Random random = new Random(1);
+    long[] all = random.longs(20_000, 0, 1L << 61).sorted().toArray();
+    Host host = new World(1).host("a");
+    Overlay rows = new Overlay(host.newLoop("rows"), host.disk().openKeyValues("rows"), () -> 0);
+    ReclaimedIds reclaimed = new ReclaimedIds(counting(rows));
+    IdSet model = new IdSet();
+    for (int pass = 0; pass < 5; pass++) {
+      for (int i = 0; i < all.length; i++) {
+        assertThat(reclaimed.contains(all[i])).isEqualTo(model.contains(all[i]));
+        if (random.nextInt(200) == 0) {
+          IdSet ahead = IdSet.of(all[Math.min(all.length - 1, i + random.nextInt(2_000))]);
+          reclaimed.add(ahead, rows);
+          model.addAll(ahead);
+        }
+      }
+    }
+    assertThat(reads).isLessThan(all.length);
+  }
+
+  private KeyValueReader counting(KeyValueReader rows) {
+    return new KeyValueReader() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        reads++;
+        return rows.get(key);
+      }
+
+      @Override
+      public Scan scan(byte[] from, byte[] to) {
+        reads++;
+        return rows.scan(from, to);
+      }
+    };
+  }
+}
