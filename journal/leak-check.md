@@ -43,3 +43,23 @@ So nothing here looks like a leak, but the run does not prove that. The check as
 No limit was changed. It needs another hour, on cores of its own. If the pool still fails it then, give the pool a fixed size above the 16 appends that may be in flight.
 
 The purge lag rose to 6 minutes during the load. It stayed there, and did not fall, in the last six minutes, when little else ran on those cores.
+
+## The second full hour
+
+It ran at `0a07a25` with that pool fixed at 20 threads, on a virtual machine of eight cores that ran nothing else. **It exited 1 again, on one series of 66**, and so did not check the objects.
+The machine was not quiet after all: its host took up to 31% of the CPU, the measured phase held 3,374 commits/s, and the purge lag was 288 s twelve minutes into the load.
+
+Idle, all 33 series were flat, and no heap grew by more than 25 KB. Loaded, threads and descriptors were flat everywhere, so the fixed pool cured that failure.
+
+| live heap under load, MB: lowest of the first five samples, and of the last five | verdict |
+| --- | --- |
+| Ledger members: 226 to 209, 271 to 259, 218 to 208 | flat |
+| Stores: 92.7 to 99.1, 95.5 to 98.0, 97.2 to 100.1 | the first grows, by 6.4 MB where 5.7 are allowed |
+| Collectors: 75.1 to 76.4, 73.4 to 74.3, 73.7 to 75.5 | flat |
+| Gateways: 26.8 to 27.2, 27.2 to 27.5 | flat |
+
+That store's samples were 97.5, 100.3, 92.7, 100.9, 103.5, 101.1, 100.0, 104.4, 101.6, 98.3, 100.2, 101.1, 103.0, 99.1 and 102.2. So one low sample decided it: the medians of the first and last five are 100.3 and 101.1.
+But all three stores rose, in both hours. In 15 minutes of histograms its byte arrays went from 507,000 to 546,000 (70.8 to 73.3 MB), and the regions whose deaths wait for the cleaner from 2,900 to 4,400.
+The cache of rows and those deaths both have bounds that would explain it, but this run does not show them reached.
+
+No limit was changed. The next run needs cores enough to hold the rate and keep the purge lag low. If the stores still rise then, find who holds those arrays.

@@ -726,3 +726,40 @@ Finding 24 was as inferred. `preview` now gives an early set's count only if the
 
 Two ten-minute runs on one machine at `07f828e` never ended, through a fault of the test. Its operator repeated a `pause` without a ticket, which added a second pause, and then sent a bare
 `resume`, which is refused while two stand. It now takes a ticket (`0dcee2b`).
+
+## The sixteenth runs: with read errors
+
+`--fail-reads` attaches strace to nodes, and fails one in 1, 2, 3 or 10 of each thread's reads of their files. The record says how many failed, because at first a ledger member often met none: it
+reads little, and the interval was as long as 30. At a start the first listing always failed before any log was read, so a start now gets one kind of call at a time. A node stopped at its first failed read of a
+table, a log or a folder, and started again with nothing dropped. A store whose segments failed up to 11,574 reads went on while the other two were emptied in turn, and no body was lost.
+
+Each run asked for 4,000 commits/s, but for the fifth, which asked for 1,500. **None held its rate**: the clients and 11 to 13 nodes shared cores that were full, and the virtual machine's host took a third of them at times.
+No promise was broken.
+
+| seed | at | cores | flags beside `--fail-reads` | seconds | faults; with read errors | commits/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 401 | before 0651aa5 was rebased | 8 | the three read faults only | 269 | 9; 9 | 3,714 |
+| 402 | before a26b099 was rebased | 8 | `--burst 200000 --cut-links --own-disk` | 701 | 12; 1 | 2,451 |
+| 403 | 7acdb4b | 8 | | 611 | 9; 1 | 2,955 |
+| 404 | 52921a1 | 8 | `--burst 200000` | 618 | 5; 0 | 2,355 |
+| 405 | 52921a1 | 6 | read faults and damaged segments only | 371 | 12; 7 | 1,321 |
+| 406 | 52921a1 | 6 | | 705 | 18; 2 | 1,848 |
+
+They showed that copies and checks got only the pacer's least share on a full machine: an emptied store took 50 to 90 s to count again, and in seed 404 replacing the stores in turn took 378 s. 4f42f29 gives them a third; these runs came before it.
+
+**The slow commits after the ledger's restart** in the fifteenth run are probably the compiler's. On six busy cores at about 3,500 commits/s, three warm members used 1.2 cores between them, 0.07 of it compiling.
+All three were then killed. They used 3.3 cores in the ten seconds in which commits came back, 1.4 of it compiling, then 1.6 to 2.3 for 90 s, and were back at 1.2 after two minutes. A leader with two cores has
+little room for that, and that run's load ended 170 s after the restart. It was not repeated on such machines. The 33 s stop did not recur: with every node killed, commits stopped for 19 to 24 s.
+
+**Changed tests,** judged by a model that did not write the changes.
+
+| test | verdict |
+| --- | --- |
+| `HoldStoriesTest` (18eabba) | Looser: a lag of zero became one under 500 ms, which a slow growth would pass. It must now be the same a minute later |
+| `SlowStoreStoriesTest` (3bbc006) | As strict. The disk is slower and the bound is the same. Without the rule that it guards, the lag is 169 s against the bound of 125 s |
+| `RowTableTest` | Stricter: it keeps every case, and adds far-apart ids, wide rows and scans from the middle |
+| `RegionTest` in `testkit` (8312efc) | Looser: it no longer compared a region's size with its plan's, and left the new shape out of the test of reach. Both are back |
+| The fleet test (39c697a) | As strict. It kills three roles again and again, though no longer both nodes of one machine for certain |
+| `Warden` (0dcee2b) | No check changed. Its pauses no longer go without a ticket; its other orders still do |
+
+`NettyVersionTest` fails on 0.1.0, which has 4.2.7.
