@@ -135,7 +135,8 @@ class SweepStoriesTest {
   }
 
   @Test
-  void aChainThatTakesARoundTripALinkShowsAsLagAndHoldsUpNoOther() {
+  void aChainThatTakesSecondsShowsAsLagAndHoldsUpNoOther() {
+    scene.world.wires().delay(_ -> 5);
     Scene.Edit edit = scene.edit().link(ROOT, a);
     long end = a;
     for (int link = 0; link < 10_000; link++) {
