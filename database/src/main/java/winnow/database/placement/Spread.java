@@ -32,6 +32,7 @@ final class Spread {
     final boolean unwanted;
     private int load;
     private int leads;
+    private int seconds;
     private int arrivals;
 
     Holder(Member member, boolean up, boolean unwanted) {
@@ -53,7 +54,7 @@ final class Spread {
     this.readiness = readiness;
     for (List<Holder> copies : partitions) {
       copies.forEach(holder -> holder.load++);
-      copies.stream().limit(1).forEach(holder -> holder.leads++);
+      countDuties(copies, 1);
     }
   }
 
@@ -65,7 +66,7 @@ final class Spread {
         copies.add(next);
         next.load++;
       }
-      chooseLead(copies);
+      shareDuties(copies);
     }
   }
 
@@ -114,9 +115,9 @@ final class Spread {
                 holder ->
                     readiness.caughtUp(holder.name, partition) || (holder.unwanted && !leaver.up));
     if (newcomer.unwanted || (safe && readiness.caughtUp(newcomer.name, partition))) {
-      copies.getFirst().leads--;
+      countDuties(copies, -1);
       copies.remove(leaver);
-      chooseLead(copies);
+      shareDuties(copies);
     } else {
       newcomer.arrivals++;
     }
@@ -161,10 +162,16 @@ final class Spread {
             .thenComparingInt(holder -> holder.load));
   }
 
-  /** The first copy runs the partition's sweeps, so that duty is spread too. */
-  private static void chooseLead(List<Holder> copies) {
+  /** The first copy runs the partition's sweeps and the second witnesses them. Both are spread. */
+  private static void shareDuties(List<Holder> copies) {
     copies.sort(Comparator.comparingInt(holder -> holder.leads));
-    copies.getFirst().leads++;
+    copies.subList(1, copies.size()).sort(Comparator.comparingInt(holder -> holder.seconds));
+    countDuties(copies, 1);
+  }
+
+  private static void countDuties(List<Holder> copies, int change) {
+    copies.stream().limit(1).forEach(holder -> holder.leads += change);
+    copies.stream().skip(1).limit(1).forEach(holder -> holder.seconds += change);
   }
 
   private boolean allCaughtUp(int partition, List<Holder> copies) {
