@@ -11,7 +11,7 @@ the time, by the ledger's commit latency and the lane's own lag. On 16 one-core 
 - *That harm shows in the ledger's latency.* A collector that starves the store beside it slows reads and validation. The
   ledger, on other machines, sees nothing.
 
-**Now** slices run one at a time, and each is followed by a rest in proportion to its wall time, which includes time lost to
+**Second version.** Slices run one at a time, and each is followed by a rest in proportion to its wall time, which includes time lost to
 other processes. The pacer also watches how late its own rests end: over 3 ms on average counts as strain. That needs nothing
 from the operating system, so it also runs in the simulator. A slice is still charged at least 1.5 ms, because copies
 do their work on other threads. Punches are charged their wait for the disk ([throughput.md](throughput.md)).
@@ -78,6 +78,60 @@ afresh, unpaced, 690,000 a second in all. The reclaim lag was 456 s and still gr
 
 **Wrong guess.** I took idle machines to mean spare capacity, but the slowest three neighbours decide.
 
-**Still open.** The storm of retries does not depend on this patch: the run without it had one too. Ten minutes after its window, its reclaim lag was 519 s, 200,000 sweeps
+**What was left.** The storm of retries does not depend on this patch: the run without it had one too. Ten minutes after its window, its reclaim lag was 519 s, 200,000 sweeps
 had been tried again, and three neighbouring stores were too far behind the log to take commits. Quick sweeps and early probes are not paced, a failed one keeps nothing, and the share still rises with the work's age on a lane
 that is behind the log.
+
+## One pacer, by deadline and idle time
+
+**Reproducing it cheaply.** Sixteen one-core machines with a quarter of the graph and a quarter of the commits carry the same load each as 64 do: `burst --size 12500000 --objects 250000 --rate 1000`.
+A run takes 18 minutes and 9 core-hours. The earlier runs on 16 had kept all 4,000 commits/s, and so had mostly measured their ledger. On `0a07a25` the overload showed at once: after the
+Execute, ordinary sweeps fell from 85 a second to 35, and no machine had idle time.
+
+**What used the time.** Counters and a profile of a collector gave four causes, of which only the last two were about pacing.
+
+| cause | how it showed | cure |
+| --- | --- | --- |
+| Each of 1.25M released survivors got a sweep | 2 calls and 18 rows for each; 16,000 calls a second in place of 2,900 | [Ranks](ranks.md): a survivor that keeps its support is not queued |
+| Copies removed dead rows as they applied the log | A slow copy could not put the work off, so it fell behind. A pause of 5 s in the purge also counted as quiet, and set off four whole compactions a second | Each copy removes rows in its own time, after a set's releases, one partition at a time, with one compaction |
+| One copy that was behind failed a whole sweep | With many partitions in each sweep, nearly all met one | A failed call goes to the next copy |
+| Quick sweeps and probes were not paced | Retries and a backlog ran back to back | They pay the pacer afterwards, by their calls and candidates. A failed one pays at the lazy rate |
+
+**The signal.** Late timers had kept the share at its floor on machines that were half idle, since a core that two JVMs share is always a few milliseconds late. The pacer now reads how busy the
+machine is. That also counts what a slice causes elsewhere: compactions, the JVM's collector, the compiler and the other process.
+
+**The deadline.** A search does not know its size, so "just fast enough" cannot be computed. Work takes 90 s divided by the time left. Small jobs then end while that is still a sixth, and large ones get more as they need it.
+Lazy work is the same thing with a deadline ten minutes off. Due work has a queue of its own, because in one queue the long rest after a lazy slice delayed it.
+
+Each column is one run on the same sixteen machines, unless stated. Other changes landed in between, so a column is not the gain of one change alone; the rows that each was aimed at are named below.
+
+| 240 s window | `0a07a25` | the pacer and lazy rows (`2abc9f5`) |
+| --- | --- | --- |
+| time to space: the stores; all nodes | 12.0 s; 96 s | 14.8 s; 106 s |
+| sweeps tried again, a second, after the Execute | up to 57 | 0 or 1 |
+| ordinary orphans meanwhile, p99 | 13 s | 31 s |
+| commit p99 while purging | 130 ms | 78 ms |
+| all settled | 195 s | 267 s |
+
+**By itself the pacer gained no time to space.** It ended the retries and protected commits, and ordinary orphans paid for that, since they still queued behind the survivors.
+
+| 5 s window, with ranks | a floor of 10% (`4db504c`) | half of what the deadline needs, and 20 s before releases (`80b20e7`) |
+| --- | --- | --- |
+| the search; the witnesses | 49 s; 39 s | about 44 s; about 35 s |
+| reclaimed | 88 s | 79 s |
+| time to space: the stores; all nodes | 105 s; 160 s | 87 s; 87 s |
+| ordinary orphans meanwhile, p99 | 2.7 s | 3.0 s |
+| commit p99 while reclaiming, against paused | 106 ms, 95 ms | 98 ms, 98 ms |
+
+- **The assured share, which lost before, is safe now**, because the purge no longer counts as due and a lane that is behind loses it. It gained less than I expected.
+- **The wait before releases is what joined the two times to space.** Releases rewrite cold blocks, and grew the index by 480 MB, a sixth of the dead bodies, until the compaction. They still do, but later, so with such small bodies disk use rises again for about a minute.
+- **Wrong guess.** I put the witnesses' long tail down to slow machines. Rows read by node showed 0.9M, 1.7M and 2.5M: placement spread the first copies evenly, and left the second, which witness, at 0, 4 or 8 partitions a node. It now spreads both (`4cf2a73`).
+
+**A fleet without supports.** On another sixteen machines the flood that gives a new index its supports timed out, and the burst took the old path. The early search confirmed live referents for 125 s and missed its window,
+and ordinary sweeps fell to 3 a second. An index that 0.1.0 wrote starts the same way. So an early search now stops after 65,536 such referents, and releases wait while the sweeps are behind (`5368479`). Neither has been measured on that path.
+
+**Considered and not built.**
+
+- *Scattering a partition's copies more widely,* so that three slow neighbours hold no partition together. With 11 slow machines of 64, the expected number of partitions with only slow copies is 1.1 for 256 distinct sets of holders, and 0.3 for today's 64 (by arithmetic).
+- *Sorting releases across senders,* so that each block is read once. Applying them was a third of a collector's samples, and here a block gets six. At 14 billion objects it gets one at most, so only the benchmark would gain.
+- *Earliest deadline first,* in place of turns. A lazy purge with an earlier deadline would starve a search's requests until they timed out.
