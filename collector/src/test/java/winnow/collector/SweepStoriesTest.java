@@ -3,10 +3,12 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.search.SearchCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
@@ -152,6 +154,48 @@ class SweepStoriesTest {
     assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(a + 1));
     assertThat(scene.ledger.lagMs()).isGreaterThan(2_000);
     scene.settle();
+  }
+
+  @Test
+  void aCopyThatFailsASearchCostsTheSweepOnlyThatRequest() {
+    long below = scene.farId();
+    while (Ids.partition(below, Scene.PARTITIONS) == Ids.partition(a, Scene.PARTITIONS)) {
+      below = scene.farId();
+    }
+    scene.edit().link(ROOT, a).link(a, below).link(below).commit();
+    scene.edit().unlink(ROOT, a).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    int partition = Ids.partition(below, Scene.PARTITIONS);
+    String first = Scene.NODES.get(partition % Scene.NODES.size());
+    List<Object> lost = new ArrayList<>();
+    scene
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.to().equals(first)
+                    && message.request() instanceof SearchCalls.Follow follow
+                    && follow.partition() == partition
+                    && lost.add(follow));
+
+    scene.settle();
+
+    assertThat(lost).isNotEmpty();
+    assertThat(scene.counter("sweeps_retried")).isZero();
+  }
+
+  @Test
+  void aLargeSetsRowsStayUntilTheStoresHaveHadTheirTime() {
+    long[] tree = scene.plant(ROOT, 20_000, 8, true);
+    scene.edit().unlink(ROOT, tree[0]).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 15_000);
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(tree.length);
+    assertThat(scene.counter("index_dead_rows")).isEqualTo(3L * tree.length);
+
+    scene.settle();
+
+    assertThat(scene.counter("index_dead_rows")).isZero();
+    scene.assertIndexIsTheGraph();
   }
 
   @Test
