@@ -50,6 +50,8 @@ import winnow.server.node.Durations;
       SweepCommand.class,
       DrainCommand.class,
       ForceRecoveryCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       SalvageCommand.class,

@@ -36,6 +36,7 @@ public final class StatusCommand extends ClusterCommand {
             List.of("reclaim lag", Figures.time(status.getReclaimLagMs())),
             List.of("purge lag", Figures.time(status.getPurgeLagMs())),
             List.of("erasure lag", Figures.time(status.getErasureLagMs())),
+            List.of("backup lag", backupLag(status)),
             List.of(
                 "reclaimed",
                 Figures.objects(status.getObjectsReclaimed())
@@ -51,6 +52,16 @@ public final class StatusCommand extends ClusterCommand {
       printSweeps(status.getSweepsList(), screen);
     }
     printNodes(status, screen);
+  }
+
+  private static String backupLag(StatusReply status) {
+    String lag = Figures.time(status.getBackupLagMs());
+    if (status.getBackupTid() != 0) {
+      return lag + ", at TID " + status.getBackupTid();
+    }
+    return status.getBackupLagMs() == 0
+        ? "no backup has reported"
+        : lag + ", taking its first base";
   }
 
   private static void printSweeps(List<Sweep> sweeps, Screen screen) {

@@ -18,11 +18,11 @@ public record Courier(Loop loop, Network network, Cluster cluster) {
   static final long PATIENCE_MS = 60_000;
   static final long RETRY_MS = 200;
 
-  <R> R askLedger(Request<R> request) {
+  public <R> R askLedger(Request<R> request) {
     return cluster.askLedger(request, PATIENCE_MS);
   }
 
-  <R> R askAnyCopy(Request<R> request) {
+  public <R> R askAnyCopy(Request<R> request) {
     return cluster.askCopy(Role.STORE, request, PATIENCE_MS);
   }
 

@@ -53,9 +53,7 @@ public final class Passes {
         marker = pass.isExact(courier) ? marker : 0;
       }
       if (marker != 0) {
-        try (var _ =
-            new Checkpoints(
-                loop, courier.network(), courier.cluster().topology(), marker, Role.STORE)) {
+        try (var _ = keep(courier, marker)) {
           reader.reclaimed(pass, marker);
         }
         return pass;
@@ -74,7 +72,7 @@ public final class Passes {
   }
 
   /** Pages through a source that gives whole blocks from an id on, and none at the end. */
-  static void inBatches(LongFunction<IdSet> source, Consumer<IdSet> receiver) {
+  public static void inBatches(LongFunction<IdSet> source, Consumer<IdSet> receiver) {
     for (IdSet ids = source.apply(0); !ids.isEmpty(); ) {
       long next = Ids.nextBlock(ids.last());
       receiver.accept(ids);
@@ -82,12 +80,19 @@ public final class Passes {
     }
   }
 
-  private static long mark(Courier courier) {
+  /** In a fiber: has every store keep a checkpoint, and returns its TID. */
+  public static long mark(Courier courier) {
     Outcome marked = courier.askLedger(new LedgerCalls.Submit(new Notice.Marker()));
     if (!(marked instanceof Outcome.Accepted(long tid))) {
       throw new TransferFailure("the ledger refused to mark a snapshot: " + marked);
     }
     return tid;
+  }
+
+  /** Keeps the stores' checkpoints at a marker until it is closed, on the courier's loop. */
+  public static Checkpoints keep(Courier courier, long marker) {
+    return new Checkpoints(
+        courier.loop(), courier.network(), courier.cluster().topology(), marker, Role.STORE);
   }
 
   /** One that is refused or lapses only costs another pass, since each pass is checked. */

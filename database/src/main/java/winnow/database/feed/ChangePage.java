@@ -19,7 +19,7 @@ public record ChangePage(long after, List<Change> commits) {
   }
 
   /** The commits after a TID that is not before this page. */
-  List<Change> commitsAfter(long tid) {
+  public List<Change> commitsAfter(long tid) {
     int found = Collections.binarySearch(Lists.transform(commits, Change::tid), tid);
     return commits.subList(found < 0 ? -found - 1 : found + 1, commits.size());
   }

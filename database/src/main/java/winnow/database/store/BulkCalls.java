@@ -62,6 +62,16 @@ public final class BulkCalls {
    */
   public record Objects(List<Version> versions, long next, long position, IdSet lost) {}
 
+  /** Asks for the version that each commit gave an object. The TIDs ascend. */
+  public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}
+
+  /**
+   * The first {@code answered} of them, in order, less those that have died.
+   *
+   * @param lost as in {@link Objects}
+   */
+  public record Written(List<Version> versions, int answered, IdSet lost) {}
+
   /**
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
    * replaced and are still readable, ascending from a key.

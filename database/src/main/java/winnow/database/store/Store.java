@@ -70,6 +70,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
     network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
     network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
+    network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 

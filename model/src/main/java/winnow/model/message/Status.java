@@ -51,7 +51,8 @@ public record Status(
     List<Sweep> sweeps,
     String auditFindings,
     String indexFault,
-    int setsKeptByUse) {
+    int setsKeptByUse,
+    Backup backup) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {
@@ -75,6 +76,16 @@ public record Status(
       long freeBytes,
       List<Heartbeat.Counter> counters,
       int[] swept) {}
+
+  /**
+   * The continuous backup that reported last to this leader.
+   *
+   * @param tid the newest that it can restore, or 0
+   * @param lagMs how long it has lacked a commit, or 0
+   */
+  public record Backup(long tid, long lagMs) {
+    public static final Backup NONE = new Backup(0, 0);
+  }
 
   /** One reason why reclaiming is paused. */
   public record Pause(long id, String reason) {}

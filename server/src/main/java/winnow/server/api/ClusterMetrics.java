@@ -53,6 +53,14 @@ final class ClusterMetrics {
         "sets_kept_by_use",
         "Detached sets in use for over two windows.",
         status.getSetsKeptByUse());
+    flag(
+        "backup_restorable",
+        "A backup has reported a TID to this leader.",
+        status.getBackupTid() != 0);
+    gauge(
+        "backup_lag_seconds",
+        "How long the backup has lacked a commit.",
+        status.getBackupLagMs() / 1e3);
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
     List<Sweep> early = status.getSweepsList().stream().filter(it -> it.getDueInMs() > 0).toList();

@@ -39,6 +39,8 @@ final class StatusReplies {
             .setAuditFindings(status.auditFindings())
             .setIndexFault(status.indexFault())
             .setSetsKeptByUse(status.setsKeptByUse())
+            .setBackupTid(status.backup().tid())
+            .setBackupLagMs(status.backup().lagMs())
             .setLeader(status.leader());
     status.nodes().stream()
         .map(StatusReplies::node)

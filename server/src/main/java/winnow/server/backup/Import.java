@@ -54,6 +54,16 @@ public final class Import {
     return loading.tid();
   }
 
+  /**
+   * The first id to hand out after restoring a database that had got to this id and TID.
+   *
+   * <p>Nobody knows which ids that database gave out later, so a restore skips far ahead. It also
+   * skips one for each microsecond since, so that two restores do not give out the same ids.
+   */
+  public static long idAfterRestore(long nextId, long tid, long importTid) {
+    return Math.max(nextId, tid) + Ids.LOST + (importTid - tid);
+  }
+
   public Writer writer() {
     return new Writer();
   }
@@ -69,7 +79,8 @@ public final class Import {
     finish(objects, nextId, reclaimed, IMPORTED);
   }
 
-  void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+  /** The same, with the reason that the status gives for the pause. */
+  public void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
     cluster.call(
         courier -> {
           loading.finish(courier, objects, nextId, reclaimed, pauseReason);

@@ -139,15 +139,9 @@ final class Inventory {
     return defined.size();
   }
 
-  /**
-   * The first id to hand out, for an import that began at {@code importTid}.
-   *
-   * <p>Nobody knows which ids the exported database gave out later, so a restore skips far ahead.
-   * It also skips one for each microsecond since the export, so that two restores of one file do
-   * not give out the same ids.
-   */
+  /** The first id to hand out, for an import that began at {@code importTid}. */
   long nextIdAt(long importTid) {
-    return restores() ? Math.max(nextId, tid()) + Ids.LOST + (importTid - tid()) : nextId;
+    return restores() ? Import.idAfterRestore(nextId, tid(), importTid) : nextId;
   }
 
   /** Whether a digest has shown the file to be as an export wrote it. */

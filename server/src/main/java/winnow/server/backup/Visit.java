@@ -1,17 +1,25 @@
 package winnow.server.backup;
 
+import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.database.backup.Courier;
+import winnow.database.backup.Passes;
 import winnow.database.backup.TransferFailure;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
+import winnow.replica.Checkpoints;
 import winnow.replica.Membership;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
@@ -69,17 +77,48 @@ public final class Visit implements AutoCloseable {
     return CompletableFuture.anyOf(result, alive).thenApply(_ -> result.join());
   }
 
-  <T> T call(Function<Courier, T> work) {
+  /** Waits for work that runs in a fiber. The cluster's failures are {@link TransferFailure}s. */
+  public <T> T call(Function<Courier, T> work) {
     return await(start(work));
   }
 
-  static <T> T await(CompletableFuture<T> result) {
+  public <R> R askLedger(Request<R> request) {
+    return call(courier -> courier.askLedger(request));
+  }
+
+  public <R> R askStore(Request<R> request) {
+    return call(courier -> courier.askAnyCopy(request));
+  }
+
+  /** Hands over all ids that were reclaimed by a marker, on several threads. */
+  public void readReclaimed(long marker, Consumer<IdSet> receiver) {
+    Runnable release =
+        call(
+            courier -> {
+              Checkpoints kept = Passes.keep(courier, marker);
+              return () -> courier.loop().execute(kept::close);
+            });
+    try {
+      Workers.each(
+          call(Courier::partitions),
+          Workers.READERS,
+          partition ->
+              Passes.inBatches(
+                  from -> askStore(new BulkCalls.GetReclaimed(partition, marker, from)).ids(),
+                  receiver));
+    } finally {
+      release.run();
+    }
+  }
+
+  public static <T> T await(CompletableFuture<T> result) {
     try {
       return result.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof Unavailable || e.getCause() instanceof TransferFailure) {
         throw new TransferFailure(String.valueOf(e.getCause().getMessage()));
       }
+      Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
       throw e;
     }
   }

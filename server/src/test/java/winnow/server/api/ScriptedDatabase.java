@@ -93,7 +93,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         sweeps,
         auditFindings,
         "",
-        0);
+        0,
+        Status.Backup.NONE);
   }
 
   /** Calls wait, until {@link #release}. */

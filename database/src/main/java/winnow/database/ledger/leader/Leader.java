@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import winnow.database.ledger.BackupCalls;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.Founding;
 import winnow.database.ledger.ImportCalls;
@@ -55,6 +56,7 @@ public final class Leader {
   private final SetsInUse setsInUse;
   private final Orders orders;
   private final Imports imports;
+  private final Backups backups;
   private final Sequencer.Appended firstRecord;
 
   /** Passes each request to whichever leader the member has at the time. */
@@ -80,6 +82,8 @@ public final class Leader {
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
     router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
+    router.serve(BackupCalls.GetNews.class, (it, request) -> it.backups.news(request));
+    router.serve(BackupCalls.Report.class, (it, report) -> it.backups.hear(report));
   }
 
   /** No request is answered before the term's first record has committed. */
@@ -122,12 +126,16 @@ public final class Leader {
 
     roster = new Roster(loop);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    backups = new Backups(sequencer, state);
     sweeps =
         new OpenSweeps(
             loop,
             sequencer,
             state,
-            recent,
+            ids -> {
+              recent.reclaimed(ids);
+              backups.reclaimed(ids);
+            },
             new SealWaits(host.counters()),
             backpressure::heapBytes);
     if (forced) {
@@ -275,6 +283,6 @@ public final class Leader {
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
     return new StatusReport(state, roster, peers, listed)
-        .build(lags, relinks.obstacle(), setsInUse.lasting());
+        .build(lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
   }
 }

@@ -1,6 +1,7 @@
 package winnow.database.ledger.leader;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.state.LedgerState;
@@ -25,7 +26,7 @@ final class OpenSweeps implements GateLog {
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
-  private final RecentChanges recent;
+  private final Consumer<IdSet> onReclaimed;
   private final SealWaits waits;
   private final LongSupplier heapBytes;
   private final SweepGate gate;
@@ -38,13 +39,13 @@ final class OpenSweeps implements GateLog {
       Loop loop,
       Sequencer sequencer,
       LedgerState state,
-      RecentChanges recent,
+      Consumer<IdSet> onReclaimed,
       SealWaits waits,
       LongSupplier heapBytes) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
-    this.recent = recent;
+    this.onReclaimed = onReclaimed;
     this.waits = waits;
     this.heapBytes = heapBytes;
     gate = new SweepGate(loop, this, state.openSets().all());
@@ -187,7 +188,7 @@ final class OpenSweeps implements GateLog {
 
   @Override
   public void reclaimed(IdSet ids) {
-    recent.reclaimed(ids);
+    onReclaimed.accept(ids);
   }
 
   @Override

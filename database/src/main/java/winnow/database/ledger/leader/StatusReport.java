@@ -47,7 +47,11 @@ final class StatusReport {
     topology = state.topology();
   }
 
-  Status build(Lags lags, Optional<String> windowStopped, List<InUseCalls.Sighting> inUse) {
+  Status build(
+      Lags lags,
+      Optional<String> windowStopped,
+      List<InUseCalls.Sighting> inUse,
+      Status.Backup backup) {
     findUnhealthy();
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
@@ -98,7 +102,8 @@ final class StatusReport {
         sweeps,
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
-        inUse.size());
+        inUse.size(),
+        backup);
   }
 
   private void findUnhealthy() {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
 import winnow.database.store.StoreTuning;
@@ -17,8 +19,9 @@ import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 
 /**
- * Serves the stream of objects from which copies and exports are made. It keeps nothing between
- * calls and holds nothing back, so any copy can answer any call, and what has died is left out.
+ * Serves the stream of objects from which copies, exports and backups are made. It keeps nothing
+ * between calls and holds nothing back, so any copy can answer any call, and what has died is left
+ * out.
  */
 public final class Outlet {
   private static final int MAX_BLOCKS = 256;
@@ -41,15 +44,28 @@ public final class Outlet {
     long position = replica.position();
     List<Header> headers = new ArrayList<>();
     long next = list(request, headers);
-    IdSet lost = IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
-    byte[][] bytes = request.repaired() ? soundOrEmpty(headers, lost) : bodies.readAsIs(headers);
-    List<BulkCalls.Version> versions = new ArrayList<>();
-    for (int i = 0; i < bytes.length; i++) {
-      Header header = headers.get(i);
-      var item = new BulkCalls.Item(header.id(), header.refs(replica.rows()), bytes[i]);
-      versions.add(new BulkCalls.Version(item, header.version(), header.body().checksum()));
+    IdSet lost = lostAmong(headers);
+    byte[][] bytes = request.repaired() ? soundOrEmpty(headers) : bodies.readAsIs(headers);
+    return new BulkCalls.Objects(versions(headers, bytes), next, position, lost);
+  }
+
+  /** It is not paced, since a backup that falls out of the window loses these versions. */
+  public BulkCalls.Written written(BulkCalls.GetWritten request) {
+    long[] ids = request.ids();
+    replica.awaitPosition(request.tids()[ids.length - 1]);
+    List<Header> headers = new ArrayList<>();
+    int most = Math.min(ids.length, tuning.streamObjects());
+    int answered = 0;
+    for (long size = 0; answered < most && size < tuning.streamBytes(); answered++) {
+      Header header = bodies.readable(ids[answered], request.tids()[answered]).orElse(null);
+      if (header != null) {
+        long[] refs = header.refs(replica.rows());
+        headers.add(new Header(header.id(), header.version(), header.body(), refs));
+        size += Write.bytes(refs, header.body().size());
+      }
     }
-    return new BulkCalls.Objects(versions, next, position, lost);
+    IdSet lost = lostAmong(headers);
+    return new BulkCalls.Written(versions(headers, soundOrEmpty(headers)), answered, lost);
   }
 
   public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
@@ -120,11 +136,26 @@ public final class Outlet {
         });
   }
 
-  private byte[][] soundOrEmpty(List<Header> headers, IdSet lost) {
-    List<Header> others = headers.stream().filter(it -> !lost.contains(it.id())).toList();
+  private List<BulkCalls.Version> versions(List<Header> headers, byte[][] bytes) {
+    List<BulkCalls.Version> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      Header header = headers.get(i);
+      var item = new BulkCalls.Item(header.id(), header.refs(replica.rows()), bytes[i]);
+      versions.add(new BulkCalls.Version(item, header.version(), header.body().checksum()));
+    }
+    return versions;
+  }
+
+  private IdSet lostAmong(List<Header> headers) {
+    return IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
+  }
+
+  private byte[][] soundOrEmpty(List<Header> headers) {
+    Set<Header> unreadable = headers.stream().filter(bodies::isLost).collect(Collectors.toSet());
+    List<Header> others = headers.stream().filter(it -> !unreadable.contains(it)).toList();
     Iterator<byte[]> sound = Arrays.asList(bodies.read(others)).iterator();
     return headers.stream()
-        .map(header -> lost.contains(header.id()) ? new byte[0] : sound.next())
+        .map(header -> unreadable.contains(header) ? new byte[0] : sound.next())
         .toArray(byte[][]::new);
   }
 }

@@ -87,7 +87,7 @@ public final class Bodies {
   }
 
   /** The header of a version that a snapshot can still read. A header alone does not prove that. */
-  Optional<Header> readable(long id, long version) {
+  public Optional<Header> readable(long id, long version) {
     long snapshot = Math.max(version, replica.time().oldestSnapshot());
     return Optional.ofNullable(replica.reclaimed().contains(id) ? null : contents.at(id, snapshot))
         .filter(header -> header.version() == version);

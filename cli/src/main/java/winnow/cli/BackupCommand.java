@@ -1,0 +1,80 @@
+package winnow.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import winnow.server.backup.continuous.Backup;
+
+@Command(
+    name = "backup",
+    description = "Backs up continuously, until it is stopped. Run again, it goes on where it was.")
+final class BackupCommand extends TransferCommand {
+  private static final Duration LAST_STEP = Duration.ofSeconds(8);
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "An empty folder, or this database's backup.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      description = "How far back it can restore (7d). Older files are deleted.")
+  Duration keep = Backup.Retention.STANDARD.keep();
+
+  @Option(
+      names = "--base-every",
+      paramLabel = "TIME",
+      description = "How often it copies the whole database (1d, or --keep if that is shorter).")
+  @Nullable Duration baseEvery;
+
+  @Option(names = "--once", description = "Stops as soon as it has every commit so far.")
+  boolean once;
+
+  @Override
+  public void run() {
+    Backup.Retention retention = retention();
+    Backup backup = new Backup(visit(), folder, retention, this::say);
+    say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));
+    if (once) {
+      backup.catchUpWithin(ChronoUnit.FOREVER.getDuration());
+      sayStopped(backup);
+      return;
+    }
+    Thread onSignal = new Thread(() -> stop(backup));
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      backup.awaitEnd();
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+    }
+  }
+
+  private Backup.Retention retention() {
+    Duration usual = Backup.Retention.STANDARD.baseEvery();
+    Duration every = baseEvery != null ? baseEvery : keep.compareTo(usual) < 0 ? keep : usual;
+    if (every.toSeconds() < 1 || keep.toSeconds() < 1) {
+      throw new ParameterException(spec.commandLine(), "--keep and --base-every are at least 1s");
+    }
+    return new Backup.Retention(keep, every);
+  }
+
+  private void stop(Backup backup) {
+    boolean current = backup.catchUpWithin(LAST_STEP);
+    if (!current) {
+      say("The backup may lack the newest commits. Run it again to go on.");
+    }
+    sayStopped(backup);
+    Runtime.getRuntime().halt(current ? 0 : 1);
+  }
+
+  private void sayStopped(Backup backup) {
+    say("The backup has stopped; " + backup.catalog().describeCoverage() + ".");
+  }
+}

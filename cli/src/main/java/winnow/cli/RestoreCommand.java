@@ -1,0 +1,65 @@
+package winnow.cli;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.database.backup.TransferFailure;
+import winnow.server.backup.Visit;
+import winnow.server.backup.continuous.Restore;
+
+@Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
+final class RestoreCommand extends TransferCommand {
+  private static final int MAX_NAMED = 20;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The folder that 'backup' writes.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--at",
+      paramLabel = "TID",
+      description = "The state to restore. Without it, the newest.")
+  @Nullable Long at;
+
+  @Option(
+      names = "--check",
+      description = "Only checks the files, and says which TIDs they cover. It needs no cluster.")
+  boolean checkOnly;
+
+  @Override
+  public void run() {
+    Visit cluster = checkOnly ? null : visit();
+    Restore restore =
+        new Restore(folder, at == null ? OptionalLong.empty() : OptionalLong.of(at), progress());
+    String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
+    if (cluster == null) {
+      say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
+    } else {
+      restore.loadInto(cluster);
+      say("Restored " + state + ". The index is being built.");
+      say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
+    }
+    if (restore.dangling().length > 0) {
+      say(
+          "The database referred to missing ids, as an audit will report: "
+              + some(restore.dangling()));
+    }
+    if (restore.lost().length > 0) {
+      throw new TransferFailure(
+          "these objects have an empty body, because theirs was damaged in every copy: "
+              + some(restore.lost())
+              + ". An earlier TID may have them");
+    }
+  }
+
+  private static String some(long[] ids) {
+    return Arrays.toString(Arrays.copyOf(ids, Math.min(ids.length, MAX_NAMED)))
+        + (ids.length > MAX_NAMED ? " and %,d more".formatted(ids.length - MAX_NAMED) : "");
+  }
+}

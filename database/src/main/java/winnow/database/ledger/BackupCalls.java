@@ -1,0 +1,43 @@
+package winnow.database.ledger;
+
+import winnow.model.IdSet;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+
+/** What a continuous backup tells and asks the ledger's leader. */
+public final class BackupCalls {
+  private BackupCalls() {}
+
+  /**
+   * A backup's place in the log.
+   *
+   * @param reclaimed how many objects the database had reclaimed there
+   */
+  public record Place(long position, long reclaimed) {
+    public static final Place NOWHERE = new Place(0, 0);
+  }
+
+  /** Asks what was reclaimed after a place. */
+  public record GetNews(Place since) implements Request<News> {}
+
+  /** How the present stands to the place that was asked about. */
+  public enum Link {
+    /** The answer has every id that was reclaimed since. */
+    WHOLE,
+    /** The leader does not remember them all, so the stores must be asked. */
+    FORGOTTEN,
+    /** The place is not in this database's history, or a forced recovery has come between. */
+    BROKEN
+  }
+
+  /** {@code reclaimedInAll} counts the objects up to the last of {@code reclaimed}. */
+  public record News(Link link, IdSet reclaimed, long reclaimedInAll, LedgerCalls.Newest newest) {}
+
+  /**
+   * For the status.
+   *
+   * @param tid the newest that the backup can restore, or 0
+   * @param position it lacks no commit up to here. With no TID, where it began
+   */
+  public record Report(long tid, long position) implements Request<Request.Done> {}
+}

@@ -1,0 +1,96 @@
+package winnow.database.ledger.leader;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import winnow.database.ledger.BackupCalls;
+import winnow.database.ledger.BackupCalls.Link;
+import winnow.database.ledger.state.LedgerState;
+import winnow.model.IdSet;
+import winnow.model.Topology;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+
+/**
+ * What the leader does for continuous backups: it remembers the newest reclaimed sets, and how far
+ * a backup has got. Both end with the term, and neither holds anything back.
+ */
+final class Backups {
+  private static final long MOST_BYTES = 16 << 20;
+  private static final long BYTES_A_SET = 256;
+
+  /** {@code before} counts all objects that were reclaimed earlier. */
+  private record Executed(long before, IdSet ids, long bytes) {}
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final ArrayDeque<Executed> executed = new ArrayDeque<>();
+  private long bytes;
+  private boolean asked;
+  private BackupCalls.@Nullable Report last;
+
+  /** Includes what is only appended. */
+  private long reclaimed;
+
+  Backups(Sequencer sequencer, LedgerState state) {
+    this.sequencer = sequencer;
+    this.state = state;
+    reclaimed = state.totals().objectsReclaimed();
+  }
+
+  /** The set must not change afterwards. */
+  void reclaimed(IdSet ids) {
+    if (asked) {
+      executed.add(new Executed(reclaimed, ids, BYTES_A_SET + ids.bytes()));
+      bytes += executed.getLast().bytes();
+      while (bytes > MOST_BYTES) {
+        bytes -= executed.remove().bytes();
+      }
+    }
+    reclaimed += ids.size();
+  }
+
+  /** In a fiber. It covers every Execute that a store can have shown before the question. */
+  BackupCalls.News news(BackupCalls.GetNews request) {
+    asked = true;
+    BackupCalls.Place since = request.since();
+    IdSet ids = new IdSet();
+    long knownAfter = reclaimed;
+    for (Executed set : executed.reversed()) {
+      if (set.before() < since.reclaimed()) {
+        break;
+      }
+      ids.addAll(set.ids());
+      knownAfter = set.before();
+    }
+    long inAll = reclaimed;
+    sequencer.confirm();
+    Link link =
+        !isInHistory(since.position())
+            ? Link.BROKEN
+            : knownAfter == since.reclaimed() ? Link.WHOLE : Link.FORGOTTEN;
+    return new BackupCalls.News(link, ids, inAll, state.newest());
+  }
+
+  Request.Done hear(BackupCalls.Report report) {
+    last = report;
+    return new Request.Done();
+  }
+
+  /** The lag is worked out here, so that it grows when the backup has died. */
+  Status.Backup describe() {
+    if (last == null) {
+      return Status.Backup.NONE;
+    }
+    boolean current = last.tid() >= state.newest().lastCommit();
+    return new Status.Backup(
+        last.tid(),
+        current ? 0 : Math.max(1, state.history().ageMs(last.position(), state.clockMs())));
+  }
+
+  private boolean isInHistory(long position) {
+    Topology topology = state.topology();
+    return position >= Math.max(topology.founded(), topology.epoch())
+        && position <= state.position()
+        && !topology.skipped(position);
+  }
+}

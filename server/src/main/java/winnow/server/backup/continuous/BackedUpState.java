@@ -1,0 +1,122 @@
+package winnow.server.backup.continuous;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import winnow.database.backup.TransferFailure;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.server.backup.Workers;
+import winnow.server.backup.folder.Catalog;
+import winnow.server.backup.folder.FrameReader;
+import winnow.server.backup.folder.Piece;
+import winnow.server.backup.folder.Stretch;
+
+/**
+ * The database at one TID, as a backup holds it.
+ *
+ * <p>The files are read from the newest to the oldest, so the first version of an object that is
+ * not after the TID is the one that counts. Only a bitmap of the ids is kept.
+ *
+ * @param sources a base, and the stretches after it
+ * @param newest whether all that the backup has seen reclaimed is left out, even after the TID
+ */
+record BackedUpState(
+    Path folder, Catalog catalog, List<Stretch> sources, long tid, boolean newest) {
+  static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
+
+  /** What one reading found. {@code lost} have an empty body in place of their own. */
+  record Ids(IdSet objects, IdSet reclaimed, IdSet lost) {}
+
+  static BackedUpState of(Path folder, OptionalLong at) {
+    Catalog catalog = Catalog.read(folder);
+    Catalog.Covered range =
+        (at.isEmpty()
+                ? catalog.newest()
+                : catalog.coverage().stream()
+                    .filter(it -> it.from() <= at.getAsLong() && at.getAsLong() <= it.through())
+                    .findFirst())
+            .orElseThrow(
+                () ->
+                    new TransferFailure(
+                        "the backup in %s cannot restore %s: %s"
+                            .formatted(
+                                folder,
+                                at.isEmpty() ? "anything" : "TID " + at.getAsLong(),
+                                catalog.describeCoverage())));
+    long tid = at.orElse(range.through());
+    return new BackedUpState(
+        folder, catalog, catalog.sourcesOf(range.index(), tid), tid, at.isEmpty());
+  }
+
+  /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
+  Ids read(Consumer<List<BulkCalls.Item>> receiver) {
+    Ids found = new Ids(new IdSet(), new IdSet(), new IdSet());
+    Consumer<Piece> taker = piece -> receiver.accept(take(piece, found));
+    // A scan's reclaimed ids are newer than the first part of its stretch's log.
+    sources.stream()
+        .filter(this::isNeeded)
+        .forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
+    for (Stretch stretch : sources.reversed()) {
+      readLog(stretch, taker);
+      if (stretch.hasObjects() && isNeeded(stretch)) {
+        Workers.each(
+            catalog.partitions(),
+            THREADS,
+            partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
+      }
+    }
+    return found;
+  }
+
+  private void readLog(Stretch stretch, Consumer<Piece> taker) {
+    for (int i = stretch.log().size() - 1; i >= 0; i--) {
+      Stretch.LogFile file = stretch.log().get(i);
+      if (follows(file.after())) {
+        FrameReader.readBackwards(
+            folder,
+            stretch.logFile(i),
+            file.durable(),
+            piece -> {
+              if (!(piece instanceof Piece.Reclaimed gone) || follows(gone.after())) {
+                taker.accept(piece);
+              }
+            });
+      }
+    }
+  }
+
+  /** A later base that is not the first source was not done in time, and only its log counts. */
+  private boolean isNeeded(Stretch stretch) {
+    return !stretch.start().base() || stretch.equals(sources.getFirst());
+  }
+
+  private boolean follows(long earlier) {
+    return newest || earlier < tid;
+  }
+
+  /** Returns the objects that count. */
+  private List<BulkCalls.Item> take(Piece piece, Ids found) {
+    List<BulkCalls.Item> items = new ArrayList<>();
+    synchronized (found) {
+      if (piece instanceof Piece.Reclaimed gone) {
+        found.reclaimed().addAll(gone.ids());
+      } else if (piece instanceof Piece.Versions page) {
+        for (BulkCalls.Version version : page.versions().reversed()) {
+          long id = version.item().id();
+          if (version.version() <= tid
+              && !found.reclaimed().contains(id)
+              && found.objects().add(id)) {
+            items.add(version.item());
+            if (page.lost().contains(id) && version.item().body().length == 0) {
+              found.lost().add(id);
+            }
+          }
+        }
+      }
+    }
+    return items.reversed();
+  }
+}

@@ -1,0 +1,197 @@
+package winnow.server.backup.continuous;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import winnow.database.backup.Courier;
+import winnow.database.backup.TransferFailure;
+import winnow.database.ledger.BackupCalls;
+import winnow.model.IdSet;
+import winnow.model.message.LedgerCalls;
+import winnow.server.backup.Visit;
+import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.Catalog;
+import winnow.server.backup.folder.Stretch;
+
+/**
+ * A continuous backup that is running. It waits out any failure of the cluster, and ends only if
+ * its folder fails. It takes no hold, so it may be killed at any moment.
+ *
+ * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
+ * not wait for a base. One more deletes what has expired.
+ */
+public final class Backup implements AutoCloseable {
+  private static final Duration STEP = Duration.ofMillis(250);
+  private static final Duration GLANCE = Duration.ofMillis(50);
+
+  /**
+   * @param keep every state of this much of the past stays restorable
+   * @param baseEvery a restore reads at most about this much of the log
+   */
+  public record Retention(Duration keep, Duration baseEvery) {
+    public static final Retention STANDARD = new Retention(Duration.ofDays(7), Duration.ofDays(1));
+  }
+
+  private final Visit cluster;
+  private final BackupFolder folder;
+  private final Retention retention;
+  private final Consumer<String> notes;
+  private final LogTaker log;
+  private final ScanTaker scans;
+  private final List<Thread> threads;
+
+  /** Completes when it is closed, or fails with its folder. */
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+  /** When the newest step began that left all which was acknowledged before it restorable. */
+  private final AtomicLong currentAsOfNanos = new AtomicLong(System.nanoTime());
+
+  /** The position in the log from which its lag counts. */
+  private long wholeAt;
+
+  /** Starts it. {@code notes} hears what an operator should know, on any thread. */
+  public Backup(Visit cluster, Path path, Retention retention, Consumer<String> notes) {
+    this.cluster = cluster;
+    this.retention = retention;
+    this.notes = notes;
+    int partitions = cluster.call(Courier::partitions);
+    long founded = cluster.call(courier -> courier.cluster().topology().founded());
+    folder = BackupFolder.open(path, founded, partitions);
+    log = new LogTaker(cluster, folder, notes);
+    scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
+    if (folder.catalog().stretches().isEmpty()) {
+      log.beginAnew();
+    }
+    threads =
+        List.of(
+            repeat("log", STEP, this::follow),
+            repeat("bases", GLANCE, () -> scanNext(true)),
+            repeat("gaps", GLANCE, () -> scanNext(false)),
+            repeat("expiry", STEP.multipliedBy(4), this::expire));
+  }
+
+  public Catalog catalog() {
+    return folder.catalog();
+  }
+
+  /** Waits until every commit that was acknowledged before this call can be restored. */
+  public boolean catchUpWithin(Duration patience) {
+    long began = System.nanoTime();
+    while (currentAsOfNanos.get() - began <= 0) {
+      if (ended.isDone()) {
+        awaitEnd();
+        return false;
+      }
+      if (Duration.ofNanos(System.nanoTime() - began).compareTo(patience) > 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(GLANCE);
+    }
+    return true;
+  }
+
+  /** Waits until it is closed, or throws what ended it. */
+  public void awaitEnd() {
+    Visit.await(ended);
+  }
+
+  @Override
+  public void close() {
+    ended.complete(true);
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
+    folder.close();
+  }
+
+  static void noteLost(IdSet lost, Consumer<String> notes) {
+    lost.forEach(
+        id ->
+            notes.accept(
+                "The body of object %d is damaged in every copy, and is backed up as empty."
+                    .formatted(id)));
+  }
+
+  private boolean follow() {
+    long began = System.nanoTime();
+    beginBaseIfDue();
+    LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
+    boolean reachedEnd = log.step(end);
+    Catalog catalog = folder.catalog();
+    Optional<Catalog.Covered> newest = catalog.newest();
+    boolean current =
+        reachedEnd && newest.filter(it -> it.index() == catalog.stretches().size() - 1).isPresent();
+    long tid = newest.map(Catalog.Covered::through).orElse(0L);
+    if (current || wholeAt == 0) {
+      wholeAt = current || tid == 0 ? end.position() : tid;
+    }
+    cluster.askLedger(new BackupCalls.Report(tid, Math.max(tid, wholeAt)));
+    if (current) {
+      currentAsOfNanos.set(began);
+    }
+    return !reachedEnd;
+  }
+
+  private void beginBaseIfDue() {
+    List<Stretch> stretches = folder.catalog().stretches();
+    Stretch last = stretches.getLast();
+    Stretch base = stretches.reversed().stream().filter(it -> it.start().base()).findFirst().get();
+    boolean changed = !last.equals(base) || !base.log().isEmpty();
+    long ageMs = System.currentTimeMillis() - base.start().begunMs();
+    if (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis()) {
+      folder.begin(true, last.head().through(), last.head());
+    }
+  }
+
+  private boolean scanNext(boolean base) {
+    folder.catalog().current().stream()
+        .filter(stretch -> !stretch.isScanned() && stretch.start().base() == base)
+        .findFirst()
+        .ifPresent(scans::take);
+    return false;
+  }
+
+  private boolean expire() {
+    folder.expire(System.currentTimeMillis() - retention.keep().toMillis());
+    return false;
+  }
+
+  /** A turn returns whether the next should follow at once. */
+  private Thread repeat(String name, Duration pause, BooleanSupplier turn) {
+    return Thread.ofPlatform()
+        .name("backup-" + name)
+        .daemon()
+        .start(
+            () -> {
+              while (!ended.isDone()) {
+                if (!attempt(turn)) {
+                  Uninterruptibles.sleepUninterruptibly(pause);
+                }
+              }
+            });
+  }
+
+  private boolean attempt(BooleanSupplier turn) {
+    try {
+      return turn.getAsBoolean();
+    } catch (TransferFailure e) {
+      if (!ended.isDone()) {
+        notes.accept("Trying again, because " + e.getMessage() + ".");
+        Uninterruptibles.sleepUninterruptibly(STEP);
+      }
+    } catch (RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    }
+    return false;
+  }
+
+  private void requireRunning() {
+    if (ended.isDone()) {
+      throw new TransferFailure("the backup was stopped");
+    }
+  }
+}

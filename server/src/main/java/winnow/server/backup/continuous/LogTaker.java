@@ -1,0 +1,159 @@
+package winnow.server.backup.continuous;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import winnow.database.feed.ChangePage;
+import winnow.database.feed.FeedCalls;
+import winnow.database.ledger.BackupCalls;
+import winnow.database.store.BulkCalls;
+import winnow.model.Ids;
+import winnow.model.message.LedgerCalls;
+import winnow.server.backup.Visit;
+import winnow.server.backup.Workers;
+import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.Extent;
+import winnow.server.backup.folder.FrameWriter;
+import winnow.server.backup.folder.Piece;
+import winnow.server.backup.folder.Stretch;
+
+/**
+ * Takes a backup's log: the change feed names what each commit wrote, the stores give those
+ * versions, and the leader says what was reclaimed.
+ *
+ * <p>A step counts only if the TID at which it began is still inside the window when it ends. Then
+ * no version has expired, and an object that a store left out is among the step's reclaimed ids.
+ * Otherwise the log starts afresh in a new stretch, whose scan makes up for the gap.
+ */
+record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
+  private static final int IDS_A_STEP = 32_768;
+  private static final long FILE_BYTES = 1L << 30;
+  private static final long FILE_MS = 600_000;
+
+  private record Wanted(LongArrayList ids, LongArrayList tids) {}
+
+  /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
+  void beginAnew() {
+    folder.begin(true, 0, headAt(news(BackupCalls.Place.NOWHERE)));
+  }
+
+  /** Returns whether it has reached {@code newest}. */
+  boolean step(LedgerCalls.Newest newest) {
+    Stretch stretch = folder.catalog().stretches().getLast();
+    Stretch.Head head = stretch.head();
+    Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
+    List<Stretch.LogFile> log = withRoom(stretch);
+    Stretch.LogFile last = log.removeLast();
+    try (FrameWriter file =
+        FrameWriter.after(folder.path(), stretch.logFile(log.size()), last.durable())) {
+      commits.ifPresent(them -> copyVersions(them, file));
+      BackupCalls.News news = news(head.place());
+      if (news.link() == BackupCalls.Link.BROKEN) {
+        notes.accept("The database was recovered to an earlier state, so a new base is taken.");
+        beginAnew();
+      } else if (commits.isEmpty() || news.newest().oldestSnapshot() > head.through()) {
+        notes.accept(
+            "The commits after TID %d are out of reach. Catching up.".formatted(head.through()));
+        folder.begin(false, head.through(), headAt(news));
+      } else if (news.link() == BackupCalls.Link.FORGOTTEN) {
+        folder.begin(false, head.through(), headAt(head.through(), news));
+      } else if (commits.get().isEmpty() && news.reclaimed().isEmpty()) {
+        return head.through() >= newest.lastCommit();
+      } else {
+        long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
+        file.add(new Piece.Reclaimed(head.through(), news.reclaimed()));
+        log.add(new Stretch.LogFile(last.after(), last.begunMs(), file.sync()));
+        folder.update(stretch, it -> it.logged(headAt(through, news), log));
+        return through >= newest.lastCommit();
+      }
+      return false;
+    }
+  }
+
+  /** The next commits, unless they are out of reach. */
+  private Optional<List<ChangePage.Change>> commits(long after, LedgerCalls.Newest newest) {
+    List<ChangePage.Change> commits = new ArrayList<>();
+    long ids = 0;
+    for (long through = after; through < newest.lastCommit() && ids < IDS_A_STEP; ) {
+      if (newest.oldestSnapshot() > after
+          || !(cluster.askLedger(new FeedCalls.GetPage(through))
+              instanceof FeedCalls.Found(ChangePage page))) {
+        return Optional.empty();
+      }
+      for (ChangePage.Change commit : page.commitsAfter(through)) {
+        commits.add(commit);
+        ids += 1 + commit.written().length;
+      }
+      if (page.through() <= through) {
+        // The leader has gone back, as after a forced recovery. The step's news will say so.
+        break;
+      }
+      through = page.through();
+    }
+    return Optional.of(commits);
+  }
+
+  /** An object's versions go to the file in the order of their TIDs. */
+  private void copyVersions(List<ChangePage.Change> commits, FrameWriter file) {
+    Map<Integer, Wanted> wanted = new TreeMap<>();
+    int partitions = folder.catalog().partitions();
+    for (ChangePage.Change commit : commits) {
+      for (long id : commit.written()) {
+        Wanted share =
+            wanted.computeIfAbsent(
+                Ids.partition(id, partitions),
+                _ -> new Wanted(new LongArrayList(), new LongArrayList()));
+        share.ids().add(id);
+        share.tids().add(commit.tid());
+      }
+    }
+    List<Map.Entry<Integer, Wanted>> shares = List.copyOf(wanted.entrySet());
+    Workers.each(
+        shares.size(),
+        Workers.READERS,
+        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file));
+  }
+
+  private void copyShare(int partition, Wanted wanted, FrameWriter file) {
+    while (!wanted.ids().isEmpty()) {
+      BulkCalls.Written answer =
+          cluster.askStore(
+              new BulkCalls.GetWritten(
+                  partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
+      file.add(new Piece.Versions(answer.versions(), answer.lost(), 0));
+      Backup.noteLost(answer.lost(), notes);
+      wanted.ids().removeElements(0, answer.answered());
+      wanted.tids().removeElements(0, answer.answered());
+    }
+  }
+
+  /** The stretch's files, of which the last has room. */
+  private static List<Stretch.LogFile> withRoom(Stretch stretch) {
+    List<Stretch.LogFile> log = new ArrayList<>(stretch.log());
+    long now = System.currentTimeMillis();
+    if (log.isEmpty()
+        || log.getLast().durable().bytes() >= FILE_BYTES
+        || now - log.getLast().begunMs() >= FILE_MS) {
+      log.add(new Stretch.LogFile(stretch.head().through(), now, Extent.NONE));
+    }
+    return log;
+  }
+
+  private BackupCalls.News news(BackupCalls.Place since) {
+    return cluster.askLedger(new BackupCalls.GetNews(since));
+  }
+
+  private static Stretch.Head headAt(BackupCalls.News news) {
+    return headAt(news.newest().lastCommit(), news);
+  }
+
+  /** The place is never before the TID, so that losing the TID's history breaks the link. */
+  private static Stretch.Head headAt(long through, BackupCalls.News news) {
+    var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
+    return new Stretch.Head(through, place, news.newest().nextId());
+  }
+}

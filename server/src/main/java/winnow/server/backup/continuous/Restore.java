@@ -1,0 +1,108 @@
+package winnow.server.backup.continuous;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import winnow.database.backup.TransferFailure;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.server.backup.Import;
+import winnow.server.backup.Progress;
+import winnow.server.backup.Visit;
+import winnow.server.backup.folder.BadFile;
+import winnow.server.backup.folder.Stretch;
+
+/** A state in a backup whose files have all been checked, and which can be loaded. */
+public final class Restore {
+  private final BackedUpState state;
+  private final Progress progress;
+  private final BackedUpState.Ids ids;
+  private final IdSet dangling = new IdSet();
+  private long bytes;
+
+  /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
+  public Restore(Path folder, OptionalLong at, Progress progress) {
+    this.progress = progress;
+    state = BackedUpState.of(folder, at);
+    ids = state.read(this::note);
+    dangling.removeAll(ids.objects());
+  }
+
+  public long tid() {
+    return state.tid();
+  }
+
+  public long objects() {
+    return ids.objects().size();
+  }
+
+  public IdSet reclaimed() {
+    return ids.reclaimed().copy();
+  }
+
+  /** The objects whose body was damaged in every copy, and is empty in the backup. */
+  public long[] lost() {
+    return ids.lost().toArray();
+  }
+
+  /** The ids that are referred to and missing, as they were in the database. */
+  public long[] dangling() {
+    return dangling.toArray();
+  }
+
+  public String describeCoverage() {
+    return state.catalog().describeCoverage();
+  }
+
+  /** Hands over every object once, in batches, on several threads at once. */
+  public void read(Consumer<List<BulkCalls.Item>> receiver) {
+    state.read(receiver);
+  }
+
+  /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
+  public void loadInto(Visit cluster) {
+    Stretch.Head newest = state.catalog().stretches().getLast().head();
+    long name = (state.catalog().founded() * 31 + tid()) * 31 + objects();
+    Import load = Import.begin(cluster, name, newest.place().position());
+    try {
+      send(load);
+      load.finish(
+          objects(),
+          Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),
+          reclaimed(),
+          "the database was restored from a backup, as of TID " + tid());
+    } catch (TransferFailure | BadFile e) {
+      throw new TransferFailure(
+          "%s. The restore is incomplete: run it again, or restore into another new cluster"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  private synchronized void note(List<BulkCalls.Item> items) {
+    for (BulkCalls.Item item : items) {
+      LongStream.of(item.refs()).forEach(dangling::add);
+      bytes += item.bytes();
+    }
+    progress.at("checking", bytes, 0);
+  }
+
+  private void send(Import load) {
+    Queue<Import.Writer> idle = new ConcurrentLinkedQueue<>();
+    AtomicLong sent = new AtomicLong();
+    read(
+        items -> {
+          Import.Writer free = idle.poll();
+          Import.Writer writer = free == null ? load.writer() : free;
+          items.forEach(item -> writer.add(item.id(), item.refs(), item.body()));
+          idle.add(writer);
+          long more = items.stream().mapToLong(BulkCalls.Item::bytes).sum();
+          progress.at("loading", sent.addAndGet(more), bytes);
+        });
+    idle.forEach(Import.Writer::flush);
+  }
+}
