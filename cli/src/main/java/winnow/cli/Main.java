@@ -19,6 +19,7 @@ import winnow.cli.operator.PauseCommand;
 import winnow.cli.operator.PreviewCommand;
 import winnow.cli.operator.RebuildCommand;
 import winnow.cli.operator.RelinkCommand;
+import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
@@ -52,6 +53,7 @@ import winnow.server.node.Durations;
       ForceRecoveryCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RestoreSubtreeCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       SalvageCommand.class,

@@ -27,11 +27,11 @@ public final class RelinkCommand extends ClusterCommand {
     screen.result(
         CommitReply.newBuilder().setTid(tid).build(),
         () -> screen.line("Object " + parent + " refers to " + id + ", as of TID " + tid + "."));
-    return isStillDetached(client, screen) ? 1 : 0;
+    return isStillDetached(client, screen, id, parent) ? 1 : 0;
   }
 
   /** A parent that is itself detached keeps nothing, and the operator must not think it does. */
-  private boolean isStillDetached(WinnowClient client, Screen screen) {
+  static boolean isStillDetached(WinnowClient client, Screen screen, long id, long parent) {
     ExplainReply now;
     try {
       now = client.explain(id);

@@ -28,7 +28,7 @@ record BackedUpState(
   static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
 
   /** What one reading found. {@code lost} have an empty body in place of their own. */
-  record Ids(IdSet objects, IdSet reclaimed, IdSet lost) {}
+  record Found(IdSet objects, IdSet reclaimed, IdSet lost) {}
 
   static BackedUpState of(Path folder, OptionalLong at) {
     Catalog catalog = Catalog.read(folder);
@@ -52,8 +52,8 @@ record BackedUpState(
   }
 
   /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
-  Ids read(Consumer<List<BulkCalls.Item>> receiver) {
-    Ids found = new Ids(new IdSet(), new IdSet(), new IdSet());
+  Found read(Consumer<List<BulkCalls.Item>> receiver) {
+    Found found = new Found(new IdSet(), new IdSet(), new IdSet());
     Consumer<Piece> taker = piece -> receiver.accept(take(piece, found));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
     sources.stream()
@@ -98,7 +98,7 @@ record BackedUpState(
   }
 
   /** Returns the objects that count. */
-  private List<BulkCalls.Item> take(Piece piece, Ids found) {
+  private List<BulkCalls.Item> take(Piece piece, Found found) {
     List<BulkCalls.Item> items = new ArrayList<>();
     synchronized (found) {
       if (piece instanceof Piece.Reclaimed gone) {

@@ -21,7 +21,7 @@ import winnow.server.backup.folder.Stretch;
 public final class Restore {
   private final BackedUpState state;
   private final Progress progress;
-  private final BackedUpState.Ids ids;
+  private final BackedUpState.Found ids;
   private final IdSet dangling = new IdSet();
   private long bytes;
 

@@ -16,7 +16,7 @@ import winnow.database.backup.TransferFailure;
 
 /**
  * Objects' references and sizes in a nameless temporary file, so that a graph need not fit in the
- * heap. For one thread: add every object, then call {@link #index}, then look objects up.
+ * heap. For one thread at a time: add every object, then call {@link #index}, then look objects up.
  *
  * <p>The file is 64-bit words. Each object has its id, its body's size, its count of references and
  * those references. A hash table of the objects' positions follows, in which 0 marks a free slot.
@@ -60,7 +60,7 @@ public final class ScratchGraph implements AutoCloseable {
     objects++;
   }
 
-  void index() {
+  public void index() {
     table = length;
     // Written and not only mapped, so that a full disk is an error here and not a crash later.
     for (long slot = 0; slot <= 2 * objects; slot++) {
@@ -78,7 +78,7 @@ public final class ScratchGraph implements AutoCloseable {
   }
 
   /** Visits an object's references, and returns the size of its body. */
-  long visit(long id, LongConsumer reference) {
+  public long visit(long id, LongConsumer reference) {
     long at = word(slotOf(id));
     for (long i = 0; i < word(at + COUNT); i++) {
       reference.accept(word(at + REFS + i));

@@ -1,0 +1,101 @@
+package winnow.cli.operator;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import winnow.client.WinnowClient;
+import winnow.server.backup.continuous.Graft;
+import winnow.server.backup.continuous.Subtree;
+import winnow.v1.StoredObject;
+
+@Command(
+    name = "restore-subtree",
+    description = "Brings a reclaimed object back from a backup, with all below it, under new ids.")
+public final class RestoreSubtreeCommand extends ClusterCommand {
+  @Parameters(paramLabel = "ID", converter = WholeNumber.class)
+  long id;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The folder that 'backup' writes.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--under",
+      required = true,
+      paramLabel = "PARENT",
+      converter = WholeNumber.class,
+      description = "Gets a reference at the end of its list. The root is 0.")
+  long parent;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TID",
+      converter = WholeNumber.class,
+      description = "The state to take. Without it, the last before the object was reclaimed.")
+  @Nullable Long at;
+
+  @Option(
+      names = "--map",
+      paramLabel = "FILE",
+      description = "A new file, which gets each old id and its new id on a line.")
+  @Nullable Path map;
+
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    if (client.read(parent).getState() != StoredObject.State.PRESENT) {
+      return screen.refuse("the parent " + parent + " is not an object in this database");
+    }
+    OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
+    Subtree subtree =
+        screen.whileWaiting("reading the backup", () -> new Subtree(client, folder, tid, id));
+    writeMap(List.of(), StandardOpenOption.CREATE_NEW);
+    Graft graft = new Graft(client, subtree);
+    long linked = screen.whileWaiting("committing", () -> graft.linkUnder(parent));
+    writeMap(
+        () -> graft.oldIds().mapToObj(old -> old + " " + graft.newId(old)).iterator(),
+        StandardOpenOption.APPEND);
+
+    long top = graft.newId(id);
+    screen.result(
+        StoredObject.newBuilder().setId(top).setState(StoredObject.State.PRESENT).build(),
+        () -> {
+          screen.line(
+              "Restored %s as of TID %d, which refer to %s that the database still has."
+                  .formatted(
+                      Figures.objects(subtree.objects()),
+                      subtree.tid(),
+                      Figures.objects(subtree.shared())));
+          screen.line(
+              "Object %d is now %d, and %d refers to it as of TID %d."
+                  .formatted(id, top, parent, linked));
+        });
+    if (subtree.lost().length > 0) {
+      screen.note("winnow: the backup has empty bodies for " + Arrays.toString(subtree.lost()));
+    }
+    return RelinkCommand.isStillDetached(client, screen, top, parent) || subtree.lost().length > 0
+        ? 1
+        : 0;
+  }
+
+  private void writeMap(Iterable<String> lines, StandardOpenOption how) {
+    try {
+      if (map != null) {
+        Files.write(map, lines, how);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + map + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package winnow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.cli.SharedCluster.await;
+import static winnow.cli.SharedCluster.command;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.cli.SharedCluster.Output;
+import winnow.client.WinnowClient;
+import winnow.server.backup.Visit;
+import winnow.server.backup.continuous.Backup;
+import winnow.server.backup.continuous.Restore;
+import winnow.server.backup.folder.Catalog;
+import winnow.testkit.JavaProcess;
+import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
+import winnow.v1.CommitRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.StoredObject.State;
+
+/** The commands backup, restore and restore-subtree, on real processes with a window of 2 s. */
+class ContinuousBackupTest {
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  @TempDir Path scratch;
+
+  private Path folder;
+  private TestCluster live;
+  private WinnowClient client;
+
+  @BeforeEach
+  void start() {
+    folder = scratch.resolve("backup");
+    live = TestCluster.throwaway(scratch, TestCluster.smallest().grace(GRACE));
+    client = live.client();
+  }
+
+  @AfterEach
+  void stop() {
+    live.close();
+  }
+
+  @Test
+  void aBackupThatWasKilledAndFellBehindRestoresWhatItSaysItCovers() throws Exception {
+    long kept = child(0, "first");
+    long doomed = child(0, "doomed");
+    Process killed = startBackup();
+    long early;
+    try {
+      awaitBackedUp();
+      assertThat(backUpOnce().err()).contains("in use by another backup");
+      early = rewrite(kept, "second");
+      rewrite(kept, "third");
+      awaitBackedUp();
+    } finally {
+      killed.destroyForcibly().waitFor();
+    }
+    long missed = client.update(tx -> tx.unlink(0, doomed));
+    rewrite(kept, "fourth");
+    awaitReclaimed(doomed);
+    Time.sleep(GRACE);
+    assertThat(client.status().getBackupLagMs()).isGreaterThan(GRACE.toMillis() / 2);
+
+    Process stopped = startBackup();
+    long orphan;
+    try {
+      awaitBackedUp();
+      orphan = client.transact(tx -> tx.create(List.of(kept), text("orphan"))).value();
+      client.operator().pause("keeps the orphan");
+    } finally {
+      stopped.toHandle().destroy();
+    }
+    assertThat(stopped.waitFor()).isZero();
+    assertThat(stopped.inputReader().lines()).anyMatch(line -> line.contains("are not covered"));
+    assertThat(command("restore", "--check", "--from", folder, "--at", missed).err())
+        .contains("cannot restore TID " + missed, "it covers the TIDs");
+
+    try (TestCluster then = restored("--at", early)) {
+      assertThat(then.client().read(kept).getData()).isEqualTo(text("second"));
+      assertThat(then.client().read(doomed).getData()).isEqualTo(text("doomed"));
+      assertThat(then.client().read(orphan).getState()).isEqualTo(State.ABSENT);
+      assertThat(then.client().newId()).isGreaterThan(client.allocate(1) + (1L << 40));
+      assertThat(command("backup", "--once", "--dir", then.local().dir(), "--to", folder).err())
+          .contains("another database");
+    }
+    try (TestCluster now = restored()) {
+      assertThat(now.client().read(0).getRefsList()).containsExactly(kept);
+      assertThat(now.client().read(kept).getData()).isEqualTo(text("fourth"));
+      assertThat(now.client().read(doomed).getState()).isEqualTo(State.RECLAIMED);
+      assertThat(now.client().read(orphan).getRefsList()).containsExactly(kept);
+    }
+  }
+
+  @Test
+  void everyDamagedCutMissingOrForeignFileIsNamedAndTheClusterStaysNew() throws IOException {
+    Path other = scratch.resolve("other");
+    long id = child(0, "in the base");
+    try (Visit visit = live.visit();
+        Backup one = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {});
+        Backup two = new Backup(visit, other, Backup.Retention.STANDARD, _ -> {})) {
+      catchUp(one, two);
+      rewrite(id, "in the log");
+      catchUp(one, two);
+    }
+    List<Path> files = filesIn(folder);
+    List<Path> foreign = filesIn(other);
+    assertThat(files).anyMatch(file -> file.toString().endsWith("log-000000"));
+
+    try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest())) {
+      Object[] restore = {"restore", "--dir", fresh.local().dir(), "--from", folder};
+      for (Path file : files) {
+        byte[] sound = Files.readAllBytes(file);
+        for (int i = 0; i < sound.length; i++) {
+          int at = i;
+          assertNamed(file, bytes -> Arrays.copyOf(bytes, at));
+          assertNamed(file, bytes -> flipped(bytes, at));
+        }
+        if (!file.endsWith("catalog")) {
+          byte[] others = Files.readAllBytes(foreign.get(files.indexOf(file)));
+          assertNamed(file, _ -> others);
+        }
+        Files.delete(file);
+        assertThat(command(restore).err()).contains(file + " is missing");
+        Files.write(file, sound);
+      }
+      assertThat(command(restore).exitCode()).isZero();
+      assertThat(fresh.client().read(id).getData()).isEqualTo(text("in the log"));
+    }
+  }
+
+  @Test
+  void newBasesLetOldFilesExpire() throws IOException {
+    long id = child(0, "a secret");
+    var retention = new Backup.Retention(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    long first;
+    try (Visit visit = live.visit();
+        Backup backup = new Backup(visit, folder, retention, _ -> {})) {
+      catchUp(backup);
+      first = client.status().getTid();
+      Path oldest = folder.resolve(backup.catalog().stretches().getFirst().folder());
+      rewrite(id, "public");
+      await("the first base is deleted", () -> !Files.exists(oldest));
+    }
+
+    assertThat(Catalog.read(folder).coverage().getFirst().from()).isGreaterThan(first);
+    for (Path file : filesIn(folder)) {
+      assertThat(ByteString.copyFrom(Files.readAllBytes(file)).toStringUtf8())
+          .doesNotContain("a secret");
+    }
+    assertThat(command("restore", "--check", "--from", folder).out())
+        .contains("sound for 2 objects");
+  }
+
+  @Test
+  void aReclaimedFolderWithCyclesComesBackUnderNewIdsAndKeepsWhatItShared() throws IOException {
+    int size = 25_000;
+    long shared = child(0, "shared");
+    long top = client.allocate(size);
+    CommitRequest.Builder commit = CommitRequest.newBuilder();
+    commit
+        .addWritesBuilder()
+        .setId(top)
+        .addAllRefs(LongStream.range(top + 1, top + size).boxed().toList());
+    for (long id = top + 1; id < top + size; id++) {
+      commit.addWritesBuilder().setId(id).addRefs(top).addRefs(shared).setData(text("was " + id));
+    }
+    commit
+        .addWritesBuilder()
+        .setId(0)
+        .setVersion(client.read(0).getVersion())
+        .addAllRefs(List.of(shared, top));
+    client.commit(commit.build());
+    Path map = scratch.resolve("map");
+    Object[] restore = {
+      "restore-subtree", top, "--under", shared, "--from", folder, "--map", map, "--dir", dir()
+    };
+    try (Visit visit = live.visit();
+        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
+      catchUp(backup);
+      assertThat(command(restore).err()).contains("has not been reclaimed");
+      client.update(tx -> tx.unlink(0, top));
+      awaitReclaimed(top + size - 1);
+      catchUp(backup);
+
+      assertThat(command(restore).out()).contains("Restored 25,000 objects");
+    }
+
+    Map<Long, Long> renamed =
+        Files.readAllLines(map).stream()
+            .map(line -> line.split(" ", 2))
+            .collect(Collectors.toMap(ids -> Long.valueOf(ids[0]), ids -> Long.valueOf(ids[1])));
+    assertThat(client.read(shared).getRefsList()).containsExactly(renamed.get(top));
+    assertThat(client.read(renamed.get(top)).getRefsList())
+        .isEqualTo(LongStream.range(top + 1, top + size).mapToObj(renamed::get).toList());
+    StoredObject last = client.read(renamed.get(top + size - 1));
+    assertThat(last.getRefsList()).containsExactly(renamed.get(top), shared);
+    assertThat(last.getData()).isEqualTo(text("was " + (top + size - 1)));
+    assertThat(client.read(top).getState()).isEqualTo(State.RECLAIMED);
+    assertThat(client.status().getHoldsList()).isEmpty();
+  }
+
+  private void assertNamed(Path file, UnaryOperator<byte[]> harm) throws IOException {
+    byte[] sound = Files.readAllBytes(file);
+    Files.write(file, harm.apply(sound.clone()));
+    assertThatThrownBy(() -> new Restore(folder, OptionalLong.empty(), (_, _, _) -> {}))
+        .hasMessageStartingWith(file + " ");
+    Files.write(file, sound);
+  }
+
+  private static byte[] flipped(byte[] bytes, int at) {
+    bytes[at] ^= 1;
+    return bytes;
+  }
+
+  /** Those that a restore reads. */
+  private static List<Path> filesIn(Path backup) throws IOException {
+    try (Stream<Path> all = Files.walk(backup)) {
+      return all.filter(it -> Files.isRegularFile(it) && !it.endsWith("lock")).sorted().toList();
+    }
+  }
+
+  private TestCluster restored(Object... options) {
+    TestCluster cluster = TestCluster.throwaway(scratch, TestCluster.smallest());
+    Stream<Object> words = Stream.of("restore", "--dir", cluster.local().dir(), "--from", folder);
+    try {
+      assertThat(command(Stream.concat(words, Stream.of(options)).toArray()).err()).isEmpty();
+      assertThat(cluster.client().status().getPauseReason()).contains("restored from a backup");
+      return cluster;
+    } catch (AssertionError e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  private Process startBackup() throws IOException {
+    return JavaProcess.of(
+            Main.class, "backup", "--dir", dir().toString(), "--to", folder.toString())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  private Output backUpOnce() {
+    return command("backup", "--once", "--dir", dir(), "--to", folder);
+  }
+
+  private static void catchUp(Backup... backups) {
+    for (Backup backup : backups) {
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+    }
+  }
+
+  private void awaitBackedUp() {
+    long tid = client.status().getTid();
+    await("the backup has TID " + tid, () -> client.status().getBackupTid() >= tid);
+  }
+
+  private void awaitReclaimed(long id) {
+    await(id + " is reclaimed", () -> client.read(id).getState() == State.RECLAIMED);
+  }
+
+  private long child(long parent, String body) {
+    return client
+        .transact(
+            tx -> {
+              long id = tx.create(List.of(), text(body));
+              tx.link(parent, id);
+              return id;
+            })
+        .value();
+  }
+
+  private long rewrite(long id, String body) {
+    return client.update(tx -> tx.write(id, tx.read(id).getRefsList(), text(body)));
+  }
+
+  private Path dir() {
+    return live.local().dir();
+  }
+
+  private static ByteString text(String body) {
+    return ByteString.copyFromUtf8(body);
+  }
+}

@@ -1,0 +1,128 @@
+package winnow.server.backup.continuous;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.database.store.BulkCalls;
+import winnow.v1.AddHoldRequest;
+import winnow.v1.CommitRequest;
+import winnow.v1.Write;
+
+/**
+ * Commits a {@link Subtree} under new ids, in ordinary commits of any number.
+ *
+ * <p>All its objects are first created empty, so that cycles may span commits, and then written.
+ * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
+ * until then. If this is interrupted, the hold lapses and they go like any orphans.
+ */
+public final class Graft {
+  private static final int WRITES_A_COMMIT = 10_000;
+  private static final long BYTES_A_COMMIT = 4 << 20;
+  private static final Duration HOLD = Duration.ofSeconds(30);
+
+  private final WinnowClient client;
+  private final Subtree subtree;
+  private final long[] oldIds;
+
+  // For each commit that created objects, in the order of the old ids.
+  private final LongArrayList firstIds = new LongArrayList();
+  private final LongArrayList versions = new LongArrayList();
+
+  private final CommitRequest.Builder unsent = CommitRequest.newBuilder();
+  private long unsentBytes;
+
+  public Graft(WinnowClient client, Subtree subtree) {
+    this.client = client;
+    this.subtree = subtree;
+    oldIds = subtree.members.toArray();
+  }
+
+  /** Returns the TID at which the parent refers to the new top. */
+  public long linkUnder(long parent) {
+    long from = client.status().getTid();
+    AddHoldRequest hold =
+        AddHoldRequest.newBuilder()
+            .setName("restore-%d-%d".formatted(subtree.top, from))
+            .setFrom(from)
+            .setLifetimeMs(HOLD.toMillis())
+            .build();
+    client.operator().addHold(hold);
+    long tid;
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      long everyMs = HOLD.toMillis() / 5;
+      var _ =
+          timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
+      createEmpty();
+      subtree.state.read(this::write);
+      send();
+      tid = client.operator().relink(newId(subtree.top), parent);
+    }
+    client.operator().releaseHold(hold.getName());
+    return tid;
+  }
+
+  public LongStream oldIds() {
+    return LongStream.of(oldIds);
+  }
+
+  /** An object that the database still has keeps its id. */
+  public long newId(long old) {
+    int index = Arrays.binarySearch(oldIds, old);
+    return index < 0 ? old : firstIds.getLong(index / WRITES_A_COMMIT) + index % WRITES_A_COMMIT;
+  }
+
+  private void renew(AddHoldRequest hold) {
+    try {
+      client.operator().addHold(hold);
+    } catch (WinnowException e) {
+      // If it lapses and an object goes, a commit is refused and nothing is linked.
+    }
+  }
+
+  private void createEmpty() {
+    for (int done = 0; done < oldIds.length; done += WRITES_A_COMMIT) {
+      int count = Math.min(WRITES_A_COMMIT, oldIds.length - done);
+      long first = client.allocate(count);
+      CommitRequest.Builder commit = CommitRequest.newBuilder();
+      LongStream.range(first, first + count).forEach(id -> commit.addWritesBuilder().setId(id));
+      firstIds.add(first);
+      versions.add(client.commit(commit.build()));
+    }
+  }
+
+  private synchronized void write(List<BulkCalls.Item> items) {
+    for (BulkCalls.Item item : items) {
+      int index = Arrays.binarySearch(oldIds, item.id());
+      if (index >= 0) {
+        if (unsent.getWritesCount() == WRITES_A_COMMIT
+            || unsentBytes + item.bytes() > BYTES_A_COMMIT) {
+          send();
+        }
+        Write.Builder write =
+            unsent
+                .addWritesBuilder()
+                .setId(newId(item.id()))
+                .setVersion(versions.getLong(index / WRITES_A_COMMIT))
+                .setData(ByteString.copyFrom(item.body()));
+        LongStream.of(item.refs()).map(this::newId).forEach(write::addRefs);
+        unsentBytes += item.bytes();
+      }
+    }
+  }
+
+  private synchronized void send() {
+    if (unsent.getWritesCount() > 0) {
+      client.commit(unsent.build());
+      unsent.clear();
+      unsentBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package winnow.server.backup.continuous;
+
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import winnow.client.WinnowClient;
+import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
+import winnow.server.backup.folder.Catalog;
+import winnow.server.backup.folder.FrameReader;
+import winnow.server.backup.folder.Piece;
+import winnow.server.backup.folder.Stretch;
+import winnow.server.backup.reach.ScratchGraph;
+import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
+
+/**
+ * The part of a backup that a running database has lost below one object. It ends at the objects
+ * that the database still has, such as the old parent or a shared picture.
+ */
+public final class Subtree {
+  private static final int IDS_A_READ = 10_000;
+
+  final BackedUpState state;
+  final long top;
+  final IdSet members = new IdSet();
+  private final IdSet lost;
+  private long shared;
+
+  /** Without a TID, it takes the last state before the top was reclaimed. It changes nothing. */
+  public Subtree(WinnowClient client, Path folder, OptionalLong at, long top) {
+    this.top = top;
+    requireReclaimed(client.read(top));
+    state = BackedUpState.of(folder, at.isPresent() ? at : lastWith(folder, top));
+    try (ScratchGraph graph = new ScratchGraph()) {
+      Object turn = new Object();
+      BackedUpState.Found ids =
+          state.read(
+              items -> {
+                synchronized (turn) {
+                  items.forEach(item -> graph.add(item.id(), item.refs(), item.body().length));
+                }
+              });
+      graph.index();
+      walk(client, graph, ids.objects());
+      lost = ids.lost().and(members);
+    }
+  }
+
+  public long tid() {
+    return state.tid();
+  }
+
+  public long objects() {
+    return members.size();
+  }
+
+  /** How many objects that the database still has are referred to. */
+  public long shared() {
+    return shared;
+  }
+
+  /** The members whose body was damaged in every copy, and is empty in the backup. */
+  public long[] lost() {
+    return lost.toArray();
+  }
+
+  /** The TID just before the backup first saw an id reclaimed. Empty if it never has. */
+  private static OptionalLong lastWith(Path folder, long id) {
+    LongArrayList found = new LongArrayList();
+    for (Stretch stretch : Catalog.read(folder).stretches().reversed()) {
+      for (int i = stretch.log().size() - 1; i >= 0; i--) {
+        int before = found.size();
+        FrameReader.readBackwards(
+            folder,
+            stretch.logFile(i),
+            stretch.log().get(i).durable(),
+            ifReclaimed(id, gone -> found.add(gone.after())));
+        if (found.size() > before) {
+          // The log has an id only once, so the older files need not be read.
+          return found.longStream().min();
+        }
+      }
+      long after = stretch.start().after();
+      if (stretch.isScanned() && after != 0) {
+        FrameReader.readWhole(
+            folder, stretch.reclaimedFile(), ifReclaimed(id, _ -> found.add(after)));
+      }
+    }
+    return found.longStream().min();
+  }
+
+  private static Consumer<Piece> ifReclaimed(long id, Consumer<Piece.Reclaimed> action) {
+    return piece -> {
+      if (piece instanceof Piece.Reclaimed gone && gone.ids().contains(id)) {
+        action.accept(gone);
+      }
+    };
+  }
+
+  private void walk(WinnowClient client, ScratchGraph graph, IdSet inBackup) {
+    IdSet seen = IdSet.of(top);
+    for (List<Long> level = List.of(top); !level.isEmpty(); ) {
+      LongArrayList below = new LongArrayList();
+      for (List<Long> some : Lists.partition(level, IDS_A_READ)) {
+        var request = ReadRequest.newBuilder().addAllIds(some).build();
+        for (StoredObject object : client.versions(request).getObjectsList()) {
+          if (object.getState() == StoredObject.State.PRESENT) {
+            shared++;
+            continue;
+          }
+          requireIn(inBackup, object.getId());
+          members.add(object.getId());
+          graph.visit(
+              object.getId(),
+              ref -> {
+                if (seen.add(ref)) {
+                  below.add(ref);
+                }
+              });
+        }
+      }
+      level = below;
+    }
+  }
+
+  private void requireIn(IdSet inBackup, long id) {
+    if (!inBackup.contains(id)) {
+      throw new TransferFailure(
+          "the backup has no object %d at TID %d. Give --at a TID from before the detach; %s"
+              .formatted(id, tid(), state.catalog().describeCoverage()));
+    }
+  }
+
+  private static void requireReclaimed(StoredObject top) {
+    if (top.getState() == StoredObject.State.PRESENT) {
+      throw new TransferFailure(
+          "object %d has not been reclaimed. 'winnow relink' brings it back, with its own ids"
+              .formatted(top.getId()));
+    }
+    if (top.getState() != StoredObject.State.RECLAIMED) {
+      throw new TransferFailure("this database has never had an object " + top.getId());
+    }
+  }
+}
