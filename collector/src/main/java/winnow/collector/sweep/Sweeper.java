@@ -75,12 +75,12 @@ public final class Sweeper {
     return backlog.settledMs();
   }
 
-  /** A new index serves during its audit, and has ranks only after that. */
   /** Whether due candidates have been waiting for a sweep to take them. */
   public boolean isBehind() {
     return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs);
   }
 
+  /** A new index serves during its audit, and has ranks only after that. */
   private boolean maySweep() {
     return era.hasStarted() && replica.leads() && !replica.paused() && !replica.time().held();
   }
