@@ -43,6 +43,14 @@ public final class Search {
         .orElse(0);
   }
 
+  /** The newest use among a sample of the objects, or 0. */
+  public static long lastUse(Scout scout, IdSet ids) {
+    return scout.sketch(ids.copy().take(scout.limits().sweepCandidates())).stream()
+        .mapToLong(SearchCalls.Sketch::used)
+        .max()
+        .orElse(0);
+  }
+
   /** From now on it does not leave to a later sweep what it could find with more work. */
   public void beginCounting() {
     findings.counted = true;

@@ -9,6 +9,7 @@ import winnow.collector.safety.Inquiry;
 import winnow.collector.safety.SafetyRule;
 import winnow.collector.search.Descent;
 import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
@@ -46,6 +47,7 @@ final class Reclamation {
   private final Steps steps;
   private final Inquiry inquiry;
   private final boolean large;
+  private long outlastedBy;
   private long sealedAtMs;
   private long longestSealMs;
 
@@ -83,6 +85,11 @@ final class Reclamation {
     }
   }
 
+  /** The commit whose use kept most of an early set, which was therefore given up; or 0. */
+  long outlastedBy() {
+    return outlastedBy;
+  }
+
   /**
    * Spares what has been used inside the window, unless that is most of the set. What an earlier
    * sweep has taken over still refers to members, but will be gone when they are due.
@@ -98,8 +105,7 @@ final class Reclamation {
     unfit.addAll(evidence.reclaimed());
     IdSet spared = Descent.throughMembers(scout.with(now()), unfit, evidence.members() / 2);
     if (spared.size() > evidence.members() / 2) {
-      // If it is still detached, it is then found again from the use, a little later in its window.
-      scout.suspect(evidence.used());
+      outlastedBy = Search.lastUse(scout.with(now()), evidence.used());
       return false;
     }
     spare(spared);

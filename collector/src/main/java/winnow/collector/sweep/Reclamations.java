@@ -30,7 +30,8 @@ final class Reclamations {
   private final Set<Long> running = new HashSet<>();
 
   /**
-   * @param onLost takes the job of finding an early set again, after the ledger has ended it
+   * @param onLost takes the job of finding an early set again, after the ledger or a use has ended
+   *     it
    */
   Reclamations(Replica replica, Scouts scouts, WasteBudget waste, Consumer<Job> onLost) {
     this.onLost = onLost;
@@ -158,8 +159,10 @@ final class Reclamations {
       }
     }
     steps.stop();
-    if (!givenUp && replica.leads() && close.horizon() > replica.time().floor()) {
-      onLost.accept(Job.early(close.handover().tops().copy(), close.horizon()));
+    // If a set that was in use is still detached, it is due with that use.
+    long due = givenUp ? reclamation.outlastedBy() : close.horizon();
+    if (replica.leads() && due > replica.time().floor()) {
+      onLost.accept(Job.early(close.handover().tops().copy(), due));
     }
   }
 }

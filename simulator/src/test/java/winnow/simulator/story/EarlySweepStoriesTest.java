@@ -1,6 +1,7 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,20 @@ class EarlySweepStoriesTest {
     story.world.runFor(500);
 
     assertThat(story.present(folder)).containsExactly(folder[1]);
+  }
+
+  @Test
+  void aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow() {
+    story.commit(draft -> draft.link(folder[1], folder[0]));
+    detachAndPrepare();
+    long use = story.commit(draft -> draft.write(folder[1]));
+    story.world.runFor(GRACE_MS / 3);
+
+    assertThat(story.status().sweeps())
+        .extracting(Status.Sweep::objects, Status.Sweep::horizon)
+        .containsExactly(tuple((long) folder.length, use));
+    assertThat(rowsReadUntilGone(use)).isLessThan(2 * folder.length);
+    assertThat(counted("sweeps_early")).isEqualTo(2);
   }
 
   @Test
