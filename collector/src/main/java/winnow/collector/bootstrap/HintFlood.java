@@ -23,7 +23,7 @@ import winnow.runtime.Unavailable;
  *
  * <p>It goes down from the root a level at a time, and each object's support becomes the referrer
  * that reached it first. A parent outlives a passing link, so an object that refers back to some
- * other referrer is put off until the flood has nowhere else to go. The {@link HintSetter copies}
+ * other referrer is put off for as long as the flood keeps widening. The {@link HintSetter copies}
  * send the ids to each other; this only starts each level.
  *
  * <p>It may leave objects out, and ends at a failure. But it must run only once for a build, since
@@ -81,7 +81,7 @@ final class HintFlood {
       for (int level = 0, narrow = 0;
           !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels;
           level++) {
-        walk(level);
+        walkLevel(level);
         narrow += levelIds < NARROW_IDS ? 1 : 0;
       }
     } catch (Unavailable e) {
@@ -123,13 +123,19 @@ final class HintFlood {
     }
   }
 
-  private void walk(int level) {
-    int source = reached.isEmpty() ? ~putOff.firstKey() : level;
-    List<Integer> partitions =
-        List.copyOf(source < 0 ? putOff.pollFirstEntry().getValue() : reached);
+  /** Siblings refer to each other too, so what was put off may not wait for a flood along them. */
+  private void walkLevel(int level) {
+    List<Integer> partitions = List.copyOf(reached);
+    long idsBefore = levelIds;
     reached.clear();
     levelIds = 0;
-    fanout.forAllAtOnce(partitions, partition -> walk(source, level + 1, partition));
+    fanout.forAllAtOnce(partitions, partition -> walk(level, level + 1, partition));
+    if (levelIds <= idsBefore && !putOff.isEmpty()) {
+      var oldest = putOff.pollFirstEntry();
+      fanout.forAllAtOnce(
+          List.copyOf(oldest.getValue()),
+          partition -> walk(~oldest.getKey(), level + 1, partition));
+    }
   }
 
   private void walk(int level, int nextLevel, int partition) {

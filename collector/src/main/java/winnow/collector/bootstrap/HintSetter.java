@@ -131,8 +131,8 @@ public final class HintSetter {
     }
     Walk walk = new Walk(request, reading);
     long endMs = replica.loop().millis() + STEP_MS;
-    int ids = 0;
-    for (; level.taken < level.ids.size() && ids < limits.stepIds(); ids++) {
+    long visitedBefore = visited.size();
+    for (int ids = 0; level.taken < level.ids.size() && ids < limits.stepIds(); ids++) {
       int next = level.taken++;
       walk.visit(level.ids.getLong(next), level.parents.getLong(next));
       if (ids % index.limits().paging().clockRows() == 0 && replica.loop().millis() > endMs) {
@@ -144,7 +144,11 @@ public final class HintSetter {
     if (!more && levels.remove(request.level()) != null && request.level() < 0) {
       putOffIds -= level.ids.size();
     }
-    return new Stepped(ids, walk.reached.toArray(), levels.containsKey(~request.level()), more);
+    return new Stepped(
+        (int) (visited.size() - visitedBefore),
+        walk.reached.toArray(),
+        levels.containsKey(~request.level()),
+        more);
   }
 
   private Request.Done setHints(SetHints request) {

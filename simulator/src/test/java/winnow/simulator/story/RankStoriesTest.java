@@ -70,6 +70,35 @@ class RankStoriesTest {
   }
 
   @Test
+  void aBuiltIndexSupportsChainedLeavesAtEveryDepth() {
+    long[] inner = story.newIds(2);
+    long[] leaves = story.newIds(1_500);
+    story.commit(
+        draft -> {
+          draft
+              .create(inner)
+              .create(leaves)
+              .link(ROOT, inner[0])
+              .link(inner[0], inner[1])
+              .link(inner[0], leaves[0]);
+          for (int i = 1; i < leaves.length; i++) {
+            draft
+                .link(inner[1], leaves[i])
+                .link(leaves[i - 1], leaves[i])
+                .link(leaves[i], leaves[i - 1]);
+          }
+        });
+    long pin = story.child(ROOT);
+    rebuild(() -> {});
+    story.commit(draft -> Arrays.stream(leaves).forEach(leaf -> draft.link(pin, leaf)));
+
+    story.unlink(ROOT, pin);
+    story.settle();
+
+    assertThat(story.counted("survivors_queued") + story.counted("ranks_lowered")).isZero();
+  }
+
+  @Test
   void aRingOfGarbageThatIsLinkedDuringABuildCanStillGo() {
     long folder = story.child(ROOT);
     long[] ring = story.newIds(2);
