@@ -118,15 +118,11 @@ public final class Bootstrap {
       build();
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Boolean> audited = loop.fork(() -> seedOnceCaughtUp(seed));
-      if (claimTheHints()) {
-        hints.run(cluster.topology(), audited::isDone);
-      } else {
-        LOG.warn(
-            "the hints of the new index are left for sweeps to repair, since a collector failed");
-      }
+      Promise<Boolean> flooded = loop.fork(() -> setHints(audited::isDone));
       if (!audited.await()) {
         throw new Unavailable("its audit found that it differs from the stores");
       }
+      flooded.await();
       requireTheBuild();
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
@@ -178,6 +174,16 @@ public final class Bootstrap {
     var answers = network.canvass(deputy.stream().toList(), new Turn.Report(progress), REPORT_MS);
     takenOver |= answers.values().stream().anyMatch(Turn.Heard::takenOver);
     return !takenOver && (deputy.isEmpty() || !answers.isEmpty());
+  }
+
+  private boolean setHints(BooleanSupplier caughtUp) {
+    if (claimTheHints()) {
+      hints.run(cluster.topology(), caughtUp);
+    } else {
+      LOG.warn(
+          "the hints of the new index are left for sweeps to repair, since a collector failed");
+    }
+    return true;
   }
 
   /** The flood may run only once for a marker, so the deputy must know of it first. */

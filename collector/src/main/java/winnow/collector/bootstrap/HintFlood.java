@@ -26,8 +26,8 @@ import winnow.runtime.Unavailable;
  * other referrer is put off for as long as the flood keeps widening. The {@link HintSetter copies}
  * send the ids to each other; this only starts each level.
  *
- * <p>It may leave objects out, and ends at a failure. But it must run only once for a build, since
- * the supports of two floods could form a cycle.
+ * <p>It may leave objects out, and ends if a walker fails, though not if one is slow. But it must
+ * run only once for a build, since the supports of two floods could form a cycle.
  */
 final class HintFlood {
   private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);
@@ -52,6 +52,7 @@ final class HintFlood {
   private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
 
   private long levelIds;
+  private long steps;
 
   HintFlood(Fanout fanout, long marker, Limits limits) {
     this.fanout = fanout;
@@ -72,11 +73,11 @@ final class HintFlood {
       }
       for (int partition = 0; partition < walkers.size(); partition++) {
         var enlist = new HintSetter.Enlist(partition);
-        memories.add(HintSetter.ask(fanout.network(), walkers.get(partition), enlist).memory());
+        memories.add(fanout.ask(walkers.get(partition), enlist).memory());
       }
       int top = Ids.partition(Ids.ROOT, walkers.size());
       long[] root = {Ids.ROOT};
-      HintSetter.ask(fanout.network(), walkers.get(top), new HintSetter.Reach(top, 0, root, root));
+      fanout.ask(walkers.get(top), new HintSetter.Reach(top, marker, 0, root, root));
       reached.add(top);
       for (int level = 0, narrow = 0;
           !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels;
@@ -145,18 +146,20 @@ final class HintFlood {
             partition,
             marker,
             memories.get(partition),
+            ++steps,
             level,
             nextLevel,
             walkers,
             own.subList(1, own.size()));
-    HintSetter.Stepped reply;
-    do {
-      reply = HintSetter.ask(fanout.network(), own.getFirst(), step);
-      levelIds += reply.ids();
-      if (level >= 0 && reply.putOff()) {
-        putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
-      }
-      Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
-    } while (reply.more());
+    List<HintSetter.Stepped> result = List.of();
+    while (result.isEmpty()) {
+      result = fanout.ask(own.getFirst(), step).result();
+    }
+    HintSetter.Stepped reply = result.getFirst();
+    levelIds += reply.ids();
+    if (level >= 0 && reply.putOff()) {
+      putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
+    }
+    Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
   }
 }

@@ -5,7 +5,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
@@ -14,10 +17,8 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
+import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
-import winnow.runtime.Loop;
-import winnow.runtime.Network;
-import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 
 /**
@@ -25,12 +26,10 @@ import winnow.runtime.Unavailable;
  * bounded share of a level, so the widest levels of a huge graph get no supports.
  */
 public final class HintSetter {
-  private static final Retries RETRIES = new Retries(2, _ -> 15_000, _ -> 500);
-  private static final long STEP_MS = 4_000;
-  private static final long FORGET_MS = 60_000;
+  private static final long FORGET_CHECK_MS = 5_000;
 
   /** Each id was reached from the parent beside it, and belongs to this level. */
-  record Reach(int partition, int level, long[] ids, long[] parents)
+  record Reach(int partition, long marker, int level, long[] ids, long[] parents)
       implements Request<Request.Done> {}
 
   /**
@@ -41,8 +40,9 @@ public final class HintSetter {
   record Enlisted(long memory) {}
 
   /**
-   * Walks some of a level.
+   * Walks a level. It is repeated until it has a result.
    *
+   * @param number rises with each step
    * @param level or its complement, for the objects that were put off there
    * @param nextLevel the level of their referents
    * @param walkers for each partition, the copy that walks it
@@ -52,22 +52,24 @@ public final class HintSetter {
       int partition,
       long marker,
       long memory,
+      long number,
       int level,
       int nextLevel,
       List<String> walkers,
       List<String> siblings)
-      implements Request<Stepped> {}
+      implements Request<Stepping> {}
 
-  record Stepped(int ids, long[] reachedPartitions, boolean putOff, boolean more) {}
+  record Stepping(List<Stepped> result) {}
+
+  record Stepped(long ids, long[] reachedPartitions, boolean putOff) {}
 
   /** The hints that the walking copy has changed, ascending by id. */
-  record SetHints(int partition, long marker, long[] ids, long[] parents)
-      implements Request<Request.Done> {}
+  record SetHints(int partition, long marker, long number, long[] ids, long[] parents)
+      implements Request<RefillCalls.Progress> {}
 
   private static final class Pairs {
     final LongArrayList ids = new LongArrayList();
     final LongArrayList parents = new LongArrayList();
-    int taken;
 
     void add(long id, long parent) {
       ids.add(id);
@@ -79,10 +81,17 @@ public final class HintSetter {
   private final Index index;
   private final Limits.Hinting limits;
   private final Int2ObjectSortedMap<Pairs> levels = new Int2ObjectAVLTreeMap<>();
+  private final Fanout fanout;
+  private final Errands<Stepped> steps;
+  private final Errands<Boolean> batches;
+
+  /** They have failed to answer, and go without the rest of their supports. */
+  private final Set<String> lostSiblings = new HashSet<>();
+
   private IdSet visited = new IdSet();
   private long memory;
   private int putOffIds;
-  private Loop.Timer forgetting = () -> {};
+  private long batchesSent;
 
   /** Serves for as long as the copy lives. */
   public static void serve(Replica replica, Index index) {
@@ -91,27 +100,25 @@ public final class HintSetter {
     replica.network().serve(Reach.class, replica.partition(), setter::reach);
     replica.network().serve(Step.class, replica.partition(), setter::step);
     replica.network().serve(SetHints.class, replica.partition(), setter::setHints);
+    replica.loop().repeat(FORGET_CHECK_MS, setter::forgetOnceRanked);
   }
 
   private HintSetter(Replica replica, Index index) {
     this.replica = replica;
     this.index = index;
     limits = index.limits().storage().hinting();
-  }
-
-  /** In a fiber. */
-  static <R> R ask(Network network, String address, Request<R> request) {
-    return RETRIES.ask(network, address, request);
+    fanout = new Fanout(replica.loop(), replica.network(), index.limits().sweeping().buildCalls());
+    steps = new Errands<>(replica.loop());
+    batches = new Errands<>(replica.loop());
   }
 
   private Enlisted enlist(Enlist request) {
-    keepForAWhile();
     memory = memory != 0 ? memory : replica.loop().random().nextLong(1, Long.MAX_VALUE);
     return new Enlisted(memory);
   }
 
   private Request.Done reach(Reach request) {
-    keepForAWhile();
+    requireBuild(request.marker());
     Pairs level = levels.computeIfAbsent(request.level(), (int _) -> new Pairs());
     int kept = Math.min(request.ids().length, limits.levelIds() - level.ids.size());
     level.ids.addElements(level.ids.size(), request.ids(), 0, kept);
@@ -119,46 +126,51 @@ public final class HintSetter {
     return new Request.Done();
   }
 
-  private Stepped step(Step request) {
-    keepForAWhile();
-    Reading reading = reading(request.marker());
+  private Stepping step(Step request) {
+    requireBuild(request.marker());
     if (request.memory() != memory) {
       throw new Unavailable("partition " + replica.partition() + " has forgotten the flood");
     }
-    Pairs level = levels.getOrDefault(request.level(), new Pairs());
-    if (level.taken == 0) {
-      LongArrays.radixSort(level.ids.elements(), level.parents.elements(), 0, level.ids.size());
-    }
-    Walk walk = new Walk(request, reading);
-    long endMs = replica.loop().millis() + STEP_MS;
-    long visitedBefore = visited.size();
-    for (int ids = 0; level.taken < level.ids.size() && ids < limits.stepIds(); ids++) {
-      int next = level.taken++;
-      walk.visit(level.ids.getLong(next), level.parents.getLong(next));
-      if (ids % index.limits().paging().clockRows() == 0 && replica.loop().millis() > endMs) {
-        break;
-      }
-    }
-    walk.send();
-    boolean more = level.taken < level.ids.size();
-    if (!more && levels.remove(request.level()) != null && request.level() < 0) {
-      putOffIds -= level.ids.size();
-    }
-    return new Stepped(
-        (int) (visited.size() - visitedBefore),
-        walk.reached.toArray(),
-        levels.containsKey(~request.level()),
-        more);
+    return new Stepping(steps.attend(request.number(), () -> walkLevel(request)));
   }
 
-  private Request.Done setHints(SetHints request) {
+  private Stepped walkLevel(Step request) {
+    Walk walk = new Walk(request, reading(request.marker()));
+    Pairs level = Objects.requireNonNullElseGet(levels.remove(request.level()), Pairs::new);
+    putOffIds -= request.level() < 0 ? level.ids.size() : 0;
+    LongArrays.radixSort(level.ids.elements(), level.parents.elements(), 0, level.ids.size());
+    long visitedBefore = visited.size();
+    for (int i = 0; i < level.ids.size(); i++) {
+      walk.visit(level.ids.getLong(i), level.parents.getLong(i));
+    }
+    walk.send();
+    return new Stepped(
+        visited.size() - visitedBefore,
+        walk.reached.toArray(),
+        levels.containsKey(~request.level()));
+  }
+
+  private RefillCalls.Progress setHints(SetHints request) {
+    requireBuild(request.marker());
+    return new RefillCalls.Progress(
+        !batches.attend(request.number(), () -> note(request)).isEmpty());
+  }
+
+  private boolean note(SetHints request) {
     Reading reading = reading(request.marker());
     for (int i = 0; i < request.ids().length; i++) {
       if (reading.findIfAnalysed(request.ids()[i]) != null) {
-        index.noteParent(request.ids()[i], request.parents()[i], request.marker());
+        index.noteParent(request.ids()[i], request.parents()[i]);
       }
     }
-    return new Request.Done();
+    return true;
+  }
+
+  private void requireBuild(long marker) {
+    if (marker != index.era().builtAt()) {
+      throw new Unavailable(
+          "this copy of partition " + replica.partition() + " is of another build");
+    }
   }
 
   private Reading reading(long marker) {
@@ -166,19 +178,12 @@ public final class HintSetter {
     return new Reading(replica, index, view, "hint_rows_read");
   }
 
-  private void keepForAWhile() {
-    forgetting.cancel();
-    forgetting =
-        replica
-            .loop()
-            .after(
-                FORGET_MS,
-                () -> {
-                  levels.clear();
-                  memory = 0;
-                  putOffIds = 0;
-                  visited = new IdSet();
-                });
+  private void forgetOnceRanked() {
+    if (index.era().hasStarted()) {
+      levels.clear();
+      memory = 0;
+      visited = new IdSet();
+    }
   }
 
   /** One step, with what it has yet to send. */
@@ -205,8 +210,9 @@ public final class HintSetter {
         putOffIds++;
       } else if (visited.add(id)) {
         if (!row.isSupported() || row.lead() != parent) {
-          index.noteParent(id, parent, step.marker());
+          index.noteParent(id, parent);
           changed.add(id, parent);
+          countUnsent();
         }
         reading.referents(
             row,
@@ -230,24 +236,27 @@ public final class HintSetter {
     private void pass(long id, long parent) {
       int partition = Ids.partition(id, replica.partitions());
       below.computeIfAbsent(partition, (int _) -> new Pairs()).add(id, parent);
+      countUnsent();
+    }
+
+    private void countUnsent() {
       if (++unsent >= limits.stepIds()) {
         send();
       }
     }
 
     void send() {
-      Network network = replica.network();
-      Fanout fanout = new Fanout(replica.loop(), network, index.limits().sweeping().buildCalls());
+
       fanout.forEach(
           List.copyOf(below.keySet()),
           (Integer partition) -> {
             Pairs pairs = below.remove(partition.intValue());
             reached.add(partition);
-            ask(
-                network,
+            fanout.ask(
                 step.walkers().get(partition),
                 new Reach(
                     partition,
+                    step.marker(),
                     step.nextLevel(),
                     pairs.ids.toLongArray(),
                     pairs.parents.toLongArray()));
@@ -257,12 +266,23 @@ public final class HintSetter {
             new SetHints(
                 replica.partition(),
                 step.marker(),
+                ++batchesSent,
                 changed.ids.toLongArray(),
                 changed.parents.toLongArray());
-        fanout.forAllAtOnce(step.siblings(), sibling -> ask(network, sibling, hints));
+        fanout.forAllAtOnce(step.siblings(), sibling -> tell(sibling, hints));
       }
       changed = new Pairs();
       unsent = 0;
+    }
+
+    private void tell(String sibling, SetHints hints) {
+      try {
+        if (!lostSiblings.contains(sibling)) {
+          fanout.askUntilDone(sibling, hints);
+        }
+      } catch (Unavailable e) {
+        lostSiblings.add(sibling);
+      }
     }
   }
 }

@@ -157,9 +157,9 @@ public final class Index {
     }
   }
 
-  /** Notes on this copy that the flood of the build at the marker came to the object this way. */
-  public void noteParent(long id, long referrer, long marker) {
-    Row row = marker == era.builtAt() && !era.hasStarted() ? rows.get(id) : null;
+  /** Notes on this copy that its build's flood came to the object this way. */
+  public void noteParent(long id, long referrer) {
+    Row row = era.hasStarted() ? null : rows.get(id);
     if (row != null && isReferrer(referrer, row)) {
       rows.put(row.with(row.hints().supportedBy(referrer), row.rank()));
     }

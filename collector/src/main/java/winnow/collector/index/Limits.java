@@ -192,7 +192,7 @@ public record Limits(
    * How far the flood goes that sets the hints of a new index.
    *
    * @param levelIds ids of one level that a partition keeps; it leaves the others out
-   * @param stepIds ids that it reads for one request, or gathers before it sends them on
+   * @param stepIds ids that it gathers before it sends them on
    * @param narrowLevels the flood ends after so many levels of few objects
    */
   public record Hinting(int levelIds, int stepIds, int narrowLevels) {}

@@ -498,8 +498,7 @@ final class Mutants {
               new Mutant(
                   "build_hints",
                   drop(
-                      "collector/bootstrap/Bootstrap",
-                      "hints.run(cluster.topology(), audited::isDone);")),
+                      "collector/bootstrap/Bootstrap", "hints.run(cluster.topology(), caughtUp);")),
               REBUILD,
               "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
               "rows from a leaf to the top"),

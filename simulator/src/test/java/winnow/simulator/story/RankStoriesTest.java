@@ -5,7 +5,9 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import winnow.model.Rank;
 import winnow.model.Role;
@@ -57,6 +59,26 @@ class RankStoriesTest {
 
   @Test
   void aBuiltIndexQueuesNoSurvivorThatKeepsItsParent() {
+    reclaimAfterABuild();
+  }
+
+  @Test
+  void slowAndLostAnswersCostABuildNoSupport() {
+    Set<String> lost = new HashSet<>();
+    Wires wires = story.world.wires();
+    wires.delay(message -> isNamed(message.request(), "SetHints") ? 4_000 : 0);
+    wires.drop(
+        message ->
+            isNamed(message.request(), "Step")
+                && message.reply() != null
+                && lost.add(message.from()));
+
+    reclaimAfterABuild();
+
+    assertThat(lost).isNotEmpty();
+  }
+
+  private void reclaimAfterABuild() {
     long[] living = story.treeWithParentPointers(200, 3);
     long[] doomed = story.treeWithParentPointers(5, 3);
     story.commit(draft -> Arrays.stream(living).skip(100).forEach(id -> draft.link(doomed[1], id)));
