@@ -1,5 +1,7 @@
 # A build sets hints from the root down
 
+The flood has since come to set [supports](ranks.md), and its preference for parents has changed.
+
 **Problem.** A build took each object's lowest referrer as its hint, because ids rise with time. In an aged graph with parent pointers the lowest
 referrer of an inner object is a child eight times in nine. A burst of 2M among 8M then read 18.7 rows for each dead object, and the collectors went on
 working for a minute and a half after it was reclaimed, confirming the 200,000 survivors.

@@ -1,5 +1,7 @@
 # Many candidates in a set that one use keeps
 
+Stamps have since given way to [ranks](ranks.md).
+
 **Problem.** The [independent check](promise-check.md#the-fifth-runs-after-those-fixes) saw the reclaim lag rise to 458 s on a healthy cluster, and then
 made collectors run out of heap with a script. A rebuild had queued 65,000 objects of one detached component of a million. One of its leaves was then
 linked and dropped again. Each candidate searched the component until it met that leaf, and was kept, and the next began afresh.

@@ -19,4 +19,6 @@ And a candidate that had to wait came up the chain again at each try, as far as 
 | 6,000 links, 2 s window (`SharedWalkStoriesTest`) | | 266 | 726 | 114 |
 
 **This misses the aim of 10 rows.** One walk is always under way, so the cost is the walk's speed divided by the rate of appends, or the list's length for each window if that is less.
-The lag was 25 s, about two walks, against 21 s before. Ranks have not been built, so the two have not been compared.
+The lag was 25 s, about two walks, against 21 s before.
+
+Ranks have since [been built, and won](ranks.md). The mechanisms of this entry are gone.

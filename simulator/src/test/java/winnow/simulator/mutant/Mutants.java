@@ -247,10 +247,8 @@ final class Mutants {
                   CONFIRM,
                   "Lowering.Slots.fit(path.size(), at.rank, start.rank)",
                   "!start.rank.isBelow(at.rank)"),
-              swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)")),
-          new Mutant(
-              "room_for_the_path",
-              swap(LOWERING, "ceiling.above(anchor) > count * count", "anchor.isBelow(ceiling)")),
+              swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)"),
+              swap(LOWERING, "room - 1", "Math.max(0, room - 1)")),
           new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
           new Mutant("lower_after_climb", drop(CLIMB, "lowerPath();")),
           new Mutant(
@@ -472,6 +470,16 @@ final class Mutants {
               REBUILD,
               "aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone",
               "builds"),
+          new Told(
+              new Mutant(
+                  "room_for_the_path",
+                  swap(
+                      LOWERING,
+                      "ceiling.above(anchor) > count * count",
+                      "anchor.isBelow(ceiling)")),
+              RANK_STORIES,
+              "aPathThatDoesNotFitAboveItsAnchorTakesThatAlong",
+              "no referrer of lower rank"),
           new Told(
               new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
               RANK_STORIES,

@@ -136,6 +136,35 @@ class RankStoriesTest {
   }
 
   @Test
+  void aPathThatDoesNotFitAboveItsAnchorTakesThatAlong() {
+    story.settle();
+    // The first is for a quick sweep, and the second for a climb.
+    for (int length : new int[] {3, 100}) {
+      long parent = story.child(ROOT);
+      long child = story.child(parent);
+      rerank(
+          story.oracle.position(),
+          new Lowered(parent, new Rank(-1, 0), ROOT),
+          new Lowered(child, new Rank(-1, 2), parent));
+      long[] path = story.newIds(length);
+      story.commit(
+          draft -> {
+            draft
+                .create(path)
+                .unlink(parent, child)
+                .link(parent, path[0])
+                .link(path[length - 1], child);
+            for (int i = 1; i < length; i++) {
+              draft.link(path[i - 1], path[i]);
+            }
+          });
+      story.world.runFor(3 * Story.GRACE_MS);
+    }
+
+    assertThat(story.counted("ranks_lowered")).isEqualTo(3 + 1 + 100 + 1);
+  }
+
+  @Test
   void ranksFromBeforeABuildAreIgnored() {
     long parent = story.child(ROOT);
     long child = story.child(parent);
