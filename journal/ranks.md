@@ -31,6 +31,9 @@ shared machine).
 Ranks won, since their cost does not grow with the length of a list, and above all for the survivors: a burst of 1M in an imported, aged graph queued none. They lose on the ring and, slightly, on version chains, because
 a lowered rank costs a line in the log and a write on three copies. With 128 partitions and 200 pushes a second, a version chain cost 26 rows and 19 lines a commit, since partitions lower the same links side by side.
 
+A rank takes 2 bytes in a row that has not changed since its birth, and up to about 9 in one that has, or 15 once it is lowered. `bench growth` measured 15.8 to 17.4 bytes an object. Straight after the editorial runs above, uncompacted and with their dead rows,
+the collectors held 48 MB with ranks and 34 MB with stamps; other changes lay between the two. Rows with random 61-bit ids took 32 bytes before ranks, and were not measured again.
+
 Stamps, hint repairs, the overtaking of walks and the stop at any queued object are gone. Claims stay, because they keep two sweeps out of one dead set.
 
 ## Choices
@@ -51,7 +54,7 @@ Stamps, hint repairs, the overtaking of walks and the stop at any queued object 
 - **Ranks turn a detached tree upside down** when a leaf is used, and `explain` then lost the commit that had cut it off. A row remembers the hint that was displaced.
 - **Walking on past a used row** reads referrers that a lagging copy has not heard of, which raised a false alarm at seed 38. Reads now wait for the newest use that they have seen.
 - **The build's flood preferred a referrer that the object refers back to, even a later one.** That was harmless for hints and can close a cycle of supports. It now puts such objects off instead. Our first rule waited until the flood
-  had nowhere else to go, and so it crept along the chained leaves of a B-tree: `bench btree` read 9.2 rows for each candidate. It now waits only while the flood widens.
+  had nowhere else to go, and so it crept along the chained leaves of a B-tree: `bench btree` read 9.2 rows for each candidate. It now waits only while the flood widens, and that run reads 2.0.
 - **One slow answer ended that flood**, on a slow fleet, and the next burst swept all its survivors. Its steps now answer that they are still at work.
 - **An early set that a use had ended was not found again**, because the used object was kept by its dead parent. Its tops are now swept again with that use as their horizon.
 - A list that is created in one commit with its tail pointer has a shallow tail, so its first append lowers all of it, once.
