@@ -53,6 +53,7 @@ Stamps, hint repairs, the overtaking of walks and the stop at any queued object 
   went back through all of it. Now a path is spaced by the root of its room, a top without support falls by 2^62, and a climb that finds too little room asks for more by the square of its length. It then cost 6.8 rows.
 - **Ranks turn a detached tree upside down** when a leaf is used, and `explain` then lost the commit that had cut it off. A row remembers the hint that was displaced.
 - **Walking on past a used row** reads referrers that a lagging copy has not heard of, which raised a false alarm at seed 38. Reads now wait for the newest use that they have seen.
+- **A climb kept its candidate by a reference that was already released**, since a dead row goes on listing those. One seed in 10,000 found it, as a broken rule and not yet a leak. A climb now lowers its candidate too, so the index checks that last reference like all the others.
 - **The build's flood preferred a referrer that the object refers back to, even a later one.** That was harmless for hints and can close a cycle of supports. It now puts such objects off instead. Our first rule waited until the flood
   had nowhere else to go, and so it crept along the chained leaves of a B-tree: `bench btree` read 9.2 rows for each candidate. It now waits only while the flood widens, and that run reads 2.0.
 - **One slow answer ended that flood**, on a slow fleet, and the next burst swept all its survivors. Its steps now answer that they are still at work.

@@ -130,6 +130,6 @@ final class Climb {
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
     }
-    way.lowerFrom(keeper, ceiling);
+    way.lowerFrom(keeper);
   }
 }

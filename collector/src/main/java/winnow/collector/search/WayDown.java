@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
-import winnow.model.Rank;
 import winnow.runtime.Unavailable;
 
 /**
@@ -29,7 +28,7 @@ final class WayDown {
 
   private @Nullable Placed arrival;
 
-  /** The slots must be as many as the visited. They include the target, which needs none. */
+  /** The slots must be as many as the visited. */
   WayDown(Scout scout, Lowering.Slots slots, IdSet visited, long target) {
     this.scout = scout;
     this.slots = slots;
@@ -44,11 +43,8 @@ final class WayDown {
     place(top, support);
   }
 
-  /**
-   * In a fiber. All slots lie below the ceiling, and the target does not. Throws {@link
-   * Unavailable} if the path has been cut meanwhile.
-   */
-  void lowerFrom(long top, Rank ceiling) {
+  /** In a fiber. Throws {@link Unavailable} if the path has been cut meanwhile. */
+  void lowerFrom(long top) {
     unplaced.remove(top);
     Flood flood = new Flood(scout, SearchCalls.Along.PATHS);
     flood.fence(unplaced);
@@ -60,10 +56,11 @@ final class WayDown {
       throw new Unavailable("the way from object " + top + " to a candidate has been cut");
     }
     ArrayDeque<Placed> path = new ArrayDeque<>();
-    for (Placed at = placed.get(last.support()); at != null; at = placed.get(at.support())) {
+    // The target too, so that the index checks its support: a dead row lists released references.
+    for (Placed at = last; at != null; at = placed.get(at.support())) {
       path.addFirst(at);
     }
-    lowering.support(target, ceiling, last.support());
+
     lower(path);
   }
 

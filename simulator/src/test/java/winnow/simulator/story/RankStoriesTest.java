@@ -161,7 +161,7 @@ class RankStoriesTest {
       story.world.runFor(3 * Story.GRACE_MS);
     }
 
-    assertThat(story.counted("ranks_lowered")).isEqualTo(3 + 1 + 100 + 1);
+    assertThat(story.counted("ranks_lowered")).isEqualTo((1 + 3) + (1 + 100 + 1));
   }
 
   @Test
