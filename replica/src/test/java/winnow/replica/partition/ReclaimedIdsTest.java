@@ -25,13 +25,13 @@ class ReclaimedIdsTest {
       for (int i = 0; i < all.length; i++) {
         assertThat(reclaimed.contains(all[i])).isEqualTo(model.contains(all[i]));
         if (random.nextInt(200) == 0) {
-          IdSet ahead = IdSet.of(all[Math.min(all.length - 1, i + random.nextInt(2_000))]);
+          IdSet ahead = IdSet.of(random.ints(10, i, all.length).mapToLong(at -> all[at]).toArray());
           reclaimed.add(ahead, rows);
           model.addAll(ahead);
         }
       }
     }
-    assertThat(reads).isLessThan(all.length);
+    assertThat(reads).isLessThan(2 * all.length);
   }
 
   private KeyValueReader counting(KeyValueReader rows) {

@@ -234,6 +234,10 @@ final class Mutants {
               swap(
                   "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
           new Mutant(
+              "sift_descent",
+              swap(
+                  "collector/search/Sift", "new Descent(scout).within(above, anchors)", "anchors")),
+          new Mutant(
               "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")));
 
   /** Ranks, by which a live candidate is kept. */
@@ -415,6 +419,39 @@ final class Mutants {
               SPREAD_SEARCH,
               "aLostCollectorCostsOnlyItsShare",
               "alarm"),
+          new Told(
+              new Mutant("chain_gaps", never("collector/search/Flood", "flood.mayHaveJumped()")),
+              "ChainStoriesTest",
+              "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
+              "sweeps tried again"),
+          new Told(
+              new Mutant(
+                  "chain_sole_referrer",
+                  swap(
+                      "collector/search/chain/ChainService",
+                      "row.referrers().count() == 1",
+                      "true")),
+              "ChainStoriesTest",
+              "onlyThePartAboveASecondHolderGoes",
+              "links left"),
+          new Told(
+              new Mutant(
+                  "silent_set",
+                  never(GATE, "loop.millis() - sweep.heardAtMs >= SweepStep.SILENCE_MS")),
+              "KillStoriesTest",
+              "theCoordinator",
+              "added by a kill"),
+          new Told(
+              new Mutant("build_deputy", drop("collector/bootstrap/Turn", "reported = progress;")),
+              REBUILD,
+              "theDeputyGoesOnWhileTheStoresSend",
+              "builds begun"),
+          new Told(
+              new Mutant(
+                  "hints_once", drop("collector/bootstrap/Bootstrap", "hinted = from.hinted();")),
+              REBUILD,
+              "theDeputyGoesOnDuringTheAudit",
+              "floods of hints"),
           new Told(
               new Mutant(
                   "spread_resume",

@@ -104,10 +104,18 @@ class RebuildStoriesTest {
     assertThat(story.present(dropped)).isEmpty();
   }
 
+  @Test
+  void theDeputyGoesOnWhileTheStoresSend() {
+    assertOneBuildThoughItsCoordinatorDiesAfter(3_000);
+  }
+
+  @Test
+  void theDeputyGoesOnDuringTheAudit() {
+    assertOneBuildThoughItsCoordinatorDiesAfter(14_000);
+  }
+
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */
-  @ParameterizedTest
-  @ValueSource(longs = {3_000, 14_000})
-  void theDeputyGoesOnWithTheBuildOfADeadCoordinator(long afterMs) {
+  private void assertOneBuildThoughItsCoordinatorDiesAfter(long afterMs) {
     List<Long> attempts = watchAttempts();
     List<String> hinters = new ArrayList<>();
     story.world.wires().watch(message -> noteHinter(message, hinters));

@@ -1,0 +1,55 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
+import winnow.simulator.cluster.Layout;
+
+/** A search that jumps along a chain does not jump over what is alive. */
+class ChainStoriesTest {
+  private static final int LINKS = 600;
+  private static final long LONG_ENOUGH_MS = 30_000;
+  private static final Limits LIMITS =
+      Limits.STANDARD.with(new Limits.Spreading(65_536, 8, 16, 131_072, 256, 120_000, 4));
+
+  private final Story story = new Story(1, new Layout(3, 0, 3, 3, 2, 12, Story.GRACE_MS, LIMITS));
+  private final long[] chain = story.newIds(LINKS);
+
+  @Test
+  void onlyThePartAboveASecondHolderGoes() {
+    plantAndDetach(false, LINKS / 2);
+
+    assertThat(story.present(chain))
+        .as("links left")
+        .containsExactly(Arrays.stream(chain).skip(LINKS / 2).boxed().toArray(Long[]::new));
+  }
+
+  @Test
+  void aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry() {
+    plantAndDetach(true, LINKS - 1);
+
+    assertThat(story.present(chain)).hasSize(LINKS);
+    assertThat(story.counted("sweeps_retried")).as("sweeps tried again").isZero();
+  }
+
+  private void plantAndDetach(boolean bothWays, int held) {
+    story.commit(
+        draft -> {
+          draft.create(chain).link(ROOT, chain[0]);
+          for (int i = 1; i < LINKS; i++) {
+            draft.link(chain[i - 1], chain[i]);
+            if (bothWays) {
+              draft.link(chain[i], chain[i - 1]);
+            }
+          }
+        });
+    story.link(story.child(ROOT), chain[held]);
+    story.world.wires().delay(message -> message.reply() == null ? 2 : 0);
+    story.unlink(ROOT, chain[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.counted("searches_surveyed")).isPositive();
+  }
+}
