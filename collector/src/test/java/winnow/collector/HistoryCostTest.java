@@ -33,26 +33,12 @@ class HistoryCostTest {
         .unlink(holder, versions[VERSIONS - 1])
         .link(holder, versions[VERSIONS / 2])
         .commit();
-    long dueMs = scene.world.millis() + SmallLedger.GRACE_MS;
-    long dead = scene.graph.garbage().size();
-    scene.world.runUntil(() -> scene.graph.reclaimed().size() >= objects * 2 / 5);
-    long tookMs = scene.world.millis() - dueMs;
     scene.settle();
-    System.out.println(
-        "FIG "
-            + objects
-            + " "
-            + dead
-            + " "
-            + scene.graph.reclaimed().size()
-            + " ms "
-            + tookMs
-            + " rows "
-            + (scene.counter("index_rows_read") - rowsBefore)
-            + " sweeps "
-            + scene.counter("sweeps_executed")
-            + " sifted "
-            + scene.counter("objects_sifted"));
+
+    long dead = scene.graph.reclaimed().size();
+    assertThat(dead).isGreaterThan(2 * objects / 5);
+    assertThat(scene.counter("index_rows_read") - rowsBefore).isLessThan(8 * dead);
+    assertThat(scene.counter("sweeps_executed")).isLessThan(10);
   }
 
   private long[] plant(Random random) {

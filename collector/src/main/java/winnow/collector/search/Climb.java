@@ -82,7 +82,7 @@ final class Climb {
       case NONE -> Verdict.DEAD;
       case CLAIMED -> Verdict.PARKED;
       case ROW_MISSING -> Verdict.UNKNOWN;
-      case ROOT, LOWER, USED -> Verdict.KEPT;
+      case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
   }
 

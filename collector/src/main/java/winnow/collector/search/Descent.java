@@ -22,12 +22,6 @@ public final class Descent {
     return referents;
   }
 
-  /** These objects, and those of a set that they reach without leaving it. */
-  IdSet within(IdSet set, IdSet from) {
-    flood.run(from, reply -> reply.next().and(set));
-    return flood.visited();
-  }
-
   /**
    * The members of the sweep's open set that {@code from} reaches, itself included. It stops once
    * it has found more than {@code most}.

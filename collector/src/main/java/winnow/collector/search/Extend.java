@@ -26,14 +26,10 @@ final class Extend {
   /** A few seconds of work, which leave the window to the witnesses and the stores. */
   private static final int VAIN_BATCHES_WHEN_EARLY = 32;
 
-  /** One climb finds all of a component. If the dead come in more pieces, they are sifted. */
-  private static final int CLIMBS_BEFORE_SIFTING = 2;
-
   private final Scout scout;
   private final Findings findings;
   private final long mostRows;
   private final Flood flood;
-  private final Sift sift;
 
   /** Pairs of a referent and its lead. */
   private LongArrayList shared = new LongArrayList();
@@ -44,14 +40,12 @@ final class Extend {
   private long rowsConfirmed;
   private long vainlyConfirmed;
   private int vainClimbs;
-  private int deadClimbs;
 
   private Extend(Scout scout, Findings findings, long mostRows) {
     this.scout = scout;
     this.findings = findings;
     this.mostRows = mostRows;
     flood = new Flood(scout, SearchCalls.Along.ORPHANS, findings);
-    sift = new Sift(scout, findings);
     confirmAt = 2 * scout.limits().sweepCandidates();
   }
 
@@ -120,9 +114,6 @@ final class Extend {
       }
     }
     shared = others;
-    if (sifted(likelyDead, new IdSet())) {
-      return true;
-    }
     while (!likelyDead.isEmpty() && isWorthConfirming()) {
       long before = findings.members.size();
       IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
@@ -133,12 +124,7 @@ final class Extend {
       scout.checkStillWanted();
       IdSet undecided = Confirm.referents(scout, findings, batch);
       if (mostRows == UNBOUNDED) {
-        while (!undecided.isEmpty()) {
-          if (sifted(undecided, likelyDead)) {
-            return true;
-          }
-          climb(undecided.take(1).next(0));
-        }
+        undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
         vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();
       } else if (undecided.size() >= PATIENCE) {
@@ -162,19 +148,8 @@ final class Extend {
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
     if (vainClimbs < PATIENCE && !findings.members.contains(id)) {
-      boolean dead = Climb.referent(scout, findings, id) == Climb.Verdict.DEAD;
-      vainClimbs = dead ? 0 : vainClimbs + 1;
-      deadClimbs += dead ? 1 : 0;
+      vainClimbs = Climb.referent(scout, findings, id) == Climb.Verdict.DEAD ? 0 : vainClimbs + 1;
     }
-  }
-
-  private boolean sifted(IdSet some, IdSet others) {
-    if (deadClimbs < CLIMBS_BEFORE_SIFTING || sift.hasFailed()) {
-      return false;
-    }
-    IdSet all = some.copy();
-    all.addAll(others);
-    return sift.run(all);
   }
 
   private boolean isOverBudget(long more) {

@@ -112,7 +112,7 @@ final class LocalWalk {
       return false;
     }
     switch (request.along()) {
-      case HINTS, REFERRERS, ANCESTORS -> climb(id);
+      case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
       case REFERENTS -> descend(id, next::add);
       case PATHS -> descendWithinFence(id);
@@ -124,27 +124,15 @@ final class LocalWalk {
   private void climb(long id) {
     Row row = reading.findIfAnalysed(id);
     if (row == null) {
-      // A reclaimed referrer keeps nothing. To end here would let a deep set go only piece by
-      // piece.
-      if (!reading.isReclaimed(id)) {
-        end(Halt.ROW_MISSING, id, Rank.BOTTOM);
-      }
+      end(reading.isReclaimed(id) ? Halt.RECLAIMED : Halt.ROW_MISSING, id, Rank.BOTTOM);
     } else if (row.rank().isBelow(request.walker().ceiling())) {
-      meetAnchor(Halt.LOWER, id, row.rank());
+      end(Halt.LOWER, id, row.rank());
     } else if (row.lead() == Ids.ROOT) {
-      meetAnchor(Halt.ROOT, id, Rank.BOTTOM);
+      end(Halt.ROOT, id, Rank.BOTTOM);
     } else if (Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
-      meetAnchor(Halt.USED, id, row.rank());
+      end(Halt.USED, id, row.rank());
     } else {
       pass(row);
-    }
-  }
-
-  private void meetAnchor(Halt reason, long id, Rank itsRank) {
-    if (request.along() == Along.ANCESTORS) {
-      aside.add(id);
-    } else {
-      end(reason, id, itsRank);
     }
   }
 
@@ -153,8 +141,6 @@ final class LocalWalk {
     markAsDead(row);
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
-    }
-    if (request.along() != Along.HINTS) {
       reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
       followHint(row.hints().second());
     }

@@ -52,8 +52,6 @@ public final class SearchCalls {
     HINTS,
     /** All referrers, until an anchor. */
     REFERRERS,
-    /** All referrers. An anchor is reported, and ends only that way up. */
-    ANCESTORS,
     /** Referents that only the dead refer to. */
     ORPHANS,
     /** One step, to all referents. */
@@ -65,7 +63,7 @@ public final class SearchCalls {
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this == HINTS || this == ANCESTORS || findsTheDead();
+      return this == HINTS || findsTheDead();
     }
 
     /** Whether a flood that runs out has visited only dead objects. */
@@ -118,6 +116,7 @@ public final class SearchCalls {
     ROOT,
     /** The keeper ranks below the walker's ceiling. */
     LOWER,
+    RECLAIMED,
     /** The keeper was used after the horizon. */
     USED,
     /** An older sweep is walking the same objects. */
@@ -127,7 +126,7 @@ public final class SearchCalls {
 
     /** Whether the flood has found a way to its start from something that it cannot reclaim. */
     public boolean keeps() {
-      return this == ROOT || this == LOWER || this == USED;
+      return this == ROOT || this == LOWER || this == RECLAIMED || this == USED;
     }
   }
 
@@ -139,8 +138,8 @@ public final class SearchCalls {
    * @param queued those of {@code visited} that have ever been a commit's candidate
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
-   * @param aside toward the root: the other referents of {@code visited}. Along ancestors: the
-   *     anchors. Along orphans: the referrers that the partition took to be dead without knowing it
+   * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
+   *     referrers that the partition took to be dead without knowing it
    * @param pairs along orphans: an object with several referrers, and its lead. Along paths: a
    *     referent and its parent, or twice an object whose referents are too many to list
    */

@@ -234,10 +234,6 @@ final class Mutants {
               swap(
                   "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
           new Mutant(
-              "sift_descent",
-              swap(
-                  "collector/search/Sift", "new Descent(scout).within(above, anchors)", "anchors")),
-          new Mutant(
               "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")));
 
   /** Ranks, by which a live candidate is kept. */
@@ -433,7 +429,7 @@ final class Mutants {
                       "true")),
               "ChainStoriesTest",
               "onlyThePartAboveASecondHolderGoes",
-              "links left"),
+              "sweeps tried again"),
           new Told(
               new Mutant(
                   "silent_set",

@@ -32,7 +32,6 @@ class ChainStoriesTest {
     plantAndDetach(true, LINKS - 1);
 
     assertThat(story.present(chain)).hasSize(LINKS);
-    assertThat(story.counted("sweeps_retried")).as("sweeps tried again").isZero();
   }
 
   private void plantAndDetach(boolean bothWays, int held) {
@@ -51,5 +50,6 @@ class ChainStoriesTest {
     story.unlink(ROOT, chain[0]);
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.counted("searches_surveyed")).isPositive();
+    assertThat(story.counted("sweeps_retried")).as("sweeps tried again").isZero();
   }
 }
