@@ -1,5 +1,6 @@
 package winnow.collector;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
 import java.util.Random;

@@ -34,6 +34,9 @@ public final class SpreadFlood {
 
   private static final long LONGEST_PAUSE_MS = 100;
 
+  /** While the end is far off, polls would only take time from the worker on this node. */
+  private static final long LONGEST_BUSY_PAUSE_MS = 400;
+
   /**
    * It is on a chain if a hop visits fewer rows than so many times the distance between samples.
    */
@@ -137,7 +140,9 @@ public final class SpreadFlood {
         }
       }
       if (!idle || !before.isEmpty()) {
-        loop.sleep(Math.clamp((loop.millis() - beganMs) / PAUSE_DIVISOR, 1, LONGEST_PAUSE_MS));
+        boolean busy = mostWaiting > scout.limits().followRows();
+        long longestMs = busy ? LONGEST_BUSY_PAUSE_MS : LONGEST_PAUSE_MS;
+        loop.sleep(Math.clamp((loop.millis() - beganMs) / PAUSE_DIVISOR, 1, longestMs));
       }
       before = idle ? changes : List.of();
     }

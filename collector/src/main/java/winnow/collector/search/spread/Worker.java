@@ -68,6 +68,13 @@ final class Worker {
   private long depth;
   private long mostWaiting;
   private long visiting;
+
+  /** Ids that it has asked about, whether or not they turned out to be visited. */
+  private long taken;
+
+  /** It does not pause before it has taken so many: all that waited when it last began. */
+  private long passEndsAt;
+
   private boolean resting = true;
   private boolean walking;
   private boolean surveying;
@@ -198,7 +205,7 @@ final class Worker {
   private boolean hasEnoughForAStep() {
     boolean informed = replica.loop().millis() - polledAtMs < NEWS_MS;
     long enough = Math.min(mostWaiting / GATHER_DIVISOR, 2L * limits.followRows());
-    return waiting() > (informed ? enough : 0);
+    return waiting() > (informed && taken >= passEndsAt ? enough : 0);
   }
 
   private boolean isActive() {
@@ -260,7 +267,7 @@ final class Worker {
   }
 
   private void step(Plan current) {
-    int budget = Inbox.budget(visited.size(), inboxes.size(), limits);
+    int budget = Inbox.budget(Math.max(visited.size(), taken), inboxes.size(), limits);
     List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
     List<Promise<Followed>> replies = new ArrayList<>();
     long before = waiting();
@@ -269,6 +276,8 @@ final class Worker {
       replies.add(replica.network().call(address, request, Copies.BACKGROUND_TIMEOUT_MS));
     }
     visiting = before - waiting();
+    passEndsAt = taken < passEndsAt ? passEndsAt : taken + before;
+    taken += visiting;
     for (int i = 0; i < asked.size(); i++) {
       Followed reply = replies.get(i).await();
       asked.get(i).answered(reply);
