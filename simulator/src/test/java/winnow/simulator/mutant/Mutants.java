@@ -425,8 +425,8 @@ final class Mutants {
                   "chain_sole_referrer",
                   swap(
                       "collector/search/chain/ChainService",
-                      "row.referrers().count() == 1",
-                      "true")),
+                      "row.referrers().count() == 1 ? referrers",
+                      "true ? new long[] {row.lead()}")),
               "ChainStoriesTest",
               "onlyThePartAboveASecondHolderGoes",
               "sweeps tried again"),
