@@ -18,6 +18,8 @@ final class Condemnation {
   /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
   private static final int QUICK_WAITS = 4;
 
+  private static final int LEAST_PIECE_IDS = 8_192;
+
   private final Scout scout;
   private final Steps steps;
 
@@ -46,12 +48,13 @@ final class Condemnation {
 
   private OptionalLong condemnAndClose(IdSet members, SweepRecord.Handover handover) {
     IdSet rest = members.copy();
-    long pieces = Math.ceilDiv(rest.size(), scout.limits().condemnIds());
+    int pieceIds = pieceIds(members);
+    long pieces = Math.ceilDiv(rest.size(), pieceIds);
     // Inside the window there is time, and one piece after another delays commits least.
     long atOnce = scout.isEarly() ? 1 : Math.min(pieces, scout.limits().sweeping().condemnPieces());
     List<Promise<Boolean>> senders = new ArrayList<>();
     while (senders.size() < atOnce) {
-      senders.add(scout.replica().loop().fork(() -> condemnFrom(rest)));
+      senders.add(scout.replica().loop().fork(() -> condemnFrom(rest, pieceIds)));
     }
     // A piece that arrived after the End would open the set again.
     senders.forEach(sender -> sender.doneWithin(SweepStep.LEASE_MS));
@@ -62,11 +65,18 @@ final class Condemnation {
     return OptionalLong.of(steps.newest());
   }
 
+  /** Commits queue behind the pieces, and ids that lie far apart take ten times the bytes. */
+  private int pieceIds(IdSet members) {
+    int most = scout.limits().condemnIds();
+    long bytesEach = Math.max(1, members.bytes() / Math.max(1, members.size()));
+    return Math.clamp(most / bytesEach, Math.min(most, LEAST_PIECE_IDS), most);
+  }
+
   /** Takes one piece after another. If one fails, it leaves none for the other senders. */
-  private boolean condemnFrom(IdSet rest) {
+  private boolean condemnFrom(IdSet rest, int pieceIds) {
     try {
       while (!rest.isEmpty()) {
-        IdSet chunk = rest.take(scout.limits().condemnIds());
+        IdSet chunk = rest.take(pieceIds);
         if (!condemn(chunk)) {
           return false;
         }

@@ -207,7 +207,7 @@ final class Mutants {
               // Ascending chunks cannot deadlock, so the mutant also takes them in any order.
               swap(
                   CONDEMNATION,
-                  "IdSet chunk = rest.take(scout.limits().condemnIds());",
+                  "IdSet chunk = rest.take(pieceIds);",
                   "IdSet chunk = IdSet.of(rest.toArray()[scout.replica().loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
               swap(CONDEMNATION, "waits <= QUICK_WAITS", "waits >= 0"),
               swap(
