@@ -98,7 +98,7 @@ class EarlySweepStoriesTest {
     assertThat(story.status().sweeps())
         .extracting(Status.Sweep::objects, Status.Sweep::horizon)
         .containsExactly(tuple((long) folder.length, use));
-    assertThat(rowsReadUntilGone(use)).isLessThan(2 * folder.length);
+    assertThat(rowsReadUntilGone(use)).isLessThan(2L * folder.length);
     assertThat(counted("sweeps_early")).isEqualTo(2);
   }
 
