@@ -35,7 +35,7 @@ So the punches too must happen inside the window, and a page can be punched then
 | A fixed mebibyte of that file for each region | Not built: 1.3 GB/s against 3.0. Regions take areas back to back instead, and the maps say which |
 | One file for each set | Not built. Whatever is spared or abandoned would have to move back. An area belongs to its region, so it can stay |
 
-Runs of 256 KiB stay in place, since punching those already reaches 1 GB/s. That threshold comes from the table above and was not tuned.
+Runs of 256 KiB stay in place, since punching those already reaches 1 GB/s. That threshold comes from the table above and [was later raised](lazy-headers.md#real-bodies-set-aside-everything).
 
 ## Results
 

@@ -33,6 +33,8 @@ version and the `Diverged` check. Each removal failed one of the story tests. Th
 that finds itself damaged repairs itself from a peer and ends up right: self-repair hides faults from a test of the end state.
 It now fails on any damage that it did not plant, and catches both missing fsyncs at its first seed.
 
+Stores have since stopped copying files, and the pin has gone: see [streaming-objects](streaming-objects.md).
+
 **Holes made copies slow.** A fault run showed a store taking 5 to 35 s to copy 20 MB. Its segments were mostly holes, and each megabyte of
 them cost a round trip and a turn of the pacer. Since `e2c4e38` a part reads on until it has 4 MiB of data, or has passed 32 MiB. On one-core machines
 under load, three dense partitions of 175 MB then moved in 12 s. The old code was not timed on those.
