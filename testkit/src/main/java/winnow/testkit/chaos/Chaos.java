@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
+import winnow.testkit.chaos.backup.BackupTrial;
 import winnow.testkit.chaos.check.Checker;
 import winnow.testkit.chaos.check.ErasureCheck;
 import winnow.testkit.chaos.check.Verdict;
@@ -40,6 +41,11 @@ public record Chaos(long seed, Mix mix, Duration duration, List<Fault> faults) {
       var workload = new Workload(wire, json, recorder, seed, mix);
       var exporter = new Exporter(cluster::visit, Path.of(file + ".jsonl"), recorder);
       workload.start(cluster.client(), exports ? Optional.of(exporter) : Optional.empty());
+      Optional<BackupTrial> backup =
+          cluster.isLocal()
+              ? Optional.of(new BackupTrial(cluster, Path.of(file + ".backup"), recorder, seed))
+              : Optional.empty();
+      backup.ifPresent(trial -> workload.runBeside(trial::runUntil));
       try {
         if (faults.isEmpty()) {
           awaitOthersFaults(workload);
@@ -50,6 +56,7 @@ public record Chaos(long seed, Mix mix, Duration duration, List<Fault> faults) {
         workload.stop();
       }
       workload.lookLast();
+      backup.ifPresent(BackupTrial::finish);
       if (cluster.isLocal()) {
         long start = System.nanoTime();
         ErasureCheck.await(cluster);

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.testkit.chaos.record.Entry;
 import winnow.v1.AuditReply;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
@@ -61,7 +63,7 @@ public final class Checker {
   private void gather(Entry entry) {
     switch (entry) {
       case Entry.Note note -> notes.add(note);
-      case Entry.Export _ -> {}
+      case Entry.Export _, Entry.Restored _ -> {}
       case Entry.Call call when call.request() instanceof CommitRequest request ->
           outcomes.attempt(call, request);
       case Entry.Call call when Controls.isControl(call) -> controlCalls.add(call);
@@ -107,10 +109,16 @@ public final class Checker {
     var commits = new CommitCheck(history, outcomes, reads, verdict);
     var claims = new StatusCheck(history, controls, verdict);
     var explanations = new ExplainCheck(history, reads, verdict);
+    var feed = new FeedCheck(committed, history, verdict);
+    var states = new ExportCheck(history, reads, verdict);
     record.replay(
         entry -> {
           if (entry instanceof Entry.Export export) {
-            new ExportCheck(history, reads, verdict).export(export);
+            states.export(export);
+          } else if (entry instanceof Entry.Restored restored) {
+            states.restored(restored);
+          } else if (entry instanceof Entry.Note note && note.kind() == Entry.Kind.BACKUP_FAILED) {
+            verdict.test(Promise.BACKUP_RESTORES, false, note::detail);
           } else if (entry instanceof Entry.Call call) {
             if (call.gateway() >= Entry.Call.FIRST_JSON && !Outcomes.leavesOpen(call.reply())) {
               answeredInJson++;
@@ -130,8 +138,9 @@ public final class Checker {
               case ExplainReply reply ->
                   explanations.explain(call, (ExplainRequest) call.request(), reply);
               case PreviewReply reply -> explanations.preview(call, reply);
+              case ChangesReply reply -> feed.changes(call, (ChangesRequest) call.request(), reply);
               case Failure failure when !Outcomes.leavesOpen(failure) ->
-                  refused(call, failure, reads, commits);
+                  refused(call, failure, reads, commits, feed);
               default -> {}
             }
           }
@@ -159,10 +168,12 @@ public final class Checker {
                 .formatted(Verdict.time(call.sent()), Verdict.time(call.received()), call.reply()));
   }
 
-  private void refused(Entry.Call call, Failure failure, ReadCheck reads, CommitCheck commits) {
+  private void refused(
+      Entry.Call call, Failure failure, ReadCheck reads, CommitCheck commits, FeedCheck feed) {
     switch (call.request()) {
       case CommitRequest request -> commits.refused(call, request, failure);
       case ReadRequest request -> reads.refusedRead(call, request, failure);
+      case ChangesRequest request -> feed.refused(call, request, failure);
       default ->
           verdict.test(
               Promise.REFUSALS_JUSTIFIED,

@@ -26,6 +26,8 @@ public enum Promise {
   EXPLAINS_TRULY("-  an explanation gives a true fate and a real path"),
   PREVIEWS_TRULY("-  a preview counts only orphans"),
   EXPORT_IS_A_SNAPSHOT("-  an export is exactly one fresh snapshot"),
+  FEED_EXACT("-  the change feed has every commit's ids, in order, each once"),
+  BACKUP_RESTORES("-  a backup catches up, and restores exactly each TID that it covers"),
   CLIENT_CARRIES_ON("-  the Java client fails no call while the cluster commits"),
   RECOVERS("-  the cluster is healthy again after each fault");
 

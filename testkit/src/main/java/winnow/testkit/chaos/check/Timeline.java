@@ -41,7 +41,13 @@ final class Timeline {
     return next < tids.length ? earliest[next] : Life.NEVER;
   }
 
-  /** Likewise, it had taken effect by then. */
+  /** The last commit up to this TID cannot have taken effect sooner. */
+  long earliestAt(long tid) {
+    int count = countThrough(tids, tid);
+    return count == 0 ? 0 : earliest[count - 1];
+  }
+
+  /** The first commit above this TID had taken effect by then. */
   long latestAfter(long tid) {
     int next = countThrough(tids, tid);
     return next < tids.length ? latest[next] : Life.NEVER;

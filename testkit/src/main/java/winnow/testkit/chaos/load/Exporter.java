@@ -25,14 +25,21 @@ import winnow.v1.Write;
 /** Exports the database as JSON Lines, records a summary of the file, and deletes it. */
 public record Exporter(Supplier<Visit> visits, Path file, Recorder recorder) {
   void step() {
+    try {
+      recorder.add(export());
+    } catch (TransferFailure e) {
+      recorder.note(Entry.Kind.EXPORT_FAILED, "", String.valueOf(e.getMessage()));
+    }
+  }
+
+  public Entry.Export export() {
     long sent = recorder.now();
     try (Visit visit = visits.get()) {
       Files.deleteIfExists(file);
       Export.write(visit, file, false, (_, _, _) -> {});
-      recorder.add(summarise(sent, recorder.now()));
+      Entry.Export summary = summarise(sent, recorder.now());
       Files.delete(file);
-    } catch (TransferFailure e) {
-      recorder.note(Entry.Kind.EXPORT_FAILED, "", String.valueOf(e.getMessage()));
+      return summary;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use " + file + ": " + e, e);
     }

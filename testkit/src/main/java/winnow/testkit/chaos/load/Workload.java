@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.client.WinnowClient;
@@ -116,8 +118,14 @@ public final class Workload {
           beat.dividedBy(3),
           client -> new Borrower(client, office.folder(clerks + 5), mix.burst())::step);
     }
+    runBeside(ended -> new Subscriber(javaClient, recorder).follow(root.getVersion(), ended));
     launch(() -> every(Duration.ofMillis(250), wire::status));
     launch(() -> every(BETWEEN_AUDITS, wire::audit));
+  }
+
+  /** Starts work that must return once the load has ended, which it is given a way to see. */
+  public void runBeside(Consumer<BooleanSupplier> work) {
+    launch(() -> work.accept(() -> stopped));
   }
 
   public boolean hasBursts() {

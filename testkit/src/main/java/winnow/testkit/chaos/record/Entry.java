@@ -38,6 +38,13 @@ public sealed interface Entry {
       LongList sums)
       implements Entry {}
 
+  /**
+   * What a backup restored.
+   *
+   * @param newest whether the backup had caught up, after {@code state} was sent for
+   */
+  record Restored(boolean newest, Export state) implements Entry {}
+
   /** What the run itself did, or saw from outside. */
   record Note(long at, Kind kind, String subject, String detail) implements Entry {}
 
@@ -51,6 +58,7 @@ public sealed interface Entry {
     /** The window of a very large subtree has ended. The subject is its number of objects. */
     BURST,
     EXPORT_FAILED,
+    BACKUP_FAILED,
     LOAD_ENDED,
     /** The collector has had its time. The status and every id are now read once more. */
     LAST_LOOK

@@ -19,6 +19,8 @@ import winnow.testkit.Parallel;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Done;
@@ -50,6 +52,7 @@ public final class RecordFile {
   private static final int NOTE = 0;
   private static final int CALL = 1;
   private static final int EXPORT = 2;
+  private static final int RESTORED = 3;
 
   /** Stored by position. */
   private static final List<Message> TYPES =
@@ -78,7 +81,9 @@ public final class RecordFile {
           PreviewRequest.getDefaultInstance(),
           PreviewReply.getDefaultInstance(),
           TicketRequest.getDefaultInstance(),
-          TicketReply.getDefaultInstance());
+          TicketReply.getDefaultInstance(),
+          ChangesRequest.getDefaultInstance(),
+          ChangesReply.getDefaultInstance());
 
   private RecordFile() {}
 
@@ -120,6 +125,11 @@ public final class RecordFile {
         writeNumbers(export.reclaimed(), out);
         writeNumbers(export.sums(), out);
       }
+      case Entry.Restored restored -> {
+        out.writeUInt32NoTag(RESTORED);
+        out.writeBoolNoTag(restored.newest());
+        write(restored.state(), out);
+      }
       case Entry.Note note -> {
         out.writeUInt32NoTag(NOTE);
         out.writeUInt64NoTag(note.at());
@@ -156,6 +166,9 @@ public final class RecordFile {
       long[] head = readNumbers(in).toLongArray();
       return new Entry.Export(
           head[0], head[1], head[2], head[3], head[4], readNumbers(in), readNumbers(in));
+    }
+    if (tag == RESTORED) {
+      return new Entry.Restored(in.readBool(), (Entry.Export) readEntry(in));
     }
     if (tag == NOTE) {
       return new Entry.Note(

@@ -15,6 +15,9 @@ import static winnow.v1.ExplainReply.Fate.RECLAIMED;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import winnow.testkit.chaos.record.Entry;
+import winnow.v1.ChangesRequest;
+import winnow.v1.Failure;
 
 /** Explanations, previews and exports describe a state that the database had. */
 class ReportLiesTest {
@@ -101,5 +104,55 @@ class ReportLiesTest {
     catches(
         Promise.KEPT_IN_WINDOW,
         lie -> new Story().after(lie ? 4 : 5).export(20, 4, root, one, reclaimed(2), reclaimed(3)));
+  }
+
+  @Test
+  void aRestoreIsNotTheStateAtItsTid() {
+    StoredObject[] early = {
+      present(0, 10, 1), present(1, 10, 2), present(2, 10, 3), present(3, 10)
+    };
+    Promise restores = Promise.BACKUP_RESTORES;
+    catches(restores, lie -> new Story().export(lie ? 20 : 15, 4, early).asRestore(false));
+    catches(restores, lie -> new Story().export(10, 4, early).asRestore(lie));
+    catches(
+        restores,
+        lie ->
+            new Story()
+                .note(lie ? Entry.Kind.BACKUP_FAILED : Entry.Kind.BEGAN)
+                .export(10, 4, early)
+                .asRestore(false));
+    StoredObject[] revived = {present(0, 10, 1), present(1, 20), present(2, 10, 3), present(3, 10)};
+    catches(
+        restores,
+        lie ->
+            new Story()
+                .after(6)
+                .read(NEWEST, 20, reclaimed(2))
+                .commit(Story.request("later", Story.write(1, 20)), 30)
+                .export(lie ? 30 : 20, 4, revived)
+                .asRestore(false));
+  }
+
+  @Test
+  void theFeedIsNotEveryCommitOnce() {
+    long[] create = {10, 3, 2, 1, 0};
+    long[] detach = {20, 1};
+    List<UnaryOperator<Story>> flaws =
+        List.of(
+            story -> story.changes(1, 20, detach),
+            story -> story.changes(1, 20, detach, create),
+            story -> story.changes(10, 20, create, detach),
+            story -> story.changes(10, 20, new long[] {20, 2}),
+            story -> story.changes(20, 10),
+            story -> story.after(121).changes(10, 10),
+            story ->
+                story.refuse(
+                    ChangesRequest.newBuilder().setAfter(10).build(),
+                    Failure.Error.SNAPSHOT_TOO_OLD));
+    for (UnaryOperator<Story> flaw : flaws) {
+      catches(
+          Promise.FEED_EXACT,
+          lie -> lie ? flaw.apply(new Story()) : new Story().changes(1, 20, create, detach));
+    }
   }
 }

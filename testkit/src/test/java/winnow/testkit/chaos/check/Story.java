@@ -13,6 +13,8 @@ import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Sums;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Done;
@@ -145,6 +147,24 @@ final class Story {
     entries.add(
         new Entry.Export(now + 1, now += 1000, tid, nextId, present, reclaimed, sums.pairs()));
     return this;
+  }
+
+  /** Makes the last export what a backup restored. */
+  Story asRestore(boolean newest) {
+    entries.add(new Entry.Restored(newest, (Entry.Export) entries.removeLast()));
+    return this;
+  }
+
+  /** Each commit is its TID, and then the ids that it wrote. */
+  Story changes(long after, long tid, long[]... commits) {
+    var reply = ChangesReply.newBuilder().setTid(tid);
+    for (long[] commit : commits) {
+      reply
+          .addCommitsBuilder()
+          .setTid(commit[0])
+          .addAllWritten(Longs.asList(commit).subList(1, commit.length));
+    }
+    return call(ChangesRequest.newBuilder().setAfter(after).build(), reply.build());
   }
 
   Story audit(AuditReply.Builder audit) {
