@@ -135,3 +135,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowLargeDetach"}', value: 1 }
           - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
+
+  - name: A backup stops, and then the ledger's leader changes
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x9 }
+      - { series: 'winnow_backup_restorable{instance="a"}', values: 0 0 0 1 1 1 0 0 0 0 }
+      - { series: 'winnow_backup_lag_seconds{instance="a"}', values: 60 120 180 1 70 130 0 0 0 0 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="WinnowBackupLagging"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="WinnowBackupSilent"}', value: 1 }

@@ -81,6 +81,20 @@ groups:
         annotations:
           summary: Commits keep using detached objects, which therefore stay. 'winnow status' names them.
 
+      - alert: WinnowBackupLagging
+        expr: max(winnow_backup_lag_seconds) > 120 and max(winnow_backup_restorable) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: The backup has lacked commits for over 2 minutes. Start it before the grace window has passed.
+
+      - alert: WinnowBackupSilent
+        # A new ledger leader knows of a backup only once it has heard from it.
+        expr: max(winnow_backup_restorable) == 0 and max(max_over_time(winnow_backup_restorable[1d])) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: A backup that ran within the last day no longer reports. Start it again.
+
       - alert: WinnowNodeDown
         expr: min by (node) (winnow_node_up) == 0
         for: 2m

@@ -43,7 +43,9 @@ final class BackupCommand extends TransferCommand {
     Backup backup = new Backup(visit(), folder, retention, this::say);
     say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));
     if (once) {
-      backup.catchUpWithin(ChronoUnit.FOREVER.getDuration());
+      try (backup) {
+        backup.catchUpWithin(ChronoUnit.FOREVER.getDuration());
+      }
       sayStopped(backup);
       return;
     }

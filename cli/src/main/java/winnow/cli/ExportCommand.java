@@ -7,6 +7,7 @@ import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import winnow.database.backup.TransferFailure;
+import winnow.platform.Folders;
 import winnow.server.backup.Export;
 
 @Command(
@@ -24,7 +25,10 @@ final class ExportCommand extends TransferCommand {
             ? Export.stream(
                 visit(), new FileOutputStream(FileDescriptor.out), target.binary(), progress())
             : Export.write(visit(), target.file, target.binary(), progress());
-    PrintWriter notes = piped ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    PrintWriter notes =
+        piped || !Folders.isFile(target.file)
+            ? spec.commandLine().getErr()
+            : spec.commandLine().getOut();
     notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
     if (!result.lost().isEmpty()) {
       throw new TransferFailure(

@@ -3,10 +3,14 @@ package winnow.cli;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.server.backup.Compression;
 
 /** The options of a command that writes an export. */
 final class ExportTarget {
-  @Parameters(index = "0", paramLabel = "FILE", description = "A file that does not exist yet.")
+  @Parameters(
+      index = "0",
+      paramLabel = "FILE",
+      description = "A new file, or a pipe. One named *.gz, *.zst, *.xz or *.bz2 is compressed.")
   Path file = Path.of("");
 
   @Option(
@@ -15,6 +19,6 @@ final class ExportTarget {
   boolean jsonLines;
 
   boolean binary() {
-    return !jsonLines && !file.toString().endsWith(".jsonl");
+    return !jsonLines && !Compression.plainName(file).endsWith(".jsonl");
   }
 }

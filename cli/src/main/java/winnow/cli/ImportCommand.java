@@ -1,6 +1,7 @@
 package winnow.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -10,8 +11,12 @@ import winnow.server.backup.reach.Unreached;
 
 @Command(name = "import", description = "Loads a file, or restores an export, into a new cluster.")
 final class ImportCommand extends TransferCommand {
-  @Parameters(paramLabel = "FILE", description = "JSON Lines, or the binary form.")
-  Path file = Path.of("");
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description =
+          "JSON Lines or the binary form, perhaps compressed; - is standard input. Several count as one.")
+  List<Path> files = List.of();
 
   @Option(names = "--check", description = "Only checks the file. It needs no cluster.")
   boolean checkOnly;
@@ -19,13 +24,13 @@ final class ImportCommand extends TransferCommand {
   @Override
   public void run() {
     if (checkOnly) {
-      ImportFile checked = ImportFile.check(file, progress());
+      ImportFile checked = ImportFile.check(files, progress());
       say("The file is sound, and holds %,d objects.".formatted(checked.objects()));
       describe(checked);
       return;
     }
     Visit cluster = visit();
-    ImportFile checked = ImportFile.check(file, progress());
+    ImportFile checked = ImportFile.check(files, progress());
     checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
     describe(checked);

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -146,6 +151,22 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void aLostBodyIsNamedAndDoesNotStopTheBackup() throws IOException {
+    String body = "damaged in its only copy";
+    long lost = child(0, body);
+    child(0, "sound");
+    await("the store has written the body", () -> damage(text(body).toByteArray()));
+
+    Output backup = backUpOnce();
+    Output restore = command("restore", "--check", "--from", folder);
+
+    assertThat(backup.out()).contains("The body of object " + lost + " is damaged");
+    assertThat(backup.exitCode()).isZero();
+    assertThat(restore.out()).contains("sound for 3 objects");
+    assertThat(restore.err()).contains("empty body", "[" + lost + "]");
+  }
+
+  @Test
   void newBasesLetOldFilesExpire() throws IOException {
     long id = child(0, "a secret");
     var retention = new Backup.Retention(Duration.ofSeconds(1), Duration.ofSeconds(1));
@@ -216,6 +237,23 @@ class ContinuousBackupTest {
     assertThat(client.status().getHoldsList()).isEmpty();
   }
 
+  private boolean damage(byte[] body) {
+    try {
+      for (Path file : filesIn(live.local().folder("store-1"))) {
+        int at =
+            file.toString().endsWith(".seg") ? Bytes.indexOf(Files.readAllBytes(file), body) : -1;
+        if (at >= 0) {
+          try (FileChannel segment = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            return segment.write(ByteBuffer.allocate(1), at) == 1;
+          }
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void assertNamed(Path file, UnaryOperator<byte[]> harm) throws IOException {
     byte[] sound = Files.readAllBytes(file);
     Files.write(file, harm.apply(sound.clone()));
@@ -229,7 +267,6 @@ class ContinuousBackupTest {
     return bytes;
   }
 
-  /** Those that a restore reads. */
   private static List<Path> filesIn(Path backup) throws IOException {
     try (Stream<Path> all = Files.walk(backup)) {
       return all.filter(it -> Files.isRegularFile(it) && !it.endsWith("lock")).sorted().toList();

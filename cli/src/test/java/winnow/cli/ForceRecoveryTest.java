@@ -10,10 +10,14 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
+import winnow.server.backup.continuous.Restore;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 import winnow.v1.StoredObject;
@@ -22,6 +26,8 @@ import winnow.v1.StoredObject;
 class ForceRecoveryTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
+
+  @TempDir Path backup;
 
   @Test
   void copiesThatAreAheadGiveUpWhatTheLedgerLost() throws IOException {
@@ -40,6 +46,7 @@ class ForceRecoveryTest {
       cluster.kill("ledger-1");
       long lost = child(client, "lost");
       long lostTid = client.status().getTid();
+      backUp();
       for (String ledger : List.of("ledger-2", "ledger-3")) {
         cluster.kill(ledger);
         MoreFiles.deleteDirectoryContents(cluster.folder(ledger));
@@ -62,9 +69,23 @@ class ForceRecoveryTest {
       assertThat(client.read(child(client, "new")).getVersion()).isGreaterThan(lostTid);
       assertThat(client.status().getPauseReason()).contains("forced recovery");
       assertThat(Main.commandLine().execute("audit", "--dir", dir.toString())).isZero();
+
+      assertThat(backUp()).contains("a new base is taken");
+      assertThat(backedUp(OptionalLong.of(lostTid))).containsOnly(0L, kept, lost);
+      assertThat(backedUp(OptionalLong.empty())).hasSize(3).contains(kept).doesNotContain(lost);
     } finally {
       cluster.down();
     }
+  }
+
+  private String backUp() {
+    return SharedCluster.command("backup", "--once", "--dir", dir, "--to", backup).out();
+  }
+
+  private Set<Long> backedUp(OptionalLong at) {
+    Set<Long> ids = ConcurrentHashMap.newKeySet();
+    new Restore(backup, at, (_, _, _) -> {}).read(items -> items.forEach(it -> ids.add(it.id())));
+    return ids;
   }
 
   private String refusal() {

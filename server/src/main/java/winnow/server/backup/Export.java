@@ -19,8 +19,6 @@ import winnow.runtime.Loop;
 
 /** Writes one snapshot of a running database to a file. */
 public final class Export {
-  private static final int READERS = 16;
-
   /**
    * What was written.
    *
@@ -114,7 +112,7 @@ public final class Export {
           return true;
         };
     List<CompletableFuture<Boolean>> readers =
-        Stream.generate(() -> cluster.start(reader)).limit(READERS).toList();
+        Stream.generate(() -> cluster.start(reader)).limit(Workers.READERS).toList();
     CompletableFuture<Void> all =
         CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
     for (CompletableFuture<Boolean> each : readers) {

@@ -1,5 +1,6 @@
 package winnow.server.backup;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -53,6 +55,11 @@ final class ExportFile {
     }
     Path folder = Folders.parent(path);
     try {
+      if (isPipe(path)) {
+        try (OutputStream pipe = Compression.pack(path, new FileOutputStream(path.toFile()))) {
+          return stream(pipe, binary, progress, filler);
+        }
+      }
       refuseExisting(path);
       removeAbandoned(folder);
       Path partial = Files.createTempFile(folder, path.getFileName() + ".", PARTIAL);
@@ -60,7 +67,12 @@ final class ExportFile {
       try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
         // Held until the channel closes or the process dies.
         var _ = channel.lock();
-        T result = stream(Channels.newOutputStream(channel), binary, progress, filler);
+        T result;
+        try (OutputStream out =
+            Compression.pack(
+                path, CloseShieldOutputStream.wrap(Channels.newOutputStream(channel)))) {
+          result = stream(out, binary, progress, filler);
+        }
         channel.force(true);
         Files.move(partial, path);
         Folders.sync(folder);
@@ -85,6 +97,10 @@ final class ExportFile {
     T result = filler.apply(export);
     export.end();
     return result;
+  }
+
+  private static boolean isPipe(Path path) throws IOException {
+    return Folders.exists(path) && Files.readAttributes(path, BasicFileAttributes.class).isOther();
   }
 
   private static void refuseExisting(Path path) throws IOException {

@@ -1,12 +1,9 @@
 package winnow.server.backup;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -14,22 +11,26 @@ import winnow.server.backup.reach.ScratchGraph;
 import winnow.server.backup.reach.Unreached;
 
 /**
- * A file that has been checked whole, and can be loaded. A flaw anywhere in it is a {@link
- * TransferFailure} that names the place, before any database is touched.
+ * A file, or several that count as one, that has been checked whole and can be loaded. A flaw
+ * anywhere in it is a {@link TransferFailure} that names the place, before any database is touched.
  */
 public final class ImportFile {
   private static final int MAX_DANGLING_NAMED = 20;
 
-  private final ImportReader reader;
+  private final List<ImportReader> readers;
   private final Inventory inventory = new Inventory();
   private final List<String> dangling = new ArrayList<>();
   private final Unreached unreached;
 
-  private ImportFile(Path path, Progress progress) {
-    reader = new ImportReader(path, progress);
+  /** The one that is being read, or was last. */
+  private ImportReader reader;
+
+  private ImportFile(List<Path> paths, Progress progress) {
+    readers = paths.stream().map(path -> new ImportReader(path, progress)).toList();
+    reader = readers.getFirst();
     try (ScratchGraph graph = new ScratchGraph();
         ScratchGraph recounted = new ScratchGraph()) {
-      reader.read(
+      read(
           "checking",
           placed -> {
             inventory.add(placed);
@@ -38,7 +39,7 @@ public final class ImportFile {
             }
           });
       if (inventory.hasReplaced()) {
-        reader.read(
+        read(
             "checking the newest objects",
             inventory.recount(item -> recounted.add(item.id(), item.refs(), item.body().length)));
       }
@@ -47,7 +48,7 @@ public final class ImportFile {
         findDangling(missing);
         // An export that its digest vouches for is what the database held, faults included.
         if (!inventory.hasDigest()) {
-          throw new TransferFailure(path + ", " + String.join("\n", dangling));
+          throw new TransferFailure(String.join("\n", dangling));
         }
       }
       unreached = Unreached.in(inventory.hasReplaced() ? recounted : graph, inventory.defined);
@@ -56,17 +57,14 @@ public final class ImportFile {
     }
   }
 
+  /** It may be compressed, a pipe, or {@code -} for standard input. */
   public static ImportFile check(Path path, Progress progress) {
-    try {
-      if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
-        throw new TransferFailure(path + " must be a plain file, because it is read twice");
-      }
-    } catch (NoSuchFileException e) {
-      throw new TransferFailure(path + " does not exist");
-    } catch (IOException e) {
-      throw new TransferFailure("cannot read " + path + ": " + e);
-    }
-    return new ImportFile(path, progress);
+    return check(List.of(path), progress);
+  }
+
+  /** Their records count as those of one file, in this order. */
+  public static ImportFile check(List<Path> paths, Progress progress) {
+    return new ImportFile(paths, progress);
   }
 
   public long objects() {
@@ -90,10 +88,11 @@ public final class ImportFile {
 
   /** Loads it, or finishes a load of the same file that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
-    Import load = Import.begin(cluster, reader.hash(), inventory.tid());
+    long hash = readers.stream().mapToLong(ImportReader::hash).reduce(0, (a, b) -> 31 * a + b);
+    Import load = Import.begin(cluster, hash, inventory.tid());
     Import.Writer writer = load.writer();
     try {
-      reader.read(
+      read(
           "loading",
           inventory.counting((_, item) -> writer.add(item.id(), item.refs(), item.body())));
       writer.flush();
@@ -111,17 +110,25 @@ public final class ImportFile {
     }
   }
 
+  private void read(String stage, Consumer<Format.Placed> receiver) {
+    for (ImportReader each : readers) {
+      reader = each;
+      each.read(stage, receiver);
+    }
+  }
+
   /** Names the first object that refers to each missing id. */
   private void findDangling(IdSet missing) {
-    reader.read(
+    read(
         "looking for dangling references",
         inventory.counting(
             (placed, item) -> {
               for (long ref : item.refs()) {
                 if (dangling.size() < MAX_DANGLING_NAMED && missing.remove(ref)) {
                   dangling.add(
-                      "%s: object %d refers to %d, which is not an object in the file"
-                          .formatted(reader.describe(placed.place()), item.id(), ref));
+                      "%s, %s: object %d refers to %d, which is not an object in the file"
+                          .formatted(
+                              reader.name(), reader.describe(placed.place()), item.id(), ref));
                 }
               }
             }));

@@ -5,18 +5,21 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.CountingInputStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import winnow.database.backup.TransferFailure;
 
 /**
@@ -25,25 +28,46 @@ import winnow.database.backup.TransferFailure;
  */
 final class ImportReader {
   private static final int PARSERS = Math.min(8, Runtime.getRuntime().availableProcessors());
-  private static final byte[] GZIP = {0x1f, (byte) 0x8b};
 
   private record Parsed(long hash, List<Format.Placed> records) {}
 
+  private final String name;
   private final Path path;
   private final Progress progress;
   private final LongArrayList chunkHashes = new LongArrayList();
   private boolean readBefore;
   private LongFunction<String> places = Long::toString;
 
-  ImportReader(Path path, Progress progress) {
-    this.path = path;
+  /** {@code -} is standard input. */
+  ImportReader(Path given, Progress progress) {
     this.progress = progress;
+    boolean standard = given.toString().equals("-");
+    name = standard ? "standard input" : given.toString();
+    try {
+      if (standard) {
+        path = spool(System.in);
+      } else if (Files.readAttributes(given, BasicFileAttributes.class).isOther()) {
+        try (InputStream pipe = new FileInputStream(given.toFile())) {
+          path = spool(pipe);
+        }
+      } else {
+        path = given;
+      }
+    } catch (NoSuchFileException e) {
+      throw new TransferFailure(name + " does not exist");
+    } catch (IOException e) {
+      throw new TransferFailure("cannot read " + name + ": " + e);
+    }
+  }
+
+  String name() {
+    return name;
   }
 
   /** Parses on several threads, and hands the records over in file order on this one. */
   void read(String stage, Consumer<Format.Placed> receiver) {
     try (CountingInputStream counted = new CountingInputStream(Files.newInputStream(path));
-        BufferedInputStream file = unpacked(counted)) {
+        BufferedInputStream file = Compression.unpack(counted)) {
       long size = Files.size(path);
       Format format = Format.of(file);
       places = format::describe;
@@ -63,7 +87,7 @@ final class ImportReader {
     } catch (Format.Flaw flaw) {
       throw readBefore ? changed() : failure(flaw);
     } catch (IOException | UncheckedIOException e) {
-      throw new TransferFailure("cannot read " + path + ": " + e);
+      throw new TransferFailure("cannot read " + name + ": " + e);
     }
   }
 
@@ -80,7 +104,7 @@ final class ImportReader {
   }
 
   TransferFailure failure(Format.Flaw flaw) {
-    return new TransferFailure(path + ", " + describe(flaw.place) + ": " + flaw.getMessage());
+    return new TransferFailure(name + ", " + describe(flaw.place) + ": " + flaw.getMessage());
   }
 
   private void requireUnchanged(int chunk, long hash) {
@@ -92,14 +116,23 @@ final class ImportReader {
   }
 
   private TransferFailure changed() {
-    return new TransferFailure(path + " has changed since it was checked");
+    return new TransferFailure(name + " has changed since it was checked");
   }
 
-  private static BufferedInputStream unpacked(InputStream raw) throws IOException {
-    BufferedInputStream file = new BufferedInputStream(raw);
-    return Format.begins(file, GZIP)
-        ? new BufferedInputStream(new GZIPInputStream(file, 1 << 16))
-        : file;
+  /** A pipe can be read only once, and an import must be checked before it is loaded. */
+  private Path spool(InputStream pipe) {
+    try {
+      Path copy = Files.createTempFile("winnow-import-", ".pipe");
+      copy.toFile().deleteOnExit();
+      try (OutputStream out = Files.newOutputStream(copy)) {
+        pipe.transferTo(out);
+      }
+      return copy;
+    } catch (IOException e) {
+      throw new TransferFailure(
+          "cannot copy %s to %s: %s. Name another folder with WINNOW_JAVA_OPTS=-Djava.io.tmpdir=FOLDER"
+              .formatted(name, System.getProperty("java.io.tmpdir"), e));
+    }
   }
 
   private static Parsed parse(Format format, Format.Chunk chunk) {

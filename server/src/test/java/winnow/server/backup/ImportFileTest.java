@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -320,6 +321,46 @@ class ImportFileTest {
   }
 
   @Test
+  void anExportIsCompressedByItsNameAndOneThatIsCutIsRefused() throws IOException {
+    for (String extension : List.of("gz", "zst", "xz", "bz2")) {
+      Path path = folder.resolve("export." + extension);
+      ExportFile.write(path, false, QUIET, ImportFileTest::rootOfAMegabyte);
+      byte[] packed = Files.readAllBytes(path);
+
+      assertThat(packed.length).as(extension).isLessThan(20_000);
+      assertThat(check(packed).objects()).isOne();
+      assertThatThrownBy(() -> check(Arrays.copyOf(packed, packed.length - 3)))
+          .hasMessageContaining("cannot read");
+    }
+  }
+
+  @Test
+  void anExportGoesThroughAPipeIntoAnImport() throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var exported =
+        CompletableFuture.supplyAsync(
+            () -> ExportFile.write(pipe, true, QUIET, ImportFileTest::rootOfAMegabyte));
+
+    assertThat(ImportFile.check(pipe, QUIET).objects()).isOne();
+    assertThat(exported.join()).isTrue();
+  }
+
+  @Test
+  void severalFilesCountAsOneAndAFlawNamesItsOwn() throws IOException {
+    Path root = Files.writeString(folder.resolve("root"), "{\"id\": 0, \"refs\": [1]}");
+    Path child = Files.writeString(folder.resolve("child"), "{\"id\": 1}");
+    Path other = Files.writeString(folder.resolve("other"), "{\"id\": 2}\n{\"id\": 1}");
+    Path stray = Files.writeString(folder.resolve("stray"), "{\"id\": 3}");
+
+    assertThat(ImportFile.check(List.of(child, root), QUIET).objects()).isEqualTo(2);
+    assertThatThrownBy(() -> ImportFile.check(List.of(child, other, root), QUIET))
+        .hasMessageStartingWith(other + ", line 2: id 1 has come before");
+    assertThatThrownBy(() -> ImportFile.check(List.of(root, stray), QUIET))
+        .hasMessageStartingWith(root + ", line 1: object 0 refers to 1");
+  }
+
+  @Test
   void anExportRemovesWhatAKilledOneLeftButNotWhatAnotherIsWriting() throws IOException {
     Path killed = Files.writeString(folder.resolve("monday.1.winnow-partial"), "WINNOW");
     Path other = Files.writeString(folder.resolve("download.1.partial"), "not ours");
@@ -351,6 +392,12 @@ class ImportFileTest {
       }
       assertThat(refused).isPositive();
     }
+  }
+
+  private static boolean rootOfAMegabyte(ExportFile file) {
+    file.start(99, 1);
+    file.addObjects(List.of(item(0, 1 << 20)));
+    return true;
   }
 
   private static BulkCalls.Item item(long id, int bodyBytes, long... refs) {

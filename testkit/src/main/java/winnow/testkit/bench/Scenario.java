@@ -30,6 +30,7 @@ public final class Scenario {
           new Scenario("failover", Failures::failover, 0, 20, 30),
           new Scenario("outage", Failures::outage, 0, 600, 30),
           new Scenario("upkeep", Upkeep::exportAndRepair, 250_000, 30, 10),
+          new Scenario("backup", Upkeep::backup, 250_000, 30, 10),
           new Scenario("erasure", Upkeep::erasure, 0, 0, 10),
           new Scenario("whole-graph", WholeGraph::run, 50_000_000, 60, 30),
           new Scenario("fleet", Fleet::run, 50_000_000, 60, 600),

@@ -6,19 +6,26 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
+import winnow.platform.Folders;
 import winnow.server.backup.Export;
 import winnow.server.backup.Visit;
+import winnow.server.backup.continuous.Backup;
+import winnow.server.backup.continuous.Restore;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
+import winnow.testkit.Violation;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Library;
 import winnow.testkit.editorial.Pace;
 import winnow.testkit.measure.Cohort;
 import winnow.v1.StatusReply;
 
-/** What exports and repairs cost, and what must go on meanwhile. */
+/** What exports, backups and repairs cost, and what must go on meanwhile. */
 final class Upkeep {
   private Upkeep() {}
 
@@ -43,6 +50,61 @@ final class Upkeep {
       bench.report().figure("repair_mb", megabytes);
       bench.report().figure("repair_mb_s", megabytes / repairing.phase().seconds());
     }
+  }
+
+  /** Compares the editorial load by itself, beside a backup's base, and beside its log. */
+  static void backup(Bench bench) {
+    bench.loadSubtree();
+    try {
+      Path folder = Files.createTempDirectory("winnow-backup-");
+      try (Editors editors =
+          bench.startEditors(bench.loadLibrary(), Pace.everyday(bench.settings().rate()))) {
+        editors.runFor(bench.session().window());
+        reportWithCpu(bench, "usual", bench.measure(editors));
+        backUp(bench, editors, folder);
+        reportWithCpu(bench, "after", bench.measure(editors));
+      } finally {
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the temporary folder: " + e, e);
+    }
+  }
+
+  private static void backUp(Bench bench, Editors editors, Path folder) {
+    try (Visit nodes = bench.cluster().visit();
+        Backup backup = new Backup(nodes, folder, Backup.Retention.STANDARD, _ -> {})) {
+      Load base = bench.measure(editors, () -> catchUp(backup));
+      long baseBytes = Folders.allocatedBytes(folder);
+      report(bench, "base", base);
+      bench.report().figure("base_mb_s", baseBytes / 1e6 / base.phase().seconds());
+
+      Load log = bench.measure(editors);
+      reportWithCpu(bench, "log", log);
+      long logBytes = Folders.allocatedBytes(folder) - baseBytes;
+      bench.report().figure("log_bytes_per_commit", (double) logBytes / log.commits());
+      bench.report().figure("lag_mean_ms", log.phase().mean(StatusReply::getBackupLagMs));
+      bench.report().figure("lag_max_ms", (double) log.phase().worst(StatusReply::getBackupLagMs));
+      log.reportMix(bench.report());
+
+      catchUp(backup);
+      var restore = new Restore(folder, OptionalLong.empty(), (_, _, _) -> {});
+      if (restore.dangling().length > 0) {
+        throw new Violation("the backup lacks object " + restore.dangling()[0]);
+      }
+      bench.report().add("the backup", "%s", restore.describeCoverage());
+    }
+  }
+
+  private static void catchUp(Backup backup) {
+    if (!backup.catchUpWithin(Time.PROMISE)) {
+      throw new Violation("the backup did not catch up");
+    }
+  }
+
+  private static void reportWithCpu(Bench bench, String name, Load load) {
+    report(bench, name, load);
+    bench.report().figure(name + "_commit_cpu_us", load.nodesCpuSeconds() * 1e6 / load.commits());
   }
 
   /** Searches every node's files for some orphans' bodies, until none is found. */

@@ -63,10 +63,10 @@ final class Costs {
                         answers.length * 1e6 / note.at(),
                         Verdict.time(p99(commits))));
         case BURST -> verdict.figure(describeBurst(note, notes));
-        case EXPORT_FAILED, BACKUP_FAILED ->
+        case EXPORT_FAILED ->
             verdict.figure(
                 "an export gave up at %s: %s".formatted(Verdict.time(note.at()), note.detail()));
-        case LAST_LOOK -> {}
+        case LAST_LOOK, BACKUP_FAILED -> {}
       }
     }
     if (byFault.isEmpty()) {

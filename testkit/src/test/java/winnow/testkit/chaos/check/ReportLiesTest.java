@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import winnow.testkit.chaos.record.Entry;
 import winnow.v1.ChangesRequest;
 import winnow.v1.Failure;
+import winnow.v1.StoredObject;
 
 /** Explanations, previews and exports describe a state that the database had. */
 class ReportLiesTest {

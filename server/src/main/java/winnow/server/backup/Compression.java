@@ -1,0 +1,58 @@
+package winnow.server.backup;
+
+import com.google.common.io.MoreFiles;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+
+/** Compressed import and export files. */
+public final class Compression {
+  private static final Map<String, String> BY_EXTENSION =
+      Map.of(
+          "gz", CompressorStreamFactory.GZIP,
+          "zst", CompressorStreamFactory.ZSTANDARD,
+          "xz", CompressorStreamFactory.XZ,
+          "bz2", CompressorStreamFactory.BZIP2);
+
+  /** Reads on past the end of one compressed stream, as when files were joined with cat. */
+  private static final CompressorStreamFactory STREAMS = new CompressorStreamFactory(true);
+
+  private Compression() {}
+
+  /** The file's name without the extension of its compression, if it has one. */
+  public static String plainName(Path file) {
+    String name = file.toString();
+    return BY_EXTENSION.containsKey(extension(file))
+        ? name.substring(0, name.lastIndexOf('.'))
+        : name;
+  }
+
+  /** Goes by the first bytes. */
+  static BufferedInputStream unpack(InputStream raw) throws IOException {
+    BufferedInputStream file = new BufferedInputStream(raw, 1 << 16);
+    String kind;
+    try {
+      kind = CompressorStreamFactory.detect(file);
+    } catch (CompressorException e) {
+      return file;
+    }
+    return BY_EXTENSION.containsValue(kind)
+        ? new BufferedInputStream(STREAMS.createCompressorInputStream(kind, file), 1 << 16)
+        : file;
+  }
+
+  /** Goes by the name's extension. */
+  static OutputStream pack(Path name, OutputStream file) throws IOException {
+    String kind = BY_EXTENSION.get(extension(name));
+    return kind == null ? file : STREAMS.createCompressorOutputStream(kind, file);
+  }
+
+  private static String extension(Path file) {
+    return MoreFiles.getFileExtension(file);
+  }
+}
