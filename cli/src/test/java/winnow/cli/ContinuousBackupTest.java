@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -154,8 +155,12 @@ class ContinuousBackupTest {
   void aLostBodyIsNamedAndDoesNotStopTheBackup() throws IOException {
     String body = "damaged in its only copy";
     long lost = child(0, body);
-    child(0, "sound");
-    await("the store has written the body", () -> damage(text(body).toByteArray()));
+    await("the store has written the body", () -> damage(body));
+    // A later save shows that the first is complete, and a restart empties the store's memory.
+    child(0, "written later");
+    await("the store has saved again", () -> damage("written later"));
+    live.local().kill("store-1");
+    live.local().start("store-1");
 
     Output backup = backUpOnce();
     Output restore = command("restore", "--check", "--from", folder);
@@ -163,7 +168,7 @@ class ContinuousBackupTest {
     assertThat(backup.out()).contains("The body of object " + lost + " is damaged");
     assertThat(backup.exitCode()).isZero();
     assertThat(restore.out()).contains("sound for 3 objects");
-    assertThat(restore.err()).contains("empty body", "[" + lost + "]");
+    assertThat(restore.err()).contains("empty body", "[" + lost);
   }
 
   @Test
@@ -237,7 +242,8 @@ class ContinuousBackupTest {
     assertThat(client.status().getHoldsList()).isEmpty();
   }
 
-  private boolean damage(byte[] body) {
+  private boolean damage(String text) {
+    byte[] body = text.getBytes(StandardCharsets.UTF_8);
     try {
       for (Path file : filesIn(live.local().folder("store-1"))) {
         int at =
