@@ -81,7 +81,7 @@ public interface Replica {
 
   /**
    * In a fiber: like {@link #pace}, for a slice of half a millisecond or less that does all its
-   * work on the loop. It is charged only the time that it takes.
+   * work on the loop. It is charged about the time that it takes.
    */
   void paceBriefly(long overdueMs);
 

@@ -121,6 +121,11 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     boolean own =
         !objects.isEmpty() && (edges.isEmpty() || objects.getFirst().id() <= edges.target());
     long id = own ? objects.getFirst().id() : edges.target();
+    if (id < last.id()) {
+      // It came twice, or out of order. The sum will show that, and the build is made again.
+      sum += ~hash(objects.remove());
+      return 1;
+    }
     if (id != last.id()) {
       packLast();
     }

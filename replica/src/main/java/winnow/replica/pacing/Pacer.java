@@ -27,6 +27,9 @@ public final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
   private static final long SLICE_NANOS = 1_500_000;
 
+  /** A brief slice is charged at least this, for the saves and the switching that it causes. */
+  private static final long BRIEF_SLICE_NANOS = 250_000;
+
   private static final double LEAST_SHARE = 0.1;
   private static final double STEP = 0.02;
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
@@ -112,7 +115,7 @@ public final class Pacer {
 
   /** In a fiber: like {@link #pace}, for a short slice that does all its work on the loop. */
   public void paceBriefly(long overdueMs) {
-    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), 0, Promise.of(true));
+    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), BRIEF_SLICE_NANOS, Promise.of(true));
   }
 
   /**

@@ -61,12 +61,10 @@ class HoldStoriesTest {
     story.world.runFor(60_000);
 
     assertThat(story.present(x)).containsExactly(x);
-    long lagMs = story.status().reclaimLagMs();
+    long lagMs = worstLagInASecond();
     assertThat(lagMs).as("the wait before the hold").isLessThan(500);
     story.world.runFor(60_000);
-    assertThat(story.status().reclaimLagMs())
-        .as("the lag, a minute later")
-        .isCloseTo(lagMs, within(5L));
+    assertThat(worstLagInASecond()).as("the lag, a minute later").isCloseTo(lagMs, within(5L));
     story.order(new Order.ReleaseHold("legal"));
     story.settle();
     assertThat(story.present(x)).isEmpty();
@@ -170,5 +168,15 @@ class HoldStoriesTest {
     long start = story.world.nanos();
     story.tryOnce(story.transaction(16, draft -> draft.write(document)));
     return story.world.nanos() - start;
+  }
+
+  /** The lag swings by a tick with the age of the collectors' last report. */
+  private long worstLagInASecond() {
+    long worst = 0;
+    for (int i = 0; i < 20; i++) {
+      worst = Math.max(worst, story.status().reclaimLagMs());
+      story.world.runFor(50);
+    }
+    return worst;
   }
 }

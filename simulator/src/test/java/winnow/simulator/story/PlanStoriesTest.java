@@ -66,7 +66,7 @@ class PlanStoriesTest {
             usual.planning(), oneIdASlice, usual.cleaning(), usual.reading(), usual.checking()));
     story.restart(List.of(store));
     awaitPrepared();
-    long[] rescued = LongStream.of(doomed).skip(1).limit(200).toArray();
+    long[] rescued = LongStream.of(doomed).skip(1).limit(800).toArray();
     story.world.runFor(story.status().sweeps().getFirst().dueInMs() - 400);
     story.commit(draft -> LongStream.of(rescued).forEach(id -> draft.link(ROOT, id)));
     story.world.runFor(GRACE_MS / 4);
