@@ -28,6 +28,24 @@ and of 50 to 90 after, when compilers also used those cores.
 Ten million shuffled objects took 71 s in one such run, with no restart: 25 s until the copies were written, 40 s for the audit, and 7 s more for
 the hints. The audit is now the larger part of a build, and was not changed.
 
-**Not done.** A build whose coordinator dies still starts over. On 64 machines commits stalled while the new copies
-[caught up with the log](fleet-runs.md#the-same-run-without-the-futile-sweeps). A shorter build leaves less log to catch up with, but that cause was
-neither reproduced on one machine nor changed. Holding the copies to a multiple of real time would not help: they were only five times as fast as the log.
+## Writing blocks directly
+
+A row went through the table that serves commits, which packed it as a change, merged that into the last block and split the block again. That was half of the writing. Rows now go straight into full blocks.
+For 12M aged objects on seven busy cores, writing took 13 s of CPU in place of 40 s, and 7 to 8 s of time in place of 20 s. The audit and the hints are now over half of a build.
+
+## A coordinator that dies
+
+| option | why, or why not |
+| --- | --- |
+| Ask the copies how far they are | They do not know the sums that the stores sent, and those are the proof |
+| Put the progress in the log | A new record, every second, for what only one successor needs |
+| **Report to a deputy, which takes over after 5 s of silence** | Chosen. Slices could already be repeated, so a report that is a little old costs only that |
+
+The flood of hints may run only once for a marker. So the coordinator starts it only after the deputy has heard of that, and a deputy that has heard skips it (the mutant `hints_once`).
+A collector that comes back and is the first again used to replace the running build after 20 s. It now asks the others first. A failed audit, or the loss of both collectors, still means a new build.
+
+## Catching up
+
+On 64 machines commits stalled while the new copies [caught up with the log](fleet-runs.md#the-same-run-without-the-futile-sweeps). By reading, the cause is that each lane comes in its own time, and a ledger member kept a stretch of
+old log for only 5 s. So it read and split the same minutes once for each lane, on as many threads as were asked for. Stretches for the index are now kept for a minute, within the same bound on memory, and are read one at a time on half
+as many threads. **This was not measured**, since three collectors on one machine do not show the stall.

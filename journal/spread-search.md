@@ -52,10 +52,46 @@ A search that ends at an anchor overruns it further: 115,000 rows against 53,000
 **Condemning is next.** The 23 pieces of a set of 3M took 596 ms one after another, which would be 10 s for 50M. A due set now sends eight at once, and they took 397 ms
 (one run each, with the ledger on the same six cores). That is less than we hoped, and we have not profiled it. Partitions do not yet send their own pieces.
 
+## Larger batches
+
+**Problem.** On separate machines a batch between workers carried about 15 rows. A slow worker's step sent a small batch to every other, each of those answered with a smaller one to
+all, and so the idle machines spent their cores on messages. A small step also reads a block for every few rows.
+
+A poll now tells each worker how much waits at the busiest. A worker begins a pass only once it has half of that, or 65,536 ids. The flood cannot end before the busiest does, so waiting costs
+nothing, and a chain, where nobody has a backlog, is not delayed. Strict rounds would have batched as well, and were rejected above.
+
+One run each, on seven cores of a busy machine: 3M aged among 9M live, on three collectors.
+
+| | partitions; workers | batches | CPU of search and witnesses | reclaimed |
+| --- | --- | --- | --- | --- |
+| before (`0a07a25`) | 64; 64 | 117,057 | | 10.3 s |
+| work gathers, to a quarter of the busiest's (`cd673bd`) | 64; 64 | 66,506 | | 10.4 s |
+| before | 32; 32 | 33,692 | 7.7 s | 8.4 s |
+| to a half, about 16 workers in all, and the new pacer and ranks | 32; 13 | 4,976 | 6.7 s | 7.8 s |
+
+**On one machine messages were never the limit**, as we had supposed: the pacer rested three to five times as long as the lanes worked. Two fifths of the remaining CPU is fetching blocks from RocksDB.
+The rule for 64 workers had put four on each of 16 one-core machines, which made 16 times as many pairs for nothing.
+
+On 64 machines the descent from a 50M set then took 43 s to find nothing, with the fleet nearly idle. By reading we found three causes, and changed all (`6800a9f`); none was measured by itself.
+Requests grew with what had been found dead, and so stayed at 256 ids. The new rule held every worker in step with the slowest, so a pass that has begun is now finished. And polls took the core of the coordinator's own worker.
+
+## Kills
+
+`KillStoriesTest` kills the coordinator or the leader at every moment of a sweep whose stages each last seconds. A coordinator that died between its first Condemn and the Close added 11 s, as was known.
+
+| option | why, or why not |
+| --- | --- |
+| A lease of 2 s | A coordinator that only stalls would lose its pieces, and one-core machines do stall |
+| Name the coordinator in each step | A new leader would not know whose an open set is, unless the log said so |
+| **A set that is not closed, and has been silent for 2 s, ends when another sweep asks for its ids** | Chosen |
+
+That alone changed nothing: the successor never asked, since it saw its candidate in an open set and waited. Now only closed sets, and its own, make it wait. The worst of 26 moments adds 3.7 s for the coordinator,
+of which 2 s is noticing that it is down, and 0.8 s for the leader. With real processes, one run each, a kill in the search made 7.8 s into 12.8 s and 6.3 s.
+
+A closed set had once been seen to wait 57 s for its lease. We made the simulator fail whenever that lease ran out. In 1,500 seeds it did so once, with every collector down for 80 s. The delay was not reproduced.
+
 **What is left.**
-- None of this has run on separate machines.
 - No test needs the rule that old marks never keep a candidate: 2,000 seeds were clean without it. It rests on the argument above.
-- The coordinator still gathers the members, as words of 64 ids, and condemns them. It also holds up to a million referents that have other referrers.
-- A coordinator that dies between its first Condemn and the Close leaves a set that blocks its successor for a lease of 10 s. The marks are kept meanwhile.
+- The coordinator still gathers the members, as words of 64 ids, and condemns them: 2.3 s and 8.1 s for 50M on a one-core machine, inside the window. Confirm, Extend and the sweep limit all ask
+  whether an id is a member, so leaving the set with the workers would make each of those a round of calls. It also holds up to a million referents that have other referrers.
 - Walks along hints, and descents through a condemned set, do not spread.
-- A chain still takes a message for each link. Walking from sampled links needs the index to list them.
