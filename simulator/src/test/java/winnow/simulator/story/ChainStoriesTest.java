@@ -7,16 +7,19 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
 import winnow.simulator.cluster.Layout;
+import winnow.world.Wires;
 
 /** A search that jumps along a chain does not jump over what is alive. */
 class ChainStoriesTest {
   private static final int LINKS = 600;
   private static final long LONG_ENOUGH_MS = 30_000;
+  private static final long HOP_MS = 2;
   private static final Limits LIMITS =
       Limits.STANDARD.with(new Limits.Spreading(65_536, 8, 16, 131_072, 256, 120_000, 4));
 
   private final Story story = new Story(1, new Layout(3, 0, 3, 3, 2, 12, Story.GRACE_MS, LIMITS));
   private final long[] chain = story.newIds(LINKS);
+  private long leastBatchBytes = Long.MAX_VALUE;
 
   @Test
   void onlyThePartAboveASecondHolderGoes() {
@@ -34,6 +37,19 @@ class ChainStoriesTest {
     assertThat(story.present(chain)).hasSize(LINKS);
   }
 
+  /** One collector is slow to get batches of many ids, so a jump leaves gaps for a while. */
+  private long delayMs(Wires.Message message) {
+    if (message.reply() != null) {
+      return 0;
+    }
+    if (!message.request().getClass().getSimpleName().equals("Deliver")) {
+      return HOP_MS;
+    }
+    leastBatchBytes = Math.min(leastBatchBytes, message.bytes());
+    boolean many = message.bytes() > leastBatchBytes + 16;
+    return many && message.to().equals("collector-1") ? 200 * HOP_MS : HOP_MS;
+  }
+
   private void plantAndDetach(boolean bothWays, int held) {
     story.commit(
         draft -> {
@@ -46,7 +62,7 @@ class ChainStoriesTest {
           }
         });
     story.link(story.child(ROOT), chain[held]);
-    story.world.wires().delay(message -> message.reply() == null ? 2 : 0);
+    story.world.wires().delay(this::delayMs);
     story.unlink(ROOT, chain[0]);
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.counted("searches_surveyed")).isPositive();
