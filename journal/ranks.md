@@ -28,6 +28,8 @@ There were 400 commits at the low rate and 4,000 at the high one. Unrelated garb
 there; the ring pays for ever. On a real cluster the editorial load read 9.2 rows a commit with stamps and 8.5 with ranks (500,000 objects, 1,000 commits/s, a 10 s window, one run each on a
 shared machine).
 
+`bench btree` read 14.4 rows for each live candidate with stamps, and 2.0 with ranks.
+
 Ranks won, since their cost does not grow with the length of a list, and above all for the survivors: a burst of 1M in an imported, aged graph queued none. They lose on the ring and, slightly, on version chains, because
 a lowered rank costs a line in the log and a write on three copies. With 128 partitions and 200 pushes a second, a version chain cost 26 rows and 19 lines a commit, since partitions lower the same links side by side.
 
@@ -67,3 +69,5 @@ Stamps, hint repairs, the overtaking of walks and the stop at any queued object 
 Seeds catch `birth_depth`, `strictly_lower`, `lower_the_path`, `lower_after_climb`, `lower_the_used`, `queue_unsupported`, `support_dropped`, `suspect_afresh` and `empty_due_list` at seed 1, `start_after_seed` at 3,
 `lower_the_forgotten` at 4, `top_down` at 6, `only_lower` at 9 and `support_checked` at 75. `room_for_the_path`, `support_noted_late`, `link_into_old_ring` and `rerank_era` survived 400 to 600 seeds, and have stories.
 The oracle computes every rank from the log and checks the rule after each record, so a mutant need not get as far as a leak. `stamp_age`, `stamp_until`, `suspect_before_stamp`, `stop_at_lost` and the two of shared walks went with their rules.
+
+Seeds 100,000 to 109,999 are clean at `d892956`.
