@@ -39,6 +39,19 @@ end. The last one then takes a hold, which the status names.
 A segment lasted as long as one body in it, and its 64 maps for ever. Maps of deleted segments are now one row of ranges. `Evacuation` appends the survivors of sparse segments again.
 Doing that in the weekly scrub would have saved a scan, but left a week's churn of files, some 25,000 on a production machine by arithmetic.
 
+## What it gave
+
+One run each, on seven cores of a shared machine.
+
+| | |
+| --- | --- |
+| A burst of 2,660 MB of real bodies: time to space alone; with exports back to back | 2.0 s; 1.6 s |
+| Repairing a store of 2.2 GB, its start included, in three runs | 145, 102, 141 MB/s. The target is 600 |
+| Repairing 393 MB in two segments for each of four partitions; in 21,000 each | 5.2 s; 8.4 s |
+
+For the last row, a scratch build gave each imported body a segment of its own. In the profile of a repair the sender's lane was 13% busy and the receiver's 22%, with one partition at a time. So it
+mostly waits, probably for its pacers on that crowded machine. No quiet machine was measured.
+
 ## Tests that changed
 
 Three stories used the pin to hold a cleaner back. Two now stall its disk. The third, of a slow store whose lag levels off between 60 and 125 s, lagged only 13 s without exports, so its disk is twice as slow.
