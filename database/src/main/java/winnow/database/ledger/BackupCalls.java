@@ -9,7 +9,7 @@ public final class BackupCalls {
   private BackupCalls() {}
 
   /**
-   * A backup's place in the log.
+   * A backup's place in the log, which its catalog stores.
    *
    * @param reclaimed how many objects the database had reclaimed there
    */

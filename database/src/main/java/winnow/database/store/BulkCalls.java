@@ -50,7 +50,7 @@ public final class BulkCalls {
       int partition, long after, long at, Stripe stripe, long from, boolean repaired)
       implements Request<Objects> {}
 
-  /** {@code checksum} is the CRC-32C that the body was committed with. */
+  /** {@code checksum} is the CRC-32C that the body was committed with. Backups store this. */
   public record Version(Item item, long version, int checksum) {}
 
   /**

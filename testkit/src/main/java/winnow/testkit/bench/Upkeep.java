@@ -83,8 +83,8 @@ final class Upkeep {
       reportWithCpu(bench, "log", log);
       long logBytes = Folders.allocatedBytes(folder) - baseBytes;
       bench.report().figure("log_bytes_per_commit", (double) logBytes / log.commits());
-      bench.report().figure("lag_mean_ms", log.phase().mean(StatusReply::getBackupLagMs));
-      bench.report().figure("lag_max_ms", (double) log.phase().worst(StatusReply::getBackupLagMs));
+      bench.report().figure("lag_mean_ms", log.phase().mean(Upkeep::backupLagMs));
+      bench.report().figure("lag_max_ms", (double) log.phase().worst(Upkeep::backupLagMs));
       log.reportMix(bench.report());
 
       catchUp(backup);
@@ -94,6 +94,11 @@ final class Upkeep {
       }
       bench.report().add("the backup", "%s", restore.describeCoverage());
     }
+  }
+
+  /** Under load, TIDs tell it more finely than the status's own figure. */
+  private static long backupLagMs(StatusReply status) {
+    return (status.getTid() - status.getBackupTid()) / 1_000;
   }
 
   private static void catchUp(Backup backup) {

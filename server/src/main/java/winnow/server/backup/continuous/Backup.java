@@ -143,15 +143,12 @@ public final class Backup implements AutoCloseable {
     boolean changed = !last.equals(base) || !base.log().isEmpty();
     long ageMs = System.currentTimeMillis() - base.start().begunMs();
     if (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis()) {
-      folder.begin(true, last.head().through(), last.head());
+      folder.beginBase(last.head().through(), last.head());
     }
   }
 
   private boolean scanNext(boolean base) {
-    folder.catalog().current().stream()
-        .filter(stretch -> !stretch.isScanned() && stretch.start().base() == base)
-        .findFirst()
-        .ifPresent(scans::take);
+    folder.catalog().toScan(base).stream().findFirst().ifPresent(scans::take);
     return false;
   }
 

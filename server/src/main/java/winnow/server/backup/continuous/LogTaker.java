@@ -38,13 +38,16 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
   void beginAnew() {
-    folder.begin(true, 0, headAt(news(BackupCalls.Place.NOWHERE)));
+    folder.beginBase(0, headAt(news(BackupCalls.Place.NOWHERE)));
   }
 
   /** Returns whether it has reached {@code newest}. */
   boolean step(LedgerCalls.Newest newest) {
     Stretch stretch = folder.catalog().stretches().getLast();
     Stretch.Head head = stretch.head();
+    if (head.through() == newest.lastCommit() && isEmpty(news(head.place()))) {
+      return true;
+    }
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
     List<Stretch.LogFile> log = withRoom(stretch);
     Stretch.LogFile last = log.removeLast();
@@ -58,11 +61,9 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
       } else if (commits.isEmpty() || news.newest().oldestSnapshot() > head.through()) {
         notes.accept(
             "The commits after TID %d are out of reach. Catching up.".formatted(head.through()));
-        folder.begin(false, head.through(), headAt(news));
+        folder.beginCatchingUp(headAt(news));
       } else if (news.link() == BackupCalls.Link.FORGOTTEN) {
-        folder.begin(false, head.through(), headAt(head.through(), news));
-      } else if (commits.get().isEmpty() && news.reclaimed().isEmpty()) {
-        return head.through() >= newest.lastCommit();
+        folder.beginCatchingUp(headAt(head.through(), news));
       } else {
         long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
         file.add(new Piece.Reclaimed(head.through(), news.reclaimed()));
@@ -145,6 +146,10 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
 
   private BackupCalls.News news(BackupCalls.Place since) {
     return cluster.askLedger(new BackupCalls.GetNews(since));
+  }
+
+  private static boolean isEmpty(BackupCalls.News news) {
+    return news.link() == BackupCalls.Link.WHOLE && news.reclaimed().isEmpty();
   }
 
   private static Stretch.Head headAt(BackupCalls.News news) {

@@ -73,15 +73,23 @@ public final class BackupFolder implements AutoCloseable {
     return catalog;
   }
 
-  /** Begins a stretch at the head's TID. */
-  public synchronized void begin(boolean base, long after, Stretch.Head head) {
-    List<Stretch> all = new ArrayList<>(catalog.stretches());
-    int number = all.isEmpty() ? 1 : all.getLast().start().number() + 1;
-    long key = new SecureRandom().nextLong();
-    var start =
-        new Stretch.Start(number, key, base, after, head.through(), System.currentTimeMillis());
-    all.add(new Stretch(start, 0, 0, head, List.of()));
-    save(catalog.with(all));
+  /** Begins a stretch at the head's TID. {@code after} is as in {@link Stretch.Start}. */
+  public synchronized void beginBase(long after, Stretch.Head head) {
+    begin(catalog.stretches(), true, after, head);
+  }
+
+  /**
+   * Begins a stretch at the head's TID, whose scan fills the gap since the last one. If that one's
+   * own scan still waits its turn, this takes its place, so that a slow backup builds no queue.
+   */
+  public synchronized void beginCatchingUp(Stretch.Head head) {
+    List<Stretch> all = catalog.stretches();
+    Stretch last = all.getLast();
+    if (catalog.toScan(false).indexOf(last) > 0 && head.through() > last.head().through()) {
+      begin(all.subList(0, all.size() - 1), false, last.start().after(), head);
+    } else {
+      begin(all, false, last.head().through(), head);
+    }
   }
 
   /** Changes the stretch as it is now, since its scan and its log advance side by side. */
@@ -123,6 +131,16 @@ public final class BackupFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new BadFile(path, e);
     }
+  }
+
+  private void begin(List<Stretch> earlier, boolean base, long after, Stretch.Head head) {
+    int number = earlier.isEmpty() ? 1 : earlier.getLast().start().number() + 1;
+    long key = new SecureRandom().nextLong();
+    var start =
+        new Stretch.Start(number, key, base, after, head.through(), System.currentTimeMillis());
+    List<Stretch> all = new ArrayList<>(earlier);
+    all.add(new Stretch(start, 0, 0, head, List.of()));
+    save(catalog.with(all));
   }
 
   private void save(Catalog next) {

@@ -77,8 +77,13 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
     return stretches.subList(first, index + 1);
   }
 
+  /** The bases, or the other stretches, whose scans are to be done, in this order. */
+  public List<Stretch> toScan(boolean bases) {
+    return current().stream().filter(it -> !it.isScanned() && it.start().base() == bases).toList();
+  }
+
   /** The stretches of the database's present history. The scans of others can never be done. */
-  public List<Stretch> current() {
+  List<Stretch> current() {
     int first =
         IntStream.range(0, stretches.size())
             .filter(i -> stretches.get(i).start().after() == 0)
