@@ -50,5 +50,5 @@ A subtree is created empty and then written, which doubles its writes. In return
 
 ## What the checks found
 
-`chaos` found no wrong restore. Its first runs did show that a scan, which gets only idle time, can take tens of seconds on saturated cores.
+`chaos` found no wrong restore in two runs with 18 restores, while it killed nodes and the backup.
 The status's lag first read 18 ms on average, for a backup that steps every 250 ms: the ledger dates positions only to the second. The benchmark subtracts TIDs instead.
