@@ -51,6 +51,7 @@ public final class Bootstrap {
   private final Fanout fanout;
   private final HintFlood hints;
   private final long marker;
+  private final int takeovers;
   private final Optional<String> deputy;
 
   // These are its Progress.
@@ -102,6 +103,7 @@ public final class Bootstrap {
     this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
     this.deputy = deputy;
     marker = from.marker();
+    takeovers = from.takeovers();
     hints = new HintFlood(fanout, marker, limits);
     receivers = new ArrayList<>(from.receivers());
     next = from.next().clone();
@@ -170,7 +172,14 @@ public final class Bootstrap {
   /** In a fiber. Returns whether any collector that could go on from here knows this much. */
   private boolean report() {
     var progress =
-        new Progress(marker, ++version, List.copyOf(receivers), next.clone(), sums.clone(), hinted);
+        new Progress(
+            marker,
+            takeovers,
+            ++version,
+            List.copyOf(receivers),
+            next.clone(),
+            sums.clone(),
+            hinted);
     var answers = network.canvass(deputy.stream().toList(), new Turn.Report(progress), REPORT_MS);
     takenOver |= answers.values().stream().anyMatch(Turn.Heard::takenOver);
     return !takenOver && (deputy.isEmpty() || !answers.isEmpty());

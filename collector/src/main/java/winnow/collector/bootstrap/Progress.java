@@ -6,6 +6,7 @@ import winnow.collector.bootstrap.GraphSender.Receiver;
 /**
  * All that another collector needs in order to go on with a build.
  *
+ * @param takeovers how often a deputy has taken the build over
  * @param version rises with each report, through all the build's coordinators
  * @param receivers the copies that have had every slice so far
  * @param next for each store partition, where its next slice begins
@@ -13,9 +14,19 @@ import winnow.collector.bootstrap.GraphSender.Receiver;
  * @param hinted whether the {@link HintFlood} may have begun
  */
 record Progress(
-    long marker, long version, List<Receiver> receivers, long[] next, long[] sums, boolean hinted) {
+    long marker,
+    int takeovers,
+    long version,
+    List<Receiver> receivers,
+    long[] next,
+    long[] sums,
+    boolean hinted) {
 
   static Progress start(long marker, int partitions) {
-    return new Progress(marker, 0, List.of(), new long[partitions], new long[partitions], false);
+    return new Progress(marker, 0, 0, List.of(), new long[partitions], new long[partitions], false);
+  }
+
+  Progress takenOver() {
+    return new Progress(marker, takeovers + 1, version, receivers, next, sums, hinted);
   }
 }

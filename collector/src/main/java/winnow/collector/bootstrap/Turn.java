@@ -26,6 +26,9 @@ final class Turn {
   /** With the wait for answers, this must end well inside the copies' lease. */
   private static final long SILENCE_MS = 5_000;
 
+  /** Written copies need no lease, and the audit can keep a small machine from answering. */
+  private static final long SILENCE_ONCE_WRITTEN_MS = 30_000;
+
   private static final long ASK_MS = 2_000;
   private static final long ABANDONED_MS = 20_000;
 
@@ -50,6 +53,7 @@ final class Turn {
   /** The build that this collector has coordinated last, unless its deputy has it now. */
   private long ownMarker;
 
+  private int ownTakeovers;
   private boolean coordinating;
 
   Turn(Loop loop, Network network, Cluster cluster, Member self) {
@@ -109,11 +113,12 @@ final class Turn {
     if (!isSilent() || roles(marker).stream().anyMatch(Part::coordinates) || !isSilent()) {
       return Optional.empty();
     }
-    return Optional.ofNullable(reported).flatMap(this::coordinate);
+    return Optional.ofNullable(reported).map(Progress::takenOver).flatMap(this::coordinate);
   }
 
   private boolean isSilent() {
-    return loop.millis() - reportedAtMs >= SILENCE_MS;
+    boolean written = reported != null && reported.hinted();
+    return loop.millis() - reportedAtMs >= (written ? SILENCE_ONCE_WRITTEN_MS : SILENCE_MS);
   }
 
   private boolean isAbandoned(long marker) {
@@ -126,6 +131,7 @@ final class Turn {
   private Optional<Progress> coordinate(Progress progress) {
     reported = null;
     ownMarker = progress.marker();
+    ownTakeovers = progress.takeovers();
     coordinating = true;
     return Optional.of(progress);
   }
@@ -142,7 +148,8 @@ final class Turn {
 
   private Heard hear(Report report) {
     Progress progress = report.progress();
-    if (progress.marker() == ownMarker) {
+    // A coordinator that was only busy may hear from its successor, who must go on.
+    if (progress.marker() == ownMarker && progress.takeovers() <= ownTakeovers) {
       return new Heard(true);
     }
     if (reported == null

@@ -444,6 +444,13 @@ final class Mutants {
               "builds begun"),
           new Told(
               new Mutant(
+                  "build_successor",
+                  drop("collector/bootstrap/Turn", "&& progress.takeovers() <= ownTakeovers")),
+              REBUILD,
+              "aCoordinatorThatWasOnlyBusy",
+              "builds begun"),
+          new Told(
+              new Mutant(
                   "hints_once", drop("collector/bootstrap/Bootstrap", "hinted = from.hinted();")),
               REBUILD,
               "theDeputyGoesOnDuringTheAudit",

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +113,38 @@ class RebuildStoriesTest {
   @Test
   void theDeputyGoesOnDuringTheAudit() {
     assertOneBuildThoughItsCoordinatorDiesAfter(14_000);
+  }
+
+  @Test
+  void aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish() {
+    List<Long> attempts = watchAttempts();
+    String first = story.fleet.nodes(Role.COLLECTOR).getFirst().name();
+    var unheard = new AtomicBoolean();
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                isSlice(message)
+                    ? 20_000
+                    : unheard.get() && speaksFor(first, message) ? 60_000 : 0);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    story.world.runFor(2_000);
+
+    unheard.set(true);
+    story.world.runFor(14_000);
+    unheard.set(false);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    assertThat(attempts).as("builds begun").hasSize(1);
+  }
+
+  private static boolean speaksFor(String coordinator, Wires.Message message) {
+    String kind = message.request().getClass().getName();
+    return message.reply() == null
+        && (kind.endsWith("Turn$AskRole")
+            || (kind.endsWith("Turn$Report") && message.from().contains(coordinator)));
   }
 
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */
