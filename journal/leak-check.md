@@ -63,3 +63,10 @@ But all three stores rose, in both hours. In 15 minutes of histograms its byte a
 The cache of rows and those deaths both have bounds that would explain it, but this run does not show them reached.
 
 No limit was changed. The next run needs cores enough to hold the rate and keep the purge lag low. If the stores still rise then, find who holds those arrays.
+
+## The third full hour
+
+It ran at `5368479` on the same kind of machine, with the same limits, after the new pacer and ranks had landed. **It passed**, objects included: 2.0M live and 12.4M reclaimed.
+The stores' heaps under load went from 96.1 to 90.6, 91.6 to 96.1 and 95.3 to 92.3 MB. The collectors' rose by 2.0 to 2.8 MB, inside the limit. Commit p99 was 429 ms, so eight cores are still few for this load.
+
+No change was aimed at the stores' rise, so this shows that it is not steady, and not what caused it. Two histograms of one store under load had 564,000 and 555,000 byte arrays.

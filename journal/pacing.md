@@ -135,3 +135,21 @@ and ordinary sweeps fell to 3 a second. An index that 0.1.0 wrote starts the sam
 - *Scattering a partition's copies more widely,* so that three slow neighbours hold no partition together. With 11 slow machines of 64, the expected number of partitions with only slow copies is 1.1 for 256 distinct sets of holders, and 0.3 for today's 64 (by arithmetic).
 - *Sorting releases across senders,* so that each block is read once. Applying them was a third of a collector's samples, and here a block gets six. At 14 billion objects it gets one at most, so only the benchmark would gain.
 - *Earliest deadline first,* in place of turns. A lazy purge with an earlier deadline would starve a search's requests until they timed out.
+
+### On 64 machines
+
+The burst of 50M among 200M objects, with a 10-minute window and 4,000 commits/s, is the run that showed the overload. One run of each:
+
+| | `92dc56a` | ranks, the pacer and the stores' changes together (`5368479`) |
+| --- | --- | --- |
+| reclaimed | 43 s | 0.34 s |
+| time to space: the stores; all nodes | not reached in 326 s | 7.5 s; 14.2 s |
+| worst reclaim lag | 519 s, and growing | 145 s, and it recovered |
+| stores too far behind to take commits | three | none |
+
+The 16-machine runs above say which change gave what: ranks removed the survivors' sweeps, and the wait before releases joined the two times to space.
+Inside the window, the search took 102 s, a second stage that found nothing 43 s, and condemning 8 s. Moving survivors away from doomed bodies took the rest, and copied 3.9 bytes for each byte freed.
+With bodies this small, that copying and the index's releases are why CPU is 92 µs an object against a target of 4. With the real mix, on four machines, the ratio was 0.097 and 10 GB came back on each in 9.1 s.
+
+With the coordinator and the leader both killed every 30 s, on 16 machines, the burst was reclaimed 18.9 s after its window. That is about 2 s for each pair of kills, mostly because the window's clock stops without a leader.
+Time to space was 30 s for the stores and 117 s for all nodes; I did not find out why the gap is so wide there.

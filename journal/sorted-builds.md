@@ -44,6 +44,10 @@ For 12M aged objects on seven busy cores, writing took 13 s of CPU in place of 4
 The flood of hints may run only once for a marker. So the coordinator starts it only after the deputy has heard of that, and a deputy that has heard skips it (the mutant `hints_once`).
 A collector that comes back and is the first again used to replace the running build after 20 s. It now asks the others first. A failed audit, or the loss of both collectors, still means a new build.
 
+**Wrong guess: that a silent coordinator is dead, or soon learns that it was replaced.** On 64 one-core machines the audit saturated the coordinator, which missed its reports for 5 s and did not answer in 2 s. The deputy took over,
+and chose the old coordinator as its own deputy. Each then told the other that the build was taken over. Both stopped after clean audits, and the next build did the same, so an import never ended (`c7b685f`).
+The simulator had not found it in 10,000 seeds. Reports now count takeovers, and the later coordinator wins (the mutant `build_successor`). Once the copies are written no lease is at stake, so the deputy then waits 30 s.
+
 ## Catching up
 
 On 64 machines commits stalled while the new copies [caught up with the log](fleet-runs.md#the-same-run-without-the-futile-sweeps). By reading, the cause is that each lane comes in its own time, and a ledger member kept a stretch of
