@@ -145,6 +145,25 @@ class OrderStoriesTest {
     assertThat(copiesOf(drained)).isPositive();
   }
 
+  @Test
+  void aDrainGoesOnThoughItsStoreIsWipedMeanwhile() {
+    story.folder(50, 1_000);
+    Node draining = story.fleet.nodes(Role.STORE).getFirst();
+    Node newcomer = story.fleet.add(Role.STORE);
+    story.world.runUntil(() -> story.oracle.topology().orElseThrow().nodes(Role.STORE).size() == 4);
+    newcomer.machine().pause();
+    story.order(new Order.Drain(draining.name()));
+    assertThat(copiesOf(draining)).isPositive();
+
+    draining.wipe();
+    draining.start();
+    story.world.runFor(3_000);
+    newcomer.machine().resume();
+    story.world.runFor(60_000);
+
+    assertThat(copiesOf(draining)).as("copies on the drained store").isZero();
+  }
+
   private void afterAnAbsence(Node node, Runnable meanwhile) {
     node.machine().crash();
     story.world.runFor(10_000);
