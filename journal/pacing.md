@@ -149,7 +149,7 @@ The burst of 50M among 200M objects, with a 10-minute window and 4,000 commits/s
 
 The 16-machine runs above say which change gave what: ranks removed the survivors' sweeps, and the wait before releases joined the two times to space.
 Inside the window, the search took 102 s, a second stage that found nothing 43 s, and condemning 8 s. Moving survivors away from doomed bodies took the rest, and copied 3.9 bytes for each byte freed.
-With bodies this small, that copying and the index's releases are why CPU is 92 µs an object against a target of 4. With the real mix, on four machines, the ratio was 0.097 and 10 GB came back on each in 9.1 s.
+With bodies this small, that copying and the index's releases are why CPU is 92 µs an object against a target of 4. With the real mix, on four machines (`4cf2a73`), the ratio was 0.097 and 10 GB came back on each in 9.1 s.
 
-With the coordinator and the leader both killed every 30 s, on 16 machines, the burst was reclaimed 18.9 s after its window. That is about 2 s for each pair of kills, mostly because the window's clock stops without a leader.
+With the coordinator and the leader both killed every 30 s, on 16 machines (`d45fc67`), the burst was reclaimed 18.9 s after its window. That is about 2 s for each pair of kills, mostly because the window's clock stops without a leader.
 Time to space was 30 s for the stores and 117 s for all nodes; I did not find out why the gap is so wide there.

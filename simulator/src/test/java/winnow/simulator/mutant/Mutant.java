@@ -37,7 +37,7 @@ record Mutant(String rule, List<Edit> edits) {
       long found = matcher.results().count();
       if (found != 1) {
         throw new IllegalStateException(
-            "'%s' occurs %d times in %s; change the edit in Mutants to fit the code"
+            "'%s' occurs %d times in %s; change the mutant's edit to fit the code"
                 .formatted(old, found, file));
       }
       return matcher.replaceFirst(Matcher.quoteReplacement(replacement));

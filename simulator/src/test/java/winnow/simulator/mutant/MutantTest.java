@@ -39,8 +39,8 @@ class MutantTest {
     return Mutants.ALL.stream().filter(MutantTest::isWanted);
   }
 
-  static Stream<Mutants.Told> told() {
-    return Mutants.TOLD.stream().filter(told -> isWanted(told.mutant()));
+  static Stream<ToldMutants.Told> told() {
+    return ToldMutants.ALL.stream().filter(told -> isWanted(told.mutant()));
   }
 
   @ParameterizedTest(allowZeroInvocations = true)
@@ -80,7 +80,7 @@ class MutantTest {
 
   @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("told")
-  void aStoryCatchesEachMutantThatSeedsMiss(Mutants.Told told) throws Exception {
+  void aStoryCatchesEachMutantThatSeedsMiss(ToldMutants.Told told) throws Exception {
     assertThat(compile(told.mutant())).isZero();
     try (URLClassLoader loader = mutatedClasses()) {
       Class<?> stories = loader.loadClass("winnow.simulator.story." + told.stories());

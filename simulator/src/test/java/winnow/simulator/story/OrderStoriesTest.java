@@ -113,10 +113,7 @@ class OrderStoriesTest {
   void aDrainingStoreShowsItsCopiesThoughItHasJustRestarted() {
     story.folder(50, 1_000);
     Node draining = story.fleet.nodes(Role.STORE).getFirst();
-    Node newcomer = story.fleet.add(Role.STORE);
-    story.world.runUntil(() -> story.oracle.topology().orElseThrow().nodes(Role.STORE).size() == 4);
-    newcomer.machine().pause();
-    story.order(new Order.Drain(draining.name()));
+    Node newcomer = drainIntoAPausedStore(draining);
     draining.machine().setSlowestOffload(500);
     story.restart(List.of(draining));
 
@@ -149,10 +146,7 @@ class OrderStoriesTest {
   void aDrainGoesOnThoughItsStoreIsWipedMeanwhile() {
     story.folder(50, 1_000);
     Node draining = story.fleet.nodes(Role.STORE).getFirst();
-    Node newcomer = story.fleet.add(Role.STORE);
-    story.world.runUntil(() -> story.oracle.topology().orElseThrow().nodes(Role.STORE).size() == 4);
-    newcomer.machine().pause();
-    story.order(new Order.Drain(draining.name()));
+    Node newcomer = drainIntoAPausedStore(draining);
     assertThat(copiesOf(draining)).isPositive();
 
     draining.wipe();
@@ -162,6 +156,14 @@ class OrderStoriesTest {
     story.world.runFor(60_000);
 
     assertThat(copiesOf(draining)).as("copies on the drained store").isZero();
+  }
+
+  private Node drainIntoAPausedStore(Node draining) {
+    Node newcomer = story.fleet.add(Role.STORE);
+    story.world.runUntil(() -> story.oracle.topology().orElseThrow().nodes(Role.STORE).size() == 4);
+    newcomer.machine().pause();
+    story.order(new Order.Drain(draining.name()));
+    return newcomer;
   }
 
   private void afterAnAbsence(Node node, Runnable meanwhile) {

@@ -118,7 +118,10 @@ class RebuildStoriesTest {
   @Test
   void aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish() {
     List<Long> attempts = watchAttempts();
-    String first = story.fleet.nodes(Role.COLLECTOR).getFirst().name();
+    String first =
+        story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member().name();
+    List<String> hinters = new ArrayList<>();
+    story.world.wires().watch(message -> noteHinter(message, hinters));
     var unheard = new AtomicBoolean();
     story
         .world
@@ -138,13 +141,14 @@ class RebuildStoriesTest {
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
 
     assertThat(attempts).as("builds begun").hasSize(1);
+    assertThat(hinters).as("who finished the build").isNotEmpty().doesNotContain(first);
   }
 
   private static boolean speaksFor(String coordinator, Wires.Message message) {
     String kind = message.request().getClass().getName();
     return message.reply() == null
         && (kind.endsWith("Turn$AskRole")
-            || (kind.endsWith("Turn$Report") && message.from().contains(coordinator)));
+            || (kind.endsWith("Turn$Report") && message.from().equals(coordinator)));
   }
 
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */

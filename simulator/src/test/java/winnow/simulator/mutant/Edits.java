@@ -1,0 +1,26 @@
+package winnow.simulator.mutant;
+
+/** The kinds of edit, and the files that both lists of mutants edit. */
+final class Edits {
+  static final String VISIT = "database/store/freeing/Visit";
+  static final String RECENT = "database/ledger/leader/RecentChanges";
+  static final String SWEEPS = "database/ledger/leader/OpenSweeps";
+  static final String GATE = "gate/SweepGate";
+  static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
+  static final String INDEX = "collector/index/Index";
+  static final String LOWERING = "collector/search/Lowering";
+
+  private Edits() {}
+
+  static Mutant.Edit swap(String file, String old, String replacement) {
+    return new Mutant.Edit(file, old, replacement);
+  }
+
+  static Mutant.Edit never(String file, String condition) {
+    return swap(file, condition, "false");
+  }
+
+  static Mutant.Edit drop(String file, String statement) {
+    return swap(file, statement, "");
+  }
+}

@@ -1,0 +1,483 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.GATE;
+import static winnow.simulator.mutant.Edits.INDEX;
+import static winnow.simulator.mutant.Edits.LOWERING;
+import static winnow.simulator.mutant.Edits.RECENT;
+import static winnow.simulator.mutant.Edits.SPREAD_FLOOD;
+import static winnow.simulator.mutant.Edits.SWEEPS;
+import static winnow.simulator.mutant.Edits.VISIT;
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.never;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+
+/** Rules that random seeds hardly ever need, each with the story that does. */
+final class ToldMutants {
+  /** The story must fail with a message that holds {@code symptom}, and not in some other way. */
+  record Told(Mutant mutant, String stories, String story, String symptom) {}
+
+  private static final String FILLER = "database/store/bulk/Filler";
+  private static final String REPLICA = "replica/partition/LocalReplica";
+  private static final String COPIES = "CopyStoriesTest";
+  private static final String PLANS = "PlanStoriesTest";
+  private static final String PLANNER = "database/store/freeing/Planner";
+  private static final String REFILL = "replica/partition/Refill";
+  private static final String REBUILD = "RebuildStoriesTest";
+  private static final String WRONG_INDEX = "WrongIndexStoriesTest";
+  private static final String CAUSES = "collector/limit/Causes";
+  private static final String RANK_STORIES = "RankStoriesTest";
+  private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
+  private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
+  private static final String ERA = "collector/index/RankEra";
+
+  static final List<Told> ALL =
+      List.of(
+          new Told(
+              new Mutant(
+                  "count_hubs",
+                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);")),
+              SWEEP_LIMIT,
+              "whatHangsFromAHubThatDiesWithTheRestIsCountedToo",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant("count_together", never(CAUSES, "!unplaced.isEmpty()")),
+              SWEEP_LIMIT,
+              "whatWaitsStillCountsTogetherInANewIndex",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_met_commits",
+                  swap(
+                      "collector/limit/OrphanCount",
+                      "found.commits().without(commits)",
+                      "Causes.of(candidates, scout).commits().without(commits)")),
+              SWEEP_LIMIT,
+              "anotherCommitsCandidateTakesNoPartOfWhatWaits",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_touched",
+                  swap(
+                      CAUSES,
+                      "Arrays.stream(touched)",
+                      "IntStream.of(scout.replica().partition())")),
+              SWEEP_LIMIT,
+              "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_queued_only",
+                  swap(
+                      "collector/limit/OrphanCount", "search.queuedMembers()", "search.members()")),
+              SWEEP_LIMIT,
+              "countingReadsNoMemberAgain",
+              "less than"),
+          new Told(
+              new Mutant("count_few_partitions", never(CAUSES, "cause.partitions().length > 0")),
+              SWEEP_LIMIT,
+              "anOrdinarySweepAsksOnlyThePartitionsThatItsCommitTouched",
+              "unexpected"),
+          new Told(
+              new Mutant(
+                  "spread_resend",
+                  drop(
+                      "collector/search/spread/Outbox",
+                      "replaced.forEach(route -> add(new IdSet(), route.ids.all, route.aside.all));")),
+              SPREAD_SEARCH,
+              "aLostCollectorCostsOnlyItsShare",
+              "alarm"),
+          new Told(
+              new Mutant("chain_gaps", never("collector/search/Flood", "flood.mayHaveJumped()")),
+              "ChainStoriesTest",
+              "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
+              "sweeps tried again"),
+          new Told(
+              new Mutant(
+                  "chain_sole_referrer",
+                  swap(
+                      "collector/search/chain/ChainService",
+                      "row.referrers().count() == 1 ? referrers",
+                      "true ? new long[] {row.lead()}")),
+              "ChainStoriesTest",
+              "onlyThePartAboveASecondHolderGoes",
+              "sweeps tried again"),
+          new Told(
+              new Mutant(
+                  "silent_set",
+                  never(GATE, "loop.millis() - sweep.heardAtMs >= SweepStep.SILENCE_MS")),
+              "KillStoriesTest",
+              "theCoordinator",
+              "added by a kill"),
+          new Told(
+              new Mutant("build_deputy", drop("collector/bootstrap/Turn", "reported = progress;")),
+              REBUILD,
+              "theDeputyGoesOnWhileTheStoresSend",
+              "builds begun"),
+          new Told(
+              new Mutant(
+                  "build_successor",
+                  drop("collector/bootstrap/Turn", "&& progress.takeovers() <= ownTakeovers")),
+              REBUILD,
+              "aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish",
+              "who finished the build"),
+          new Told(
+              new Mutant(
+                  "hints_once", drop("collector/bootstrap/Bootstrap", "hinted = from.hinted();")),
+              REBUILD,
+              "theDeputyGoesOnDuringTheAudit",
+              "floods of hints"),
+          new Told(
+              new Mutant(
+                  "spread_resume",
+                  swap(
+                      SPREAD_FLOOD,
+                      "!scout.isEarly() || old.since() >= scout.view().horizon()",
+                      "false")),
+              SPREAD_SEARCH,
+              "theNextCoordinatorGoesOnFromTheMarks",
+              "rows read"),
+          new Told(
+              new Mutant(
+                  "spread_horizon",
+                  drop("collector/search/Search", "horizon = Math.min(horizon, flood.since());")),
+              SPREAD_SEARCH,
+              "aLinkThatTheMarksDoNotKnowOfRaisesNoAlarm",
+              "alarm"),
+          new Told(
+              new Mutant(
+                  "spread_copies",
+                  swap(
+                      SPREAD_FLOOD, "scout.copies().noteAsked(partition, worker.address())", "{}")),
+              SPREAD_SEARCH,
+              "theSetNamesEveryCopyThatAWorkerRead",
+              "copies named"),
+          new Told(
+              new Mutant(
+                  "build_backpressure",
+                  swap(
+                      "replica/refill/PartInbox",
+                      "bytes < (long) tuning.sliceSteps() * tuning.pacedBytes()",
+                      "true")),
+              REBUILD,
+              "slowCopiesMakeTheStoresWaitAndStayInTheBuild",
+              "parts that had to wait"),
+          new Told(
+              new Mutant(
+                  "build_asks_again",
+                  swap(
+                      "collector/bootstrap/Fanout",
+                      "done = ask(address, request).done();",
+                      "done = ask(address, request) != null;")),
+              REBUILD,
+              "slowCopiesMakeTheStoresWaitAndStayInTheBuild",
+              "builds"),
+          new Told(
+              new Mutant(
+                  "build_stays_done",
+                  swap(
+                      "replica/partition/Keeper",
+                      "(replica == null ? position : replica.position()) < request.marker()",
+                      "true")),
+              REBUILD,
+              "aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone",
+              "builds"),
+          new Told(
+              new Mutant(
+                  "room_for_the_path",
+                  swap(
+                      LOWERING,
+                      "ceiling.above(anchor) > count * count",
+                      "anchor.isBelow(ceiling)")),
+              RANK_STORIES,
+              "aPathThatDoesNotFitAboveItsAnchorTakesThatAlong",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
+              RANK_STORIES,
+              "aSupportThatIsNotedAfterItsObjectFellIsIgnored",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant("link_into_old_ring", swap(INDEX, "? hints.unproven()", "? hints")),
+              RANK_STORIES,
+              "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
+              "no candidate leads"),
+          new Told(
+              new Mutant("rerank_era", swap(ERA, "hasStarted() && position >= startedAt", "true")),
+              RANK_STORIES,
+              "ranksFromBeforeABuildAreIgnored",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant(
+                  "build_put_off",
+                  never("collector/bootstrap/HintSetter", "mayHaveBetter(row, parent)")),
+              RANK_STORIES,
+              "aBuiltIndexQueuesNoSurvivorThatKeepsItsParent",
+              "survivors queued"),
+          new Told(
+              new Mutant(
+                  "build_hints",
+                  drop(
+                      "collector/bootstrap/Bootstrap", "hints.run(cluster.topology(), caughtUp);")),
+              REBUILD,
+              "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
+              "rows from a leaf to the top"),
+          new Told(
+              new Mutant("slice_overlap", swap(REFILL, "part.takenThrough()", "-1")),
+              WRONG_INDEX,
+              "aBuildIsExactWhenCopiesCutTheSameSliceDifferently",
+              "inexact copies"),
+          new Told(
+              new Mutant(
+                  "build_sum", swap(REFILL, "builder.sum() != expectedSum.await()", "false")),
+              WRONG_INDEX,
+              "aCopyThatTookOtherPartsThanWereSentIsThrownAway",
+              "inexact copies"),
+          new Told(
+              new Mutant(
+                  "other_witness",
+                  swap("collector/reading/Copies", "!searched.contains(copy)", "true")),
+              WRONG_INDEX,
+              "aSearchedCopyThatLacksAReferrerCannotDeleteALivingObject",
+              "RECLAIMED_IN_WINDOW"),
+          new Told(
+              new Mutant(
+                  "resume_refused",
+                  swap(
+                      "database/ledger/leader/Orders",
+                      "WrongIndexWatch.objectionToResuming(state).orElse(\"\")",
+                      "\"\"")),
+              WRONG_INDEX,
+              "aMissingRowPausesReclaimingUntilTheIndexIsBuiltAgainAndAnOperatorResumes",
+              "raise a throwable"),
+          new Told(
+              new Mutant(
+                  "build_again",
+                  swap("audit/Audit", "findings.indexMismatches() > 0;", "false;"),
+                  swap("audit/Auditor", "findings.indexMismatches() == 0 ||", "true ||")),
+              WRONG_INDEX,
+              "aBuildThatFailsItsAuditIsMadeAgainAndNeverCountsAsBuilt",
+              "no build began"),
+          new Told(
+              new Mutant(
+                  "old_findings",
+                  never(
+                      "database/ledger/leader/WrongIndexWatch",
+                      "MISMATCHES.matcher(findings).find()")),
+              WRONG_INDEX,
+              "anIndexThatAnAuditOfTheFirstReleaseFoundWrongIsBuiltAgainBeforeAnythingGoes",
+              "Expected size: 1"),
+          new Told(
+              new Mutant(
+                  "backdated_ticket",
+                  never("database/gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
+              "OrderStoriesTest",
+              "aResumeThatWaitedInAFrozenGatewayDoesNotEndALaterPause",
+              "second"),
+          new Told(
+              new Mutant(
+                  "window_stops",
+                  swap("database/ledger/leader/Timekeeper", "runs && ranAtLastTick", "true")),
+              "OutageStoriesTest",
+              "anUploadOutlivesAnOutageOfEveryGateway",
+              "to contain exactly"),
+          new Told(
+              new Mutant(
+                  "save_before_punch",
+                  swap(
+                      VISIT,
+                      "replica.awaitSaved(); segments.awaitOffloaded();",
+                      "segments.awaitOffloaded();")),
+              "PunchStoriesTest",
+              "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
+              "damaged reads"),
+          new Told(
+              new Mutant("mark_before_move", never(VISIT, "!markSaved")),
+              PLANS,
+              "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "wipe_unowned", drop(VISIT, "wipe.addUnowned(space.outsideAreas(segment));")),
+              PLANS,
+              "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "one_owner_of_an_area",
+                  drop(
+                      VISIT,
+                      "roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));")),
+              PLANS,
+              "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "spares_before_freeing",
+                  swap(
+                      "database/store/freeing/Plan",
+                      "hasFoundAll() && hasExcludedAll()",
+                      "hasFoundAll()")),
+              PLANS,
+              "whatIsRescuedAtTheLastMomentKeepsItsBody",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "spare_old_versions",
+                  drop(PLANNER, "contents.oldVersions().addAddresses(ids[next], addresses);")),
+              PLANS,
+              "aMemberThatIsRewrittenKeepsItsOldVersionForAWindow",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "doomed_file_in_use",
+                  swap(
+                      "database/store/segments/Space",
+                      "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
+                      "")),
+              PLANS,
+              "whatIsRescuedAtTheLastMomentKeepsItsBody",
+              "damaged reads"),
+          new Told(
+              new Mutant(
+                  "free_after_execute",
+                  swap(
+                      "database/store/freeing/Plan",
+                      "isExecuted() && hasFoundAll() && hasExcludedAll()",
+                      "hasFoundAll() && hasExcludedAll() && nextRegion > 2")),
+              PLANS,
+              "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
+              "damaged reads"),
+          new Told(
+              new Mutant("check_new_copy", never(FILLER, "stored.checksum() != checksum")),
+              "DamageStoriesTest",
+              "aNewCopyRepairsWhatArrivedDamagedBeforeItCounts",
+              "every body is read"),
+          new Told(
+              new Mutant("seal_unlinks", never(SWEEPS, "anySealed(write.undo().middle())")),
+              "SealStoriesTest",
+              "aCommitThatUnlinksASealedObjectWaits",
+              "the wait of an unlink"),
+          new Told(
+              new Mutant(
+                  "drain_mark", drop("replica/DrainMark", "set = !disk.list(FOLDER).isEmpty();")),
+              "OrderStoriesTest",
+              "aDrainedStoreIsNotFilledAgainUntilItsFolderIsEmptied",
+              "copies on the drained store"),
+          new Told(
+              new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
+              "SealStoriesTest",
+              "aLateRepeatOfASealHoldsUpNoCommit",
+              "the wait of a re-link"),
+          new Told(
+              new Mutant(
+                  "copy_skips_the_dead",
+                  swap(FILLER, "!replica.reclaimed().contains(item.id()) &&", "")),
+              COPIES,
+              "bothPeersSendAndFreeSpaceMeanwhileAndWhatDiesOnTheWayIsErased",
+              "to be erased"),
+          new Told(
+              new Mutant(
+                  "copy_keeps_the_newer",
+                  swap(FILLER, "&& contents.headers().get(item.id()) == null", "")),
+              COPIES,
+              "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant(
+                  "copied_versions_pruned",
+                  swap(
+                      "database/store/objects/OldVersions",
+                      "copied.add(put(version));",
+                      "put(version);")),
+              COPIES,
+              "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
+              "live bytes"),
+          new Told(
+              new Mutant(
+                  "peer_has_caught_up",
+                  swap(FILLER, "long need = replica.position();", "long need = filling.start();")),
+              COPIES,
+              "peersThatLagBehindItDoNotCostItAVersion",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant("copy_has_caught_up", drop(FILLER, "replica.awaitPosition(position);")),
+              COPIES,
+              "itIsNotWholeBeforeItIsAsFarInTheLogAsItsPeersWere",
+              "finished copies"),
+          new Told(
+              new Mutant("unfinished_is_silent", swap(REPLICA, "!behind && isWhole()", "!behind")),
+              COPIES,
+              "itAnswersNothingWhileUnfinishedAndKeepsNoCheckpointFromThen",
+              "an unfinished copy answered"),
+          new Told(
+              new Mutant(
+                  "unfinished_has_no_checkpoint",
+                  swap(REPLICA, "if (isWhole()) { checkpoints", "if (true) { checkpoints")),
+              COPIES,
+              "itAnswersNothingWhileUnfinishedAndKeepsNoCheckpointFromThen",
+              "a partial checkpoint was kept"),
+          new Told(
+              new Mutant(
+                  "unfinished_is_not_salvaged",
+                  swap("replica/partition/Folder", "Opened::whole", "_ -> true")),
+              COPIES,
+              "theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo",
+              "the salvaged position"),
+          new Told(
+              new Mutant(
+                  "export_ends_in_its_window",
+                  swap("database/backup/Pass", ".oldestSnapshot() <= tid", "!= null")),
+              "ExportStoriesTest",
+              "spaceComesBackMeanwhileAndTheExportIsOneMomentThoughEveryStoreRestarts",
+              "in the export"),
+          new Told(
+              new Mutant("export_takes_a_hold", drop("database/backup/Passes", "hold.take();")),
+              "ExportStoriesTest",
+              "ifEveryPassOutlastsTheWindowTheLastIsHeldAndTheStatusNamesIt",
+              "the export has ended"),
+          new Told(
+              new Mutant(
+                  "evacuate_only_the_newest",
+                  swap("database/store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
+              "ChurnStoriesTest",
+              "oneThatIsRewrittenWhileItIsReadKeepsItsNewVersion",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant(
+                  "evacuate_no_member",
+                  swap(
+                      "database/store/freeing/Evacuation",
+                      "set.condemned().contains(id)",
+                      "false")),
+              "ChurnStoriesTest",
+              "oneThatAPlanHasFoundStaysWhereItIsAndIsErasedOnTime",
+              "live bytes"),
+          new Told(
+              new Mutant(
+                  "fsync_after_punch",
+                  swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),
+              "PunchStoriesTest",
+              "spaceThatHasComeBackStaysSoAfterAPowerCut",
+              "bytes on disk"),
+          new Told(
+              new Mutant(
+                  "reclaimed_stays_reclaimed",
+                  swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
+              "ReadStoriesTest",
+              "anObjectThatReadAsReclaimedStaysSoWhileTheLeaderLags",
+              "shows as PRESENT"),
+          new Told(
+              new Mutant(
+                  "many_stay_reclaimed",
+                  swap(
+                      "database/gateway/NewestPosition",
+                      "end.appended()",
+                      "end.newest().position()")),
+              "ReadStoriesTest",
+              "manyObjectsThatReadAsReclaimedStaySoWhileTheLeaderLags",
+              "shows as PRESENT"));
+
+  private ToldMutants() {}
+}
