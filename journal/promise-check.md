@@ -763,3 +763,64 @@ little room for that, and that run's load ended 170 s after the restart. It was 
 | `Warden` (0dcee2b) | No check changed. Its pauses no longer go without a ticket; its other orders still do |
 
 `NettyVersionTest` fails on 0.1.0, which has 4.2.7.
+
+## The seventeenth run: on 4b30cc1, with the feed, a backup, exports in passes, streamed copies and ranks
+
+This check was model-run, by a model that had written none of the system. It made one run, with no rehearsal, and the record was not kept. **No promise was broken.** One changed test no longer guards its rule (finding 25).
+
+**Layout.** Three ledger members of 2 cores, ten storage machines of 1, gateways of 2 and 1, a relay, a machine for `winnow backup --base-every 3m`, and 4 cores for the clients, all virtual machines. There were 32 partitions and a 5 s window.
+The flags were `--seed 1107 --rate 1000 --burst 100000 --live 200000 --duration 8m`, with exports. The run made 401,476 commits in 482 s, or 833/s with the outages, which is a fifth of the production rate.
+
+| from | promise | verdict |
+| --- | --- | --- |
+| 1 | Nothing reachable inside the window is deleted or unreadable | Kept, in 7.3M observations. The soonest sight of a reclaimed object was 0.39 s after its window |
+| 2 | A commit that references a deleted object is refused | Kept, in 6,171 commits |
+| 3 | An acknowledged commit survives, and is analysed once | Kept. 4,962 requests had an unanswered attempt, and none had two outcomes. 2,791 checks of referrers were exact |
+| 4 | The collector resumes: nothing skipped, no double delete | Kept. All 860,384 orphans went and were counted once, and 308,064 objects stayed. The audits that finished were clean |
+| 5 | Orphans go within 10 minutes, or the status says so | Kept. The bursts went 3, 77 and 172 s after their windows, the last through a power loss and a build. The stores ended with 277 MB on disk for 251 MB of bodies |
+| 6 | No file holds a reclaimed body | Kept, six minutes after the last orphan went. The stores had 924,162 marks, all of live objects, and the ledger members and the relay had none. Gateways were not searched, nor were expired versions looked for |
+| new | The change feed has every commit once, in order | Kept, in 51,042 observations |
+| new | An export is one snapshot, also if it takes several passes | Kept, in 13 exports. At least five had a second pass |
+| new | A backup outlives kills and power loss, names its gaps, and restores each TID that it covers | Kept. It named three gaps, and covered the last commit. Its states at eight TIDs, mostly edges of its stretches, equalled the graph. One was also restored into a new cluster and exported, and was equal too |
+| new | A new copy comes by stream, and outlives a restart | An emptied store lost power while it copied, and its copies were whole 63 s after the loss of the disk. Reads and final counts were exact. Whether it resumed or began again was not looked at |
+| new | Ranks leak nothing | Kept, as promise 4 shows. At least 4,193 ranks were lowered |
+| manual | Pauses, holds, `explain`, `preview` and the Java client | Kept. Finding 24 did not recur in 5,401 observations |
+
+`chaos --url` runs no backup and searches no files. A separate program did both with the tool's own code, and gave the restored states to the checker beside the record.
+
+| seconds | fault | time with no commit |
+| --- | --- | --- |
+| 45, 108 | A gateway is killed, and then the relay | |
+| 60, 212, 345 | The backup's machine loses power twice, and then the backup is killed | |
+| 72 | The leader is killed, and a second later its successor, which was not planned | 1.6 and 14.9 s |
+| 88 to 100 | A storage machine freezes | |
+| 126, 130 | A collector is killed, and a storage machine loses power | |
+| 145 to 155 | A follower, a gateway and a storage machine are split off | 1.4 s |
+| 175, 195, 203 | A storage machine loses its disk, another store is killed, and the first loses power | |
+| 230 to 237 | The leader freezes | 1.6 s |
+| 250 | Every collector is killed, just after the second burst fell due | |
+| 275 to 284 | A follower and a storage machine cannot send to the others | |
+| 300 | Every ledger member loses power | 18.2 s |
+| 368 | Every storage machine, the relay and the backup lose power, as the third burst falls due | 11.1 and 2.5 s |
+| 425 to 465 | `winnow rebuild`. During the build a collector is killed, a follower and a storage machine are split off, and the leader is killed | 1.2 s |
+
+No node stopped by itself, and the cluster was healthy 23 s after the load ended. It was often not yet healthy when the next fault struck, so recovery from each one was not checked.
+
+**Not checked.** No partition cut off the leader. The window was too short to aim at early sweeps, and no orphan was 10 minutes overdue. The run had no clock jump, full or slow disk, damage, drain, emptied ledger member,
+largest commit, `restore-subtree`, fault during a restore, or upgrade from 0.1.0. Commits after 4b30cc1 were not run.
+
+### Changed tests
+
+25. **`SlowStoreStoriesTest` is looser.** It lost its exports, and its disk became twice as slow. With the hurry taken out of `Pacer.diskShare` it still passes, with the very same worst lag, 77.9 s against the bound of 125 s.
+    Its earlier form failed without that rule. `PacerTest` has no case of late disk work either.
+
+| test | verdict |
+| --- | --- |
+| `RebuildStoriesTest`, 6 rows in place of 5 | As strict. The count is still exact, and is 56 without the hints |
+| `RankStoriesTest`, in place of `SharedWalkStoriesTest` | Stricter: it allows 14,000 rows where 72,000 were allowed. It now waits for `StartRanks`, so it no longer covers a list that is older than the ranks |
+| `HealthStoriesTest`, with a stalled disk in place of a pin | The bounds on both lags are the same. The purge lag has longer to return to zero, 150 s, since one stalled step may take 120 s |
+| `SpaceTest`, likewise | As strict. No assertion changed |
+| `Exporter` in chaos | A little looser. It lets an id come again anywhere, but the format allows that only after a `later` record. An export that repeats an object inside one pass used to fail, and would now pass |
+| `PacerTest` | As strict for the new rules, mostly with narrower bounds. Late work must get 90% of the usual share, not more than it, because that share is now the whole lane. The case of late timers went with its mechanism |
+
+Only the first of these, and finding 25, were tried against changed code. The others were judged by reading.
