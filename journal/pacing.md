@@ -153,3 +153,25 @@ With bodies this small, that copying and the index's releases are why CPU is 92 
 
 With the coordinator and the leader both killed every 30 s, on 16 machines (`d45fc67`), the burst was reclaimed 18.9 s after its window. That is about 2 s for each pair of kills, mostly because the window's clock stops without a leader.
 Time to space was 30 s for the stores and 117 s for all nodes; I did not find out why the gap is so wide there.
+
+### The slowest machine decides
+
+With a 5 s window on the 64 machines (`222bb28`), the 50M took 267 s to reclaim: 127 s for the search along referrers, 15 s for the second stage (43 s before `6800a9f`), 3 s to condemn and 102 s for the witnesses.
+I had expected about 79 s, as on 16 machines with the same load for each. Most of the fleet finished each stage in about 30 s, and then background work fell to under one core in all.
+One machine had no idle time even before the detach, and its host withheld a fifth of its core. Its collector's busiest lane had worked for 148 s and rested for 544 s, where the median lane had 39 s and 100 s.
+
+So pacing protects that machine's commits, and the whole sweep pays. No share can fix this. **Not built:** giving a slow worker's partitions to their other copies during a search, and letting any copy but the searcher's be the witness.
+
+### On one machine, old against new
+
+Alternating runs of the manual's 5M burst on a machine that ran nothing else. The host withheld the most CPU in the third old run.
+
+| | `0a07a25` | `47e90bb` |
+| --- | --- | --- |
+| time to space, all nodes | 34.1, 38.6, 40.0 s | 1.7, 1.7, 1.7 s |
+| the stores alone | 1.3, 2.5, 37.7 s | 1.7, 1.7, 1.7 s |
+| purged | 22, 24, 50 s | 50, 48, 52 s |
+| CPU for each dead object | 73, 66, 122 µs | 56, 58, 48 µs |
+| commit p99, against paused | 1.66×, 1.51×, 4.91× | 1.67×, 1.61×, 1.16× |
+
+The stores were already quick, so the gain is in the other nodes, which no longer grow just when the space is counted. The price is a later purge, which is the wait before releases. Part of the fall in CPU is work on headers that is [put off](lazy-headers.md), and not saved.

@@ -824,3 +824,5 @@ largest commit, `restore-subtree`, fault during a restore, or upgrade from 0.1.0
 | `PacerTest` | As strict for the new rules, mostly with narrower bounds. Late work must get 90% of the usual share, not more than it, because that share is now the whole lane. The case of late timers went with its mechanism |
 
 Only the first of these, and finding 25, were tried against changed code. The others were judged by reading.
+
+Both were tightened afterwards, by a model that had not made this check. `PacerTest` has the missing case, which fails without the hurry. `Exporter` again counts an id twice if it comes twice in one pass.

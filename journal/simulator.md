@@ -97,3 +97,11 @@ In the second row the leader's bytes a commit are 1,070 and 1,890, the busiest r
 second, and the whole cluster 19,000 and 70,000. Our first measurement after the change covered one second, in which the
 large cluster ran no sweep at all and looked better than it is (4.2). The test now insists that objects are reclaimed
 while it counts.
+
+## After ranks, streams and the new pacer
+
+Seeds 0 to 99,999 are clean at `222bb28`: 1.84M virtual seconds. At the same commit, `chaos --fail-reads --seed 1407` ran for 10 minutes on 14 cores and broke no promise through 31 faults.
+It asked for 4,000 commits/s and held 3,818, outages included.
+
+A review found that `SlowStoreStoriesTest` had stopped testing its rule: with the pacer's hurry taken out, its worst lag was the same 78 s. With steps of up to 640 ms the lag was 127 s with the rule and 151 s without.
+At 600 ms both stay under the bound of 125 s, so only a narrow range of disks could tell them apart. The story keeps its bound and has the 600 ms disk, and a case in `PacerTest` now checks the rule directly.

@@ -138,6 +138,13 @@ class PacerTest {
     assertThat(diskShare(0)).isLessThan(0.1);
   }
 
+  @Test
+  void workThatIsTwoMinutesLateTakesTheDiskDespiteSlowCommits() {
+    tick(20, SLOW_MICROS, false);
+
+    assertThat(diskShare(120_000)).isBetween(0.95, 1.0);
+  }
+
   private double diskShare(long overdueMs) {
     long[] busyMs = {0};
     for (int fiber = 0; fiber < 10; fiber++) {

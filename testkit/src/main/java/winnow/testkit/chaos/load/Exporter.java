@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,32 +46,41 @@ public record Exporter(Supplier<Visit> visits, Path file, Recorder recorder) {
     }
   }
 
-  /** An object counts unless its id comes again, as an object or as reclaimed. */
+  /** An object counts unless its id comes again, as reclaimed or in a later pass. */
   private Entry.Export summarise(long sent, long received) throws IOException {
     var newestLine = new Long2LongOpenHashMap();
+    newestLine.defaultReturnValue(-1);
+    var replacedLines = new LongOpenHashSet();
+    long[] passBegan = {0};
     var reclaimed = new LongArrayList();
     long[] start = new long[2];
     long[] declared = {-1};
     read(
         (line, number) -> {
           if (line.has("nextId")) {
+            passBegan[0] = number;
             start[0] = line.path(line.has("later") ? "later" : "tid").asLong();
             start[1] = line.path("nextId").asLong();
           } else if (line.has("reclaimed")) {
             long first = line.path("reclaimed").asLong();
             long count = line.path("count").asLong();
             reclaimed.addAll(LongList.of(first, count));
-            LongStream.range(first, first + count).forEach(newestLine::remove);
+            LongStream.range(first, first + count)
+                .map(newestLine::remove)
+                .forEach(replacedLines::add);
           } else if (line.has("objects")) {
             declared[0] = line.path("objects").asLong();
           } else {
-            newestLine.put(line.path("id").asLong(), number);
+            long earlier = newestLine.put(line.path("id").asLong(), number);
+            if (earlier < passBegan[0]) {
+              replacedLines.add(earlier);
+            }
           }
         });
     var sums = new Sums();
     read(
         (line, number) -> {
-          if (line.has("id") && newestLine.getOrDefault(line.path("id").asLong(), -1L) != number) {
+          if (replacedLines.contains(number)) {
             declared[0]--;
           } else if (line.has("id")) {
             var object = (Write) Json.read(line, Write.newBuilder());
