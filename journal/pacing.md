@@ -175,3 +175,6 @@ Alternating runs of the manual's 5M burst on a machine that ran nothing else. Th
 | commit p99, against paused | 1.66×, 1.51×, 4.91× | 1.67×, 1.61×, 1.16× |
 
 The stores were already quick, so the gain is in the other nodes, which no longer grow just when the space is counted. The price is a later purge, which is the wait before releases. Part of the fall in CPU is work on headers that is [put off](lazy-headers.md), and not saved.
+
+Because the index's purge now comes after the space is back, a small burst can dip under its goal again. In `SummaryTest` the stores had returned 21 MB after 0.8 s, and then the collector's write-ahead log grew by 2.2 MB, for under 5 s.
+The benchmark's last sample fell on that, and read 79 to 85%. It now waits until the goal holds again, and reports that moment as `space_stays_s`. The figures above predate it.

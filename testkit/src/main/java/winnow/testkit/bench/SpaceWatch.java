@@ -41,6 +41,8 @@ final class SpaceWatch implements AutoCloseable {
     Predicate<Sample> everywhere = onStores.and(sample -> sample.all() <= before.all() - goal);
     long deadline = windowEnd + bench.settings().patience().toNanos();
     Optional<Sample> back = disk.await(windowEnd, everywhere, deadline);
+    // The index's purge comes later, and takes some of the space again until its table is flushed.
+    Optional<Sample> settled = disk.await(System.nanoTime(), everywhere, deadline);
 
     List<Sample> samples = disk.samples();
     Sample atEnd =
@@ -48,7 +50,7 @@ final class SpaceWatch implements AutoCloseable {
             .filter(sample -> sample.instant() - windowEnd < 0)
             .findFirst()
             .orElse(before);
-    Sample last = samples.getLast();
+    Sample last = settled.orElse(samples.getLast());
     report.add(
         "disk, all nodes (stores)",
         "%s before the detach, %s at the window's end, %s now; the dead bodies took %.0f MB",
@@ -57,6 +59,16 @@ final class SpaceWatch implements AutoCloseable {
         inWords(last),
         deadBytes / 1e6);
     report.figure("space_s", delay(back, windowEnd));
+    report.figure(
+        "space_stays_s",
+        delay(
+            settled.flatMap(
+                end ->
+                    samples.reversed().stream()
+                        .dropWhile(sample -> sample.instant() - end.instant() > 0)
+                        .takeWhile(everywhere)
+                        .reduce((_, older) -> older)),
+            windowEnd));
     report.figure("stores_space_s", delay(disk.first(windowEnd, onStores), windowEnd));
     report.figure(
         "stores_fall_s",
