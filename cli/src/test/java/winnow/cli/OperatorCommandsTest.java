@@ -189,7 +189,7 @@ class OperatorCommandsTest {
 
   @Test
   void usersTextCannotDriveTheTerminal() {
-    String name = "a\033[2J\u009b1m\u202e\nb";
+    String name = "a\033[2J\u009b1m\u202e\n#";
     String printed =
         succeeds("hold", "add", name)
             + succeeds("status")
@@ -197,7 +197,7 @@ class OperatorCommandsTest {
             + succeeds("hold", "release", name)
             + cluster.winnow("hold", "release", name).err();
 
-    assertThat(printed).contains("a\\u001b[2J").doesNotContain("\033", "\u009b", "\u202e", "\nb");
+    assertThat(printed).contains("a\\u001b[2J").doesNotContain("\033", "\u009b", "\u202e", "\n#");
   }
 
   @Test
