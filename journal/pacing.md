@@ -178,3 +178,14 @@ The stores were already quick, so the gain is in the other nodes, which no longe
 
 Because the index's purge now comes after the space is back, a small burst can dip under its goal again. In `SummaryTest` the stores had returned 21 MB after 0.8 s, and then the collector's write-ahead log grew by 2.2 MB, for under 5 s.
 The benchmark's last sample fell on that, and read 79 to 85%. It now waits until the goal holds again, and reports that moment as `space_stays_s`. The figures above predate it.
+
+### The pacer by itself, on one machine
+
+The same 5M burst, in alternating runs. The host withheld far more CPU here (565 to 1,548 s a run, against 9 to 303 s above), so these times are less reliable.
+
+| | `cd673bd` | the pacer and lazy rows (`2abc9f5`) |
+| --- | --- | --- |
+| time to space, all nodes | not reached, 43.0, 44.1 s | 37.1, 30.8, 34.9 s |
+| purged | 25, 19, 19 s | 42, 34, 40 s |
+
+So here they gained about 9 s, and doubled the time to purge. The fall to 1.7 s came with later changes.
