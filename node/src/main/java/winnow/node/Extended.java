@@ -1,5 +1,6 @@
 package winnow.node;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.function.Consumer;
 import winnow.model.Role;
@@ -57,4 +58,7 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   public Builder builder(Rows rows, DataFile scratch, long marker) {
     return kind.builder(rows, scratch, marker);
   }
+
+  @Override
+ public Optional<BodyFinder> bodyFinder() { return kind.bodyFinder(); }
 }

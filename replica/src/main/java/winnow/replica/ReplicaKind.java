@@ -1,5 +1,7 @@
 package winnow.replica;
 
+import java.util.Optional;
+import winnow.replica.partition.SavedCopy;
 import java.util.List;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
@@ -55,6 +57,15 @@ public interface ReplicaKind<S> {
   /** Builds a copy as of {@code marker} on empty rows, for a kind that can be outdated. */
   default Builder builder(Rows rows, DataFile scratch, long marker) {
     throw new Unavailable("a " + role().word() + " cannot be built from parts");
+  }
+
+  /** Present for a kind that keeps bodies, whose states then serve {@link RescueCalls}. */
+  default Optional<BodyFinder> bodyFinder() { return Optional.empty(); }
+
+  /** Looks into a copy that is not running. */
+  interface BodyFinder {
+    /** Blocks. Those of the bodies that the copy has whole. */
+    List<RescueCalls.Found> find(SavedCopy copy, List<RescueCalls.Wanted> wanted);
   }
 
   /** Takes the parts of {@link RefillCalls.Add}. Calls come one at a time, and may block. */

@@ -1,5 +1,8 @@
 package winnow.world;
 
+import java.util.Set;
+
+import winnow.runtime.Damaged;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -43,7 +46,8 @@ public final class MemoryDisk implements Disk {
   private final RandomGenerator random;
   private final Runnable crashMachine;
   private NavigableMap<String, Stored> contents = new TreeMap<>();
-  private long totalBytes = 1L << 40;
+  private Set<String> unopenable = Set.of();
+ private long totalBytes = 1L << 40;
   private long foreignBytes;
   private int stepsToCrash = -1;
   private int stepsToFailure = -1;
@@ -58,8 +62,10 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public KeyValues openKeyValues(String path) {
-    StoredTable table = (StoredTable) open(path, StoredTable::new);
-    table.checkIntact(path);
+    if (unopenable.contains(path)) {
+      throw new Damaged("the table " + path + " lacks a file");
+    }
+    StoredTable table = (StoredTable) open(path, StoredTable::new); table.checkIntact(path);
     return new OpenTable(table, new Handle(this, path, table));
   }
 
@@ -150,9 +156,10 @@ public final class MemoryDisk implements Disk {
   public void relent() {
     foreignBytes = 0;
     stepsToCrash = -1;
-    stepsToFailure = -1;
-    readsToFail = 0;
-  }
+    stepsToFailure = -1; readsToFail = 0; }
+
+  /** Only these tables fail to open from now on, as if a file of each were away. */
+  public void refuseToOpen(String... paths) { unopenable = Set.of(paths); }
 
   /** Flips the bits of one byte of a file. */
   public void damage(String path, long offset) {

@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import java.util.ArrayList;
+import winnow.replica.RescueCalls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.objects.Header;
@@ -39,6 +41,20 @@ public final class SavedObjects implements AutoCloseable {
       }
     }
     throw new Damaged("its body fails its checksum");
+  }
+
+  /** Those of the bodies that the copy has whole. */
+  static List<RescueCalls.Found> soundBodies(SavedCopy copy, List<RescueCalls.Wanted> wanted) {
+    List<RescueCalls.Found> found = new ArrayList<>();
+    try (SavedObjects objects = new SavedObjects(copy)) {
+      for (RescueCalls.Wanted which : wanted) {
+        byte[] body = objects.soundBody(which.id(), which.version());
+        if (body != null) {
+          found.add(new RescueCalls.Found(which, body));
+        }
+      }
+    }
+    return found;
   }
 
   private @Nullable Header headerAt(long id, long snapshot) {

@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import winnow.replica.RescueCalls;
+import winnow.database.store.repair.Rescue;
 import winnow.database.store.bulk.Filler;
 import winnow.database.store.bulk.Intake;
 import winnow.database.store.bulk.Outlet;
@@ -68,7 +70,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
-    network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
+    Rescue rescue = new Rescue(replica, contents, bodies);
+ network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
+ network.serve(RescueCalls.Offer.class, replica.partition(), rescue::take);
+ network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
     network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
     network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
@@ -78,7 +83,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     planner.start();
     purge.start();
     contents.oldVersions().start();
-    new Cleaner(replica, contents, planner).start();
+    new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
     compaction.start();
     replica
         .loop()

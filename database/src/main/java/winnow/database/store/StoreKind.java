@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,4 +59,7 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
     return List.of(Totals.seed(rows));
   }
+
+  @Override
+ public Optional<BodyFinder> bodyFinder() { return Optional.of(SavedObjects::soundBodies); }
 }

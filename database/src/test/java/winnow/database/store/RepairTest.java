@@ -153,6 +153,43 @@ class RepairTest {
   }
 
   @Test
+  void aSegmentThatIsRemovedWhileItIsOpenIsWrittenAgain() {
+    stores.fill(200, 1_000);
+    stores.assertReadsAllBelow(200);
+
+    stores.disk().lose("files/0.seg");
+    stores.settle();
+
+    assertThat(stores.counter("store_repaired_bodies")).isEqualTo(200);
+    stores.log.write(200, stores.body(1_000)).commit();
+    stores.settle();
+    stores.assertReadsAllBelow(201);
+    assertThat(stores.counter("store_damaged_reads")).isEqualTo(200);
+    stores.world.machine("a").crash();
+    stores.start("a");
+    assertSoundAlone(201);
+  }
+
+  @Test
+  void aSpareFileThatIsCutShortIsNoticedThoughAMoveLengthensItAgain() {
+    stores.fill(30_000, 300);
+    stores.log.reclaim(LongStream.range(20_000, 21_000).filter(id -> id % 2 == 0));
+    stores.settle();
+    stores.replica().diskHeld = true;
+    stores.log.reclaim(LongStream.range(26_000, 27_000).filter(id -> id % 2 == 0));
+    stores.world.runFor(5_000);
+    long length = stores.disk().size("files/0-spare.seg");
+
+    stores.disk().shorten("files/0-spare.seg", 0);
+    stores.replica().diskHeld = false;
+    stores.world.runFor(100);
+    assertThat(stores.disk().size("files/0-spare.seg")).isGreaterThan(length);
+    stores.world.runFor(10_000);
+
+    assertSoundAlone(30_000);
+  }
+
+  @Test
   void aCopyDoesNotCountWhileARepairWaitsAndALostBodyDoesNotHoldItBack() {
     stores.fill(10, 1_000);
     Stream.of("a", "b", "c").forEach(this::damage);

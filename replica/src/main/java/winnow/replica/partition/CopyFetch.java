@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,13 +31,12 @@ final class CopyFetch {
   private final Disk disk;
   private final int partition;
   private final String peer;
-  private final BooleanSupplier isSafeElsewhere;
+  private final Predicate<List<Folder>> canDoWithout;
   private final long copy;
   private final LongAdder bytesCopied;
 
-  /** {@code isSafeElsewhere} waits, and says whether the partition can do without what is here. */
-  CopyFetch(Lane<?> lane, int partition, String peer, BooleanSupplier isSafeElsewhere) {
-    this.isSafeElsewhere = isSafeElsewhere;
+  /** {@code canDoWithout} waits, and says whether these generations may be deleted. */
+  CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Folder>> canDoWithout) { this.canDoWithout = canDoWithout;
     this.lane = lane;
     this.loop = lane.loop();
     this.disk = lane.host().disk();
@@ -98,7 +98,7 @@ final class CopyFetch {
    * body.
    */
   private void ensureRoom(Folder folder) {
-    if (disk.isFull() && isSafeElsewhere.getAsBoolean()) {
+    if (disk.isFull() && canDoWithout.test(folder.others())) {
       loop.awaitOffloaded(folder::deleteOthers);
     }
     if (disk.isFull()) {

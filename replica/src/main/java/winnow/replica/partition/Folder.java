@@ -1,5 +1,8 @@
 package winnow.replica.partition;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +23,9 @@ record Folder(Disk disk, int partition, long generation) {
   private static final String ROOT = "partitions";
 
   /** A generation with its table open. It is whole unless it was {@link Unfinished} then. */
-  record Opened(Folder folder, KeyValues table, Bookmark bookmark, boolean whole) {
+  record Opened(Folder folder, KeyValues table, Bookmark bookmark, boolean whole, boolean standIn) {
     Opened(Folder folder, KeyValues table, Bookmark bookmark) {
-      this(folder, table, bookmark, !Unfinished.marks(table));
+      this(folder, table, bookmark, !Unfinished.marks(table), StandIn.is(table, bookmark));
     }
   }
 
@@ -43,9 +46,15 @@ record Folder(Disk disk, int partition, long generation) {
     return new Folder(disk, partition, all.isEmpty() ? 1 : all.getFirst().generation() + 1);
   }
 
-  /** The newest generation that can be opened. Newer ones without a bookmark are removed. */
-  static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
-    return openNewest(disk, partition, onDamage, Folder::delete, _ -> true);
+  /**
+   * The newest generation that can be opened and upgraded; a {@link StandIn} only if there is no
+   * other. Newer ones without a bookmark are removed, unless they have files.
+   */
+  static Optional<Opened> openNewest(Disk disk, int partition, Consumer<KeyValues> upgrade, Consumer<Damaged> onDamage) {
+    return openNewest(disk, partition, onDamage, Folder::deleteIfBare, opened -> {
+      upgrade.accept(opened.table());
+      return true;
+    });
   }
 
   /** The newest that is whole. It changes nothing. */
@@ -59,13 +68,20 @@ record Folder(Disk disk, int partition, long generation) {
       Consumer<Damaged> onDamage,
       Consumer<Folder> onUnwanted,
       Predicate<Opened> wanted) {
-    for (Folder folder : all(disk, partition)) {
+    List<Folder> left = new ArrayList<>(all(disk, partition));
+    Set<Folder> passedOver = new HashSet<>();
+    while (!left.isEmpty()) {
+      Folder folder = left.removeFirst();
       try {
         Optional<Opened> opened = folder.open(wanted);
-        if (opened.isPresent()) {
+        if (opened.isEmpty()) {
+          onUnwanted.accept(folder);
+        } else if (opened.get().standIn() && !left.isEmpty() && passedOver.add(folder)) {
+          opened.get().table().close();
+          left.add(folder);
+        } else {
           return opened;
         }
-        onUnwanted.accept(folder);
       } catch (Damaged damage) {
         onDamage.accept(damage);
       }
@@ -107,10 +123,28 @@ record Folder(Disk disk, int partition, long generation) {
     delete();
   }
 
+  List<Folder> others() {
+    return all(disk, partition).stream().filter(other -> other.generation() != generation).toList();
+  }
+
   void deleteOthers() {
-    all(disk, partition).stream()
-        .filter(other -> other.generation() != generation)
-        .forEach(Folder::delete);
+    others().forEach(Folder::delete);
+  }
+
+  /** Does nothing if the table has no bookmark. */
+  void whileOpen(Consumer<Opened> read) {
+    open(_ -> true).ifPresent(opened -> {
+      try (KeyValues _ = opened.table()) {
+        read.accept(opened);
+      }
+    });
+  }
+
+  /** One with files may have lost only its table, and stays until another generation is checked. */
+  private void deleteIfBare() {
+    if (disk.list(files()).isEmpty()) {
+      delete();
+    }
   }
 
   /** The bookmark goes first, since a crash may leave any part of the rest. */

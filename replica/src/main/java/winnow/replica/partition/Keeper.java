@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.runtime.KeyValues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -185,8 +186,8 @@ final class Keeper<S> {
   /** What the disk has, or else an empty generation. Null if the partition does not belong here. */
   private Folder.@Nullable Opened open() {
     List<Damaged> damage = new ArrayList<>();
-    Optional<Folder.Opened> found = loop.offload(() -> openUpgraded(damage)).await();
-    damage.forEach(this::noteDamage);
+    Optional<Folder.Opened> found = loop.offload(() -> Folder.openNewest(disk, partition, lane.kind()::upgrade, damage::add)).await();
+ if (!damaged) { damage.forEach(this::noteDamage); }
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
       position = found.get().whole() ? found.get().bookmark().position() : position;
@@ -199,21 +200,13 @@ final class Keeper<S> {
     return found.orElseGet(() -> loop.offload(() -> create(start)).await());
   }
 
-  private Optional<Folder.Opened> openUpgraded(List<Damaged> damage) {
-    Optional<Folder.Opened> found = Folder.openNewest(disk, partition, damage::add);
-    try {
-      found.ifPresent(opened -> lane.kind().upgrade(opened.table()));
-      return found;
-    } catch (Damaged e) {
-      damage.add(e);
-      found.orElseThrow().table().close();
-      return Optional.empty();
-    }
-  }
-
   private Folder.Opened create(Bookmark start) {
     Folder folder = Folder.fresh(disk, partition);
-    return folder.finish(folder.openTable(), start);
+    KeyValues table = folder.openTable();
+    if (!folder.others().isEmpty()) {
+      table.write(List.of(StandIn.mark()));
+    }
+    return folder.finish(table, start);
   }
 
   private Stop follow(Folder.Opened opened) {
@@ -245,10 +238,10 @@ final class Keeper<S> {
    * Waits for an unfinished copy. If both generations do not fit, the old one goes, unless it may
    * hold the last sound copy of a body. With no peer left, the old one is better than nothing.
    */
-  private void watchFilling(LocalReplica<S> running, Unfinished filling) {
+  private void watchFilling(LocalReplica<S> running, Folder folder, Unfinished filling) {
     Loop own = running.loop();
     for (; !filling.isFinished(); own.sleep(FILLING_POLL_MS)) {
-      if (disk.isFull() && isSafeElsewhere()) {
+      if (disk.isFull() && isSafeElsewhere(own, folder.others())) {
         running.deleteOlderGenerations();
       }
       boolean forsaken =
@@ -270,11 +263,11 @@ final class Keeper<S> {
 
   /** Once the copy is checked, older generations can go, and known damage is due for repair. */
   private void tidyUp(LocalReplica<S> running, Folder.Opened opened) {
-    running.unfinished().ifPresent(filling -> watchFilling(running, filling));
-    while (!running.isServing() || running.isUnchecked()) {
+    running.unfinished().ifPresent(filling -> watchFilling(running, opened.folder(), filling));
+ while (!running.isServing() || !replacesOthers(running, opened.folder())) {
       loop.sleep(RETRY_MS);
     }
-    damaged &= opened.bookmark().position() > 0;
+    damaged &= !opened.standIn();
     running.deleteOlderGenerations();
     while (damaged) {
       loop.sleep(REPAIR_RETRY_MS);
@@ -282,6 +275,15 @@ final class Keeper<S> {
         running.stop(Stop.DAMAGED);
       }
     }
+  }
+
+  /** In a fiber of the copy: whether it is checked, and lacks no body that another generation has. */
+  private boolean replacesOthers(LocalReplica<S> running, Folder folder) {
+    boolean checkedBefore = !running.isUnchecked();
+    List<Folder> others = running.isOnlyGeneration() ? List.of() : folder.others();
+    return new LastCopies(lane, running.loop(), others).handOverTo(List.of(lane.self().address()))
+        && checkedBefore
+        && !running.isUnchecked();
   }
 
   /** A new generation from a peer, or null if there is none to be had for now. */
@@ -371,7 +373,7 @@ final class Keeper<S> {
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
     LOG.info("Partition {} ({}) is being copied, first from {}", partition, reason, peer.address());
     Folder.Opened copy =
-        new CopyFetch(lane, partition, peer.address(), this::isSafeElsewhere)
+        new CopyFetch(lane, partition, peer.address(), old -> isSafeElsewhere(loop, old))
             .run(placedAt, this::reportNotServing);
     if (copy.whole()) {
       noteCopied(peer.standing().damaged());
@@ -406,7 +408,7 @@ final class Keeper<S> {
       return true;
     }
     lane.membership().stopReporting(partition);
-    while (!isSafeElsewhere()) {
+    while (!isSafeElsewhere(loop, Folder.all(disk, partition))) {
       loop.sleep(RETRY_MS);
       if (belongsHere()) {
         return false;
@@ -421,13 +423,22 @@ final class Keeper<S> {
     return true;
   }
 
-  private boolean isSafeElsewhere() {
+  /**
+   * In a fiber of {@code own}: whether other nodes durably hold all that these generations do. Only
+   * a new copy has read every body, so one that is being made is waited for unless space is short.
+   */
+  private boolean isSafeElsewhere(Loop own, List<Folder> generations) {
+    List<Sibling> serving = siblings.serving();
     long good =
-        siblings.serving().stream()
+        serving.stream()
             .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
             .filter(peer -> !peer.standing().unchecked())
             .count();
-    return good >= Math.clamp(siblings.holders().size(), 1, 2);
+    boolean heardAll =
+        serving.size() >= siblings.othersUp().size() || disk.space() != Heartbeat.Space.AMPLE;
+    return good >= Math.clamp(siblings.holders().size(), 1, 2)
+        && heardAll
+        && new LastCopies(lane, own, generations).handOverTo(serving.stream().map(Sibling::address).toList());
   }
 
   private void reportNotServing(long pinned) {

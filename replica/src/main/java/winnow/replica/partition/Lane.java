@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.model.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -150,6 +151,8 @@ public final class Lane<S> {
   Membership membership() {
     return membership;
   }
+
+  Member self() { return membership.peers().self(); }
 
   Cluster cluster() {
     return routes;

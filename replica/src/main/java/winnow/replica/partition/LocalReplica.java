@@ -156,8 +156,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
             confirmed = true;
             behind = stillBehind;
             caughtUpOnce |= !behind;
-            if (!behind && isWhole()) {
-              scope.startServing();
+            if (!behind && isWhole() && !isServing()) { StandIn.end(rows); scope.startServing();
             }
           }
         });

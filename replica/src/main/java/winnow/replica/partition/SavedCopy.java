@@ -30,7 +30,7 @@ public record SavedCopy(
         .toList();
   }
 
-  private static SavedCopy of(Folder.Opened opened) {
+  static SavedCopy of(Folder.Opened opened) {
     Folder folder = opened.folder();
     return new SavedCopy(
         folder.partition(),

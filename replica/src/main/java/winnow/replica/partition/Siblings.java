@@ -37,8 +37,9 @@ final class Siblings {
 
   /** In a fiber: the others that are serving. */
   List<Sibling> serving() {
-    return probe(holders().stream().filter(node -> node.up() && !isSelf(node)).toList());
-  }
+    return probe(othersUp()); }
+
+ List<Topology.Node> othersUp() { return holders().stream().filter(node -> node.up() && !isSelf(node)).toList(); }
 
   /**
    * Whether no copy before this one can run the partition's sweeps. A node may be up while its copy
@@ -75,6 +76,6 @@ final class Siblings {
   }
 
   private boolean isSelf(Topology.Node node) {
-    return node.member().name().equals(lane.membership().peers().self().name());
+    return node.member().name().equals(lane.self().name());
   }
 }

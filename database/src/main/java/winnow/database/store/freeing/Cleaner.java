@@ -46,12 +46,13 @@ public final class Cleaner {
     COUNTERS.forEach(replica.counters()::get);
   }
 
-  public void start() {
+  /** {@code awaitMeasured} returns once the files' lengths are known. */
+ public void start(Runnable awaitMeasured) {
     replica
         .loop()
         .spawn(
             () -> {
-              visit(deaths.settledMs(clockMs())).resume();
+              awaitMeasured.run(); visit(deaths.settledMs(clockMs())).resume();
               while (contents.totals().unerasedRegions > 0) {
                 eraseOldRegions();
                 freeDeaths();

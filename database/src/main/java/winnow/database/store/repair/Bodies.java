@@ -1,5 +1,6 @@
 package winnow.database.store.repair;
 
+import winnow.database.store.objects.Body;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class Bodies {
    * @param spotCheck whether finding damage has all bodies checked
    */
   void check(List<Header> headers, boolean spotCheck) {
-    List<Integer> damaged = findDamaged(headers, readUnchecked(headers), spotCheck);
+    List<Integer> damaged = findDamaged(headers, contents.segments().readAfresh(bodiesOf(headers)), spotCheck);
     for (List<Integer> some : Lists.partition(damaged, tuning.repairsAtOnce())) {
       repair(some.stream().map(headers::get).toList());
     }
@@ -118,8 +119,9 @@ public final class Bodies {
   }
 
   private byte[][] readUnchecked(List<Header> headers) {
-    return contents.segments().read(headers.stream().map(Header::body).toList());
-  }
+    return contents.segments().read(bodiesOf(headers)); }
+
+  private static List<Body> bodiesOf(List<Header> headers) { return headers.stream().map(Header::body).toList(); }
 
   /** Lists the damaged bodies in {@link Damage}, and returns their places among the headers. */
   private List<Integer> findDamaged(List<Header> headers, byte[][] bytes, boolean spotCheck) {
@@ -139,11 +141,8 @@ public final class Bodies {
     return damaged;
   }
 
-  private void restore(List<Header> headers, List<PeerBodies.Sound> sound) {
-    contents
-        .segments()
-        .restore(
-            headers.stream().map(Header::body).toList(),
+  /** In a fiber: writes sound bodies back. */
+ void restore(List<Header> headers, List<PeerBodies.Sound> sound) { contents.segments().restore(bodiesOf(headers),
             sound.stream().map(PeerBodies.Sound::bytes).toList());
     for (int i = 0; i < headers.size(); i++) {
       if (damage.remove(headers.get(i).id(), headers.get(i).version())) {

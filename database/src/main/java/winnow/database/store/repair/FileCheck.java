@@ -1,5 +1,6 @@
 package winnow.database.store.repair;
 
+import winnow.runtime.Promise;
 import java.util.HashSet;
 import java.util.Set;
 import winnow.database.store.Contents;
@@ -22,7 +23,7 @@ public final class FileCheck {
   /** A file stays short if the bodies at its end are lost or dead, and is reported only once. */
   private final Set<Long> reported = new HashSet<>();
 
-  private boolean checkedOnce;
+  private final Promise<Boolean> checkedOnce = new Promise<>();
 
   public FileCheck(Replica replica, Contents contents) {
     this.replica = replica;
@@ -36,8 +37,10 @@ public final class FileCheck {
 
   /** Whether every file has been looked at since the copy was opened. */
   public boolean hasCheckedOnce() {
-    return checkedOnce;
-  }
+    return checkedOnce.isDone(); }
+
+  /** In a fiber. Until then, a write could lengthen a short file that nobody has measured. */
+  public void awaitCheckedOnce() { checkedOnce.await(); }
 
   public void close() {
     usedBytes.show(0);
@@ -51,17 +54,20 @@ public final class FileCheck {
       contents.space().lengths(segments[i], contents.segments().written()).forEach(this::check);
       replica.paceBriefly(0);
     }
-    checkedOnce = true;
+    checkedOnce.complete(true);
     usedBytes.show(
         replica.loop().offload(() -> replica.disk().allocatedBytes(replica.filesFolder())).await());
     replica.loop().sleep(segments.length * PAUSE_MS_A_SEGMENT);
   }
 
   private void check(long file, long length) {
-    if (contents.segments().size(file) >= length) {
+    if (contents.segments().hasShrunk(file)) {
+      reported.add(file);
+      report(file);
+    } else if (contents.segments().size(file) >= length) {
       reported.remove(file);
     } else if (reported.add(file)) {
-      contents.damage().checkAll(contents.segments().path(file) + " is missing or too short");
-    }
-  }
+      report(file); } }
+
+ private void report(long file) { contents.damage().checkAll(contents.segments().path(file) + " is missing or too short"); }
 }

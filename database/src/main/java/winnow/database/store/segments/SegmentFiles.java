@@ -41,16 +41,18 @@ public final class SegmentFiles implements AutoCloseable {
 
   private final Disk disk;
   private final String folder;
-  private final Consumer<String> onDamage;
+  private final KnownLengths lengths;
+ private final Consumer<String> onDamage;
   private final Long2ObjectLinkedOpenHashMap<DataFile> open = new Long2ObjectLinkedOpenHashMap<>();
 
   /** For reading alone. */
   public SegmentFiles(Disk disk, String folder) {
-    this(disk, folder, _ -> {});
+    this(disk, folder, new KnownLengths(), _ -> {});
   }
 
   /** {@code onDamage} hears, on the caller's thread, of damage that a write has met and hidden. */
-  public SegmentFiles(Disk disk, String folder, Consumer<String> onDamage) {
+  SegmentFiles(Disk disk, String folder, KnownLengths lengths, Consumer<String> onDamage) {
+ this.lengths = lengths;
     this.onDamage = onDamage;
     this.disk = disk;
     this.folder = folder;
@@ -170,7 +172,7 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /** Cuts a segment to a length. */
-  void truncate(long segment, long size) {
+  void truncate(long segment, long size) { lengths.forget(segment);
     DataFile file = file(segment);
     overUnreadablePages(segment, size, 1, () -> file.truncate(size));
   }
@@ -179,11 +181,12 @@ public final class SegmentFiles implements AutoCloseable {
     long number = span.position() / SEGMENT_BYTES;
     long offset = span.position() % SEGMENT_BYTES;
     DataFile file = file(number);
-    overUnreadablePages(
-        number,
-        offset,
-        span.length(),
-        () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
+    // A write may lengthen the file, and leave a hole in place of what was cut off.
+    if (lengths.hasShrunk(number, file::size)) {
+      onDamage.accept(path(number) + " has lost its end");
+    }
+    overUnreadablePages( number, offset, span.length(), () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
+    lengths.reaches(number, offset + span.length());
   }
 
   /**
@@ -222,7 +225,7 @@ public final class SegmentFiles implements AutoCloseable {
   void delete(long[] numbers) {
     close(numbers);
     for (long number : numbers) {
-      disk.delete(path(number));
+      lengths.forget(number); disk.delete(path(number));
     }
   }
 

@@ -51,7 +51,8 @@ public final class Segments {
   private final Totals totals;
   private final Space space;
   private final StoreTuning.Reading tuning;
-  private final Supplier<SegmentFiles> opener;
+  private final KnownLengths lengths = new KnownLengths();
+private final Supplier<SegmentFiles> opener;
   private final SegmentFiles files;
   private final ArrayDeque<Tail> tails = new ArrayDeque<>();
   private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
@@ -66,7 +67,7 @@ public final class Segments {
     Disk disk = replica.disk();
     String folder = replica.filesFolder();
     Consumer<String> onDamage = why -> replica.loop().execute(() -> damage.checkAll(why));
-    opener = () -> new SegmentFiles(disk, folder, onDamage);
+    opener = () -> new SegmentFiles(disk, folder, lengths, onDamage);
     files = opener.get();
     tails.add(new Tail(totals.end));
     dropStrays();
@@ -102,7 +103,6 @@ public final class Segments {
 
   /** Returns the blocking work that makes all appended bodies durable. */
   public Runnable flush() {
-    tails.removeIf(tail -> tail.written);
     Tail tail = tails.getLast();
     if (tail.size == 0) {
       return () -> {};
@@ -112,12 +112,24 @@ public final class Segments {
       try (SegmentFiles own = opener.get()) {
         own.append(tail.start, tail.bytes, tail.size);
       }
-      tail.written = true;
+      tail.written = true; replica.loop().execute(() -> tails.remove(tail));
     };
   }
 
   /** In a fiber: reads bodies that are live at the call. Nothing is checked. */
   public byte[][] read(List<Body> bodies) {
+    return read(bodies, true);
+  }
+
+  /**
+   * In a fiber: like {@link #read}, but opens the files anew. One that is held open still gives its
+   * bytes after it has been removed, which proves nothing about the disk.
+   */
+  public byte[][] readAfresh(List<Body> bodies) {
+    return read(bodies, false);
+  }
+
+  private byte[][] read(List<Body> bodies, boolean mayUseOpenFiles) {
     byte[][] bytes = new byte[bodies.size()][];
     List<Body> onDisk = new ArrayList<>();
     List<byte[]> blanks = new ArrayList<>();
@@ -133,9 +145,7 @@ public final class Segments {
       }
     }
     List<Span> spans = space.locate(onDisk, blanks);
-    if (size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) {
-      files.read(spans);
-    } else {
+    if (mayUseOpenFiles && size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) { files.read(spans); } else if (!spans.isEmpty()) {
       offload(own -> own.read(spans));
     }
     return bytes;
@@ -147,6 +157,8 @@ public final class Segments {
         () -> {
           List<Span> spans = space.locate(bodies, bytes);
           offload(own -> own.write(spans));
+ // The repair may have made a file anew, in place of one that is still held open.
+ files.close();
         });
   }
 
@@ -169,6 +181,11 @@ public final class Segments {
   /** The length of a file; 0 if it is missing. */
   public long size(long file) {
     return files.size(file);
+  }
+
+  /** Whether the file is shorter than when it was last measured or written. */
+  public boolean hasShrunk(long file) {
+    return lengths.hasShrunk(file, () -> size(file));
   }
 
   public String path(long file) {

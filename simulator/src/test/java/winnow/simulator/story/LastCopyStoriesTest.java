@@ -1,0 +1,90 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
+import winnow.model.Role;
+import winnow.replica.partition.SavedCopy;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.world.MemoryDisk;
+
+/** Data that a store no longer serves is all that is left of something. */
+class LastCopyStoriesTest {
+  private static final int BODY_BYTES = 100;
+  private static final long LOG_IS_CUT_MS = 180_000;
+  private static final long NODE_IS_REPLACED_MS = 700_000;
+
+  @Test
+  void aStoreThatIsBehindTheLogBringsBackTheLastSoundBody() {
+    returnWithTheLastSoundBody(3, LOG_IS_CUT_MS);
+  }
+
+  @Test
+  void aStoreWhosePartitionHasMovedBringsBackTheLastSoundBody() {
+    returnWithTheLastSoundBody(4, NODE_IS_REPLACED_MS);
+  }
+
+  @Test
+  void aTableThatOnceFailedToOpenIsTriedAgain() {
+    Story story = story(3);
+    long[] folder = story.folder(20, BODY_BYTES);
+    story.world.runFor(LOG_IS_CUT_MS);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    stores.forEach(store -> store.machine().crash());
+    List<MemoryDisk> disks = stores.stream().map(store -> store.machine().disk()).toList();
+    disks.forEach(disk -> disk.refuseToOpen("partitions/0/1/rows"));
+    stores.forEach(Node::start);
+    story.world.runFor(20_000);
+    stores.forEach(store -> store.machine().crash());
+    disks.forEach(MemoryDisk::refuseToOpen);
+
+    assertThat(SavedCopy.openAll(disks.getFirst(), _ -> {}).getFirst().position())
+        .as("the salvaged position")
+        .isGreaterThan(story.oracle.lastCommit());
+    story.restart(stores);
+    assertReadable(story, folder);
+    story.settle();
+    assertThat(disks).allSatisfy(disk -> assertThat(disk.list("partitions/0")).hasSize(1));
+  }
+
+  private static void returnWithTheLastSoundBody(int stores, long awayMs) {
+    Story story = story(stores);
+    long[] folder = story.folder(20, BODY_BYTES);
+    story.world.runFor(10_000);
+    List<Node> holders =
+        story.fleet.nodes(Role.STORE).stream().filter(node -> !segments(node).isEmpty()).toList();
+    Node away = holders.getFirst();
+    away.machine().crash();
+    for (Node other : holders.subList(1, 3)) {
+      other.machine().disk().damage(segments(other).getFirst(), 10 * BODY_BYTES);
+    }
+    story.world.runFor(awayMs);
+    story.child(Story.ROOT);
+    story.world.runFor(LOG_IS_CUT_MS);
+
+    away.start();
+    story.world.runFor(60_000);
+
+    assertThat(away.machine().disk().list("partitions/0")).doesNotContain("1");
+    assertReadable(story, folder);
+    assertThat(story.counted("store_lost_bodies")).isZero();
+  }
+
+  private static void assertReadable(Story story, long[] ids) {
+    Promise<?> read =
+        story.client.loop().fork(() -> story.client.insist(() -> story.client.read(ids, 0)));
+    assertThat(story.world.runUntil(read::isDone, 20_000)).as("every body is read").isTrue();
+  }
+
+  private static List<String> segments(Node store) {
+    return store.machine().disk().files("partitions");
+  }
+
+  private static Story story(int stores) {
+    return new Story(1, new Layout(3, 0, stores, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+  }
+}
