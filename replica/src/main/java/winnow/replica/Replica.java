@@ -97,10 +97,10 @@ public interface Replica {
   void rewriteAlone(Runnable rewrite);
 
   /**
-   * In a fiber: waits until the node has room for an answer of this size, and then makes it. Throws
-   * Unavailable if too many wait.
+   * In a fiber: waits until the node has room for work that takes so much memory, and then does it.
+   * Throws Unavailable if too many requests wait. Turns of one use must not nest.
    */
-  <T> T withMemory(long bytes, Supplier<T> answer);
+  <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work);
 
   /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
   Checkpoint checkpoint(long markerTid);

@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import winnow.replica.partition.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +38,10 @@ public final class Replicas {
     this.role = kind.role();
     this.partitionsByLane = new int[host.lanes()];
     this.foundOnDisk = Lane.partitionsOn(disk);
-    for (int i = 0; i < host.lanes(); i++) {
+    NodeMemory memory = new NodeMemory(host); for (int i = 0; i < host.lanes(); i++) {
       Loop loop = host.newLoop(role.word() + "-" + i);
       Promise<Lane<?>> lane = new Promise<>();
-      loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind)));
+      loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory)));
       lanes.add(partition -> loop.execute(() -> lane.await().review(partition)));
     }
   }

@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -12,11 +13,19 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** Where a scan goes on after the last row. */
   public static final long END = -1;
 
+  /** A step may end with an object of a million references, which it holds in several forms. */
+  public static final long STEP_BYTES = 32 << 20;
+
   private final Replica replica;
   private final ReplicaTuning.Scans tuning;
   private final Function<Replica.Checkpoint, V> view;
 
-  public Slices(Replica replica, Function<Replica.Checkpoint, V> view) {
+  /** Whether the caller has a turn for memory that covers its steps. */
+  private final boolean charged;
+
+  public Slices(Replica replica, Function<Replica.Checkpoint, V> view) { this(replica, view, false); }
+
+  private Slices(Replica replica, Function<Replica.Checkpoint, V> view, boolean charged) { this.charged = charged;
     this.replica = replica;
     this.view = view;
     tuning = replica.tuning(ReplicaTuning.STANDARD).scans();
@@ -35,6 +44,15 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber: a step that reads too few rows to be worth a turn of the pacer. */
   public <T> T glance(long marker, Function<V, T> work) {
+    return charged ? offload(marker, work) : holding(STEP_BYTES, own -> own.glance(marker, work));
+  }
+
+  /** In a fiber: one turn for memory, for work that keeps what its steps have read. */
+  public <T> T holding(long bytes, Function<Slices<V, R>, T> work) {
+    return replica.withMemory(MemoryUse.BACKGROUND, bytes, () -> work.apply(new Slices<>(replica, view, true)));
+  }
+
+  private <T> T offload(long marker, Function<V, T> work) {
     Replica.Checkpoint checkpoint = replica.checkpoint(marker);
     return replica.loop().offload(() -> work.apply(view.apply(checkpoint))).await();
   }
@@ -54,6 +72,11 @@ public final class Slices<V extends View<R>, R extends View.Item> {
    * slice also ends by time, so two calls with the same arguments may end at different rows.
    */
   public long scan(long marker, long from, Consumer<R> visitor) {
+    return scan(marker, from, visitor, () -> true);
+  }
+
+  /** In a fiber: the same, and it also ends after a step that leaves the visitor no room. */
+  public long scan(long marker, long from, Consumer<R> visitor, BooleanSupplier hasRoom) {
     AtomicLong next = new AtomicLong(from);
     slice(
         marker,
@@ -62,7 +85,7 @@ public final class Slices<V extends View<R>, R extends View.Item> {
           rows.forEach(visitor);
           boolean ended = rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE;
           next.set(ended ? END : rows.getLast().id() + 1);
-          return !ended;
+          return !ended && hasRoom.getAsBoolean();
         });
     return next.get();
   }

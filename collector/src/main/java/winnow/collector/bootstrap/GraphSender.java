@@ -1,5 +1,7 @@
 package winnow.collector.bootstrap;
 
+import java.util.concurrent.atomic.LongAdder;
+import winnow.model.view.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +28,15 @@ import winnow.runtime.Unavailable;
  * reference straight to the index copies that need it.
  */
 public final class GraphSender {
+  /**
+   * A slice ends with the step that takes it to {@link View#SCAN_REFS} references, so it has up to
+   * twice as many and one whole object. Each is held as read, in lists, and encoded.
+   */
+  private static final long SLICE_BYTES = 64L * (2 * View.SCAN_REFS + 1_000_000);
+
+  /** A call that has waited this long for memory is answered with an empty slice, and comes again. */
+  private static final long PATIENCE_MS = 20_000;
+
   /** An index copy that is being built. */
   record Receiver(int partition, String address, long session) {}
 
@@ -71,16 +82,24 @@ public final class GraphSender {
   }
 
   private Sent send(Send request) {
+    long endMs = replica.loop().millis() + PATIENCE_MS;
+    return slices.holding(SLICE_BYTES, own ->
+        replica.loop().millis() < endMs
+            ? sendSlice(request, own)
+            : new Sent(request.from(), new long[replica.partitions()], List.of()));
+  }
+
+  private Sent sendSlice(Send request, Slices<StoreView, StoreView.Header> own) {
+    LongAdder refs = new LongAdder();
     int partitions = replica.partitions();
     Int2ObjectMap<Gathered> shares = new Int2ObjectOpenHashMap<>();
     LongFunction<Gathered> shareOf =
         id -> shares.computeIfAbsent(Ids.partition(id, partitions), (int _) -> new Gathered());
     long next =
-        slices.scan(
-            request.marker(),
+        own.scan( request.marker(),
             request.from(),
             header -> {
-              long[] referents = header.referents();
+              long[] referents = header.referents(); refs.add(referents.length);
               shareOf
                   .apply(header.id())
                   .objects()
@@ -88,23 +107,21 @@ public final class GraphSender {
               for (long referent : referents) {
                 Gathered share = shareOf.apply(referent);
                 share.targets().add(referent);
-                share.referrers().add(header.id());
-              }
-            });
+                share.referrers().add(header.id()); } }, () -> refs.sum() < View.SCAN_REFS);
     long[] sums = new long[partitions];
     Map<Integer, byte[]> parts = new HashMap<>();
     replica
         .loop()
         .awaitOffloaded(
-            () ->
-                shares.forEach(
-                    (partition, share) -> {
-                      IndexBuilder.Part part = share.toPart();
-                      sums[partition] = part.sum();
-                      parts.put(partition, IndexBuilder.PARTS.encode(part));
-                    }));
+            () -> {
+  for (int partition : shares.keySet().toIntArray()) {
+    IndexBuilder.Part part = shares.remove(partition).toPart();
+    sums[partition] = part.sum();
+    parts.put(partition, IndexBuilder.PARTS.encode(part));
+  }
+});
 
-    List<Receiver> wanted = new ArrayList<>(request.receivers());
+  List<Receiver> wanted = new ArrayList<>(request.receivers());
     wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
     // Each store starts at another place, or all would call the same few collectors at once.
     Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);

@@ -45,7 +45,7 @@ final class Inspector {
   }
 
   /**
-   * In a fiber. The first {@code withRefs} heads come with their references. A sighting is used
+   * In a fiber. The first {@code withRefs} heads come with their references, if they have the expected version. A sighting is used
    * only if it has the version given here, where one is.
    */
   Head[] inspect(long[] ids, long[] versions, int withRefs) {
@@ -88,7 +88,7 @@ final class Inspector {
           int found = Arrays.binarySearch(positions, withRefs);
           int split = found < 0 ? -found - 1 : found;
           long[] written = Arrays.copyOf(own, split);
-          long[] others = Arrays.copyOfRange(own, split, own.length);
+          long[] versions = Arrays.stream(positions, 0, split).mapToLong(expected).toArray(); long[] others = Arrays.copyOfRange(own, split, own.length);
           long from =
               need.applyAsLong(Arrays.stream(positions).mapToLong(expected).max().orElse(0));
           StoreCalls.Inspected answer =
@@ -96,7 +96,7 @@ final class Inspector {
                   maxRefs ->
                       cluster.askCopy(
                           Role.STORE,
-                          new StoreCalls.Inspect(partition, from, written, others, maxRefs)),
+                          new StoreCalls.Inspect(partition, from, written, versions, others, maxRefs)),
                   Inspector::refsIn);
           position = Math.min(position, answer.position());
           // Those that are about to be written would be out of date at once.

@@ -45,10 +45,14 @@ public final class BulkCalls {
    *
    * @param after leaves out the versions that are not newer than this TID
    * @param repaired whether to wait for sound bodies. Otherwise a damaged one comes as it is
+   * @param onlySmall whether the answer ends before an object that is larger than a usual answer,
+   *     even if it is then empty. Otherwise such an object comes alone
    */
-  public record GetObjects(
-      int partition, long after, long at, Stripe stripe, long from, boolean repaired)
-      implements Request<Objects> {}
+  public record GetObjects( int partition, long after, long at, Stripe stripe, long from, boolean repaired, boolean onlySmall) implements Request<Objects> {
+    public GetObjects(int partition, long after, long at, Stripe stripe, long from, boolean repaired) {
+      this(partition, after, at, stripe, from, repaired, false);
+    }
+  }
 
   /** {@code checksum} is the CRC-32C that the body was committed with. Backups store this. */
   public record Version(Item item, long version, int checksum) {}
@@ -75,8 +79,9 @@ public final class BulkCalls {
   /**
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
    * replaced and are still readable, ascending from a key.
-   */
-  public record GetOldVersions(int partition, long need, long at, Stripe stripe, byte[] from)
+   *
+   * @param onlySmall as in {@link GetObjects}
+   */ public record GetOldVersions(int partition, long need, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
 
   /** {@code refs} turns the references of the version that replaced it into its own. */

@@ -25,7 +25,7 @@ public record Contents(
     Space space,
     Deaths deaths,
     Damage damage,
-    Wakeup cleaner) {
+    Wakeup cleaner, Metering metering) {
 
   static Contents open(Replica replica, StoreTuning tuning) {
     Space space = new Space(replica.rows());
@@ -42,8 +42,7 @@ public record Contents(
         new Segments(replica, totals, space, damage, tuning.reading()),
         space,
         deaths,
-        damage,
-        cleaner);
+        damage, cleaner, new Metering(replica, tuning.reading().smallAnswerBytes()));
   }
 
   public void write(long tid, Write write) {

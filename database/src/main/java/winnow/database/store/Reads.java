@@ -1,5 +1,7 @@
 package winnow.database.store;
 
+import winnow.database.store.Metering.Job;
+import winnow.replica.MemoryUse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -14,10 +16,10 @@ import winnow.replica.Replica;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
-  /** An answer is held as it was read, in the encoder's growing buffer, and as it is sent. */
-  private static final int COPIES = 4;
+  
 
-  private static final long[] NO_REFS = {};
+  private static final long NO_VERSION = -1;
+ private static final long[] NO_REFS = {};
   private static final byte[] NO_BODY = {};
 
   private final Replica replica;
@@ -32,96 +34,96 @@ final class Reads {
 
   StoreCalls.ReadResult read(StoreCalls.Read request) {
     replica.awaitPosition(request.need());
-    long allowed = Math.min(request.maxBytes(), contents.tuning().reading().smallAnswerBytes());
-    StoreCalls.ReadResult result = read(request, allowed);
-    if (result instanceof StoreCalls.TooLarge && allowed < request.maxBytes()) {
-      long bytes = answerBytes(request);
-      if (bytes <= request.maxBytes()) {
-        // A body may be freed during the wait for memory, so the headers are looked up after it.
-        return replica.withMemory(COPIES * bytes, () -> read(request, request.maxBytes()));
-      }
-    }
-    return result;
+    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 
-  /** It stops counting once the request's limit is passed. */
-  private long answerBytes(StoreCalls.Read request) {
-    long bytes = 0;
-    for (int i = 0; i < request.ids().length && bytes <= request.maxBytes(); i++) {
-      Header header = visible(request.ids()[i], request.at());
-      bytes += header == null ? 0 : Write.bytes(header.refs(replica.rows()), header.body().size());
-    }
-    return bytes;
-  }
-
-  private @Nullable Header visible(long id, long at) {
-    return replica.reclaimed().contains(id) ? null : contents.at(id, at);
-  }
-
-  private StoreCalls.ReadResult read(StoreCalls.Read request, long maxBytes) {
+  private Job<StoreCalls.ReadResult> lookUp(StoreCalls.Read request) {
     long oldest = replica.time().oldestSnapshot();
     if (request.at() < oldest) {
-      return new StoreCalls.TooOld(oldest);
+      return Job.of(new StoreCalls.TooOld(oldest));
     }
-    List<StoreCalls.Stored> objects = new ArrayList<>(request.ids().length);
-    List<Header> present = new ArrayList<>(request.ids().length);
-    long size = 0;
-    for (long id : request.ids()) {
-      Header header = visible(id, request.at());
+    @Nullable Header[] headers = new Header[request.ids().length];
+    long bytes = 0;
+    for (int i = 0; i < headers.length; i++) {
+      long id = request.ids()[i];
+      Header header = replica.reclaimed().contains(id) ? null : contents.at(id, request.at());
+      headers[i] = header;
+      bytes += header != null && request.whole() ? header.bytes(replica.rows()) : 0;
+      if (request.whole() && bytes > request.maxBytes()) {
+        return Job.of(new StoreCalls.TooLarge());
+      }
+    }
+    return new Job<>(bytes, () -> build(request, headers));
+  }
+
+  private StoreCalls.Found build(StoreCalls.Read request, @Nullable Header[] headers) {
+    List<StoreCalls.Stored> objects = new ArrayList<>(headers.length);
+    List<Header> present = new ArrayList<>(headers.length);
+    for (int i = 0; i < headers.length; i++) {
+      long id = request.ids()[i];
+      Header header = headers[i];
       if (header == null) {
-        objects.add(StoreCalls.Stored.missing(id, missing(replica.reclaimed().contains(id))));
-        continue;
+        objects.add(StoreCalls.Stored.missing(id, missing(id)));
+      } else {
+        long[] refs = request.whole() ? header.refs(replica.rows()) : NO_REFS;
+        objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), refs, NO_BODY));
+        present.add(header);
       }
-      if (!request.whole()) {
-        objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), NO_REFS, NO_BODY));
-        continue;
-      }
-      long[] refs = header.refs(replica.rows());
-      size += Write.bytes(refs, header.body().size());
-      if (size > maxBytes) {
-        return new StoreCalls.TooLarge();
-      }
-      objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), refs, NO_BODY));
-      present.add(header);
     }
-    Iterator<byte[]> bytes = Arrays.asList(bodies.read(present)).iterator();
-    objects.replaceAll(
-        o ->
-            o.state() == State.PRESENT && request.whole()
-                ? new StoreCalls.Stored(o.id(), o.state(), o.version(), o.refs(), bytes.next())
-                : o);
+    if (request.whole()) {
+      Iterator<byte[]> bytes = Arrays.asList(bodies.read(present)).iterator();
+      objects.replaceAll(
+          o ->
+              o.state() == State.PRESENT
+                  ? new StoreCalls.Stored(o.id(), o.state(), o.version(), o.refs(), bytes.next())
+                  : o);
+    }
     return new StoreCalls.Found(objects);
   }
 
   StoreCalls.Inspected inspect(StoreCalls.Inspect request) {
     replica.awaitPosition(request.need());
-    List<StoreCalls.Head> heads =
-        new ArrayList<>(request.withRefs().length + request.withoutRefs().length);
+    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+  }
+
+  private Job<StoreCalls.Inspected> lookUp(StoreCalls.Inspect request) {
     long refs = 0;
-    for (long id : request.withRefs()) {
-      heads.add(head(id, true));
-      refs += heads.getLast().refs().length;
+    for (int i = 0; i < request.withRefs().length; i++) {
+      Header header = newest(request.withRefs()[i]);
+      if (header != null && header.version() == request.versions()[i]) { refs += header.refCount(replica.rows()); }
       if (refs > request.maxRefs()) {
-        return new StoreCalls.Inspected(replica.position(), List.of());
+        return Job.of(new StoreCalls.Inspected(replica.position(), List.of()));
       }
     }
+    return new Job<>(Long.BYTES * refs, () -> build(request));
+  }
+
+  private StoreCalls.Inspected build(StoreCalls.Inspect request) {
+    List<StoreCalls.Head> heads =
+        new ArrayList<>(request.withRefs().length + request.withoutRefs().length);
+    for (int i = 0; i < request.withRefs().length; i++) {
+      heads.add(head(request.withRefs()[i], request.versions()[i]));
+    }
     for (long id : request.withoutRefs()) {
-      heads.add(head(id, false));
+      heads.add(head(id, NO_VERSION));
     }
     return new StoreCalls.Inspected(replica.position(), heads);
   }
 
-  private StoreCalls.Head head(long id, boolean withRefs) {
-    boolean reclaimed = replica.reclaimed().contains(id);
-    Header header = reclaimed ? null : contents.headers().get(id);
+  /** It has references only if the object has this version. */
+  private StoreCalls.Head head(long id, long version) {
+    Header header = newest(id);
     if (header == null) {
-      return new StoreCalls.Head(missing(reclaimed), 0, 0, NO_REFS);
+      return new StoreCalls.Head(missing(id), 0, 0, NO_REFS);
     }
-    long[] refs = withRefs ? header.refs(replica.rows()) : NO_REFS;
+    long[] refs = header.version() == version ? header.refs(replica.rows()) : NO_REFS;
     return new StoreCalls.Head(State.PRESENT, header.version(), header.body().size(), refs);
   }
 
-  private static State missing(boolean reclaimed) {
-    return reclaimed ? State.RECLAIMED : State.ABSENT;
+  private @Nullable Header newest(long id) {
+    return replica.reclaimed().contains(id) ? null : contents.headers().get(id);
+  }
+
+  private State missing(long id) { return replica.reclaimed().contains(id) ? State.RECLAIMED : State.ABSENT;
   }
 }

@@ -1,5 +1,8 @@
 package winnow.database.store;
 
+import winnow.replica.MemoryUse;
+import java.util.Map;
+import java.util.EnumMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +49,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   boolean stalled;
   boolean savesHeld;
   long memoryAsked;
+ final Map<MemoryUse, Long> mostMemory = new EnumMap<>(MemoryUse.class);
   long turnMs = 1;
 
   private final Host host;
@@ -245,8 +249,8 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public <T> T withMemory(long bytes, Supplier<T> answer) {
-    memoryAsked += bytes;
+  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> answer) { memoryAsked += use == MemoryUse.ANSWERS ? bytes : 0;
+ mostMemory.merge(use, bytes, Math::max);
     loop.sleep(1);
     return answer.get();
   }

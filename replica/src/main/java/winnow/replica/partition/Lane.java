@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import winnow.model.Member;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,8 @@ public final class Lane<S> {
   private static final long DISK_CHECK_MS = 1_000;
   private static final long TURN_POLL_MS = 20;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
-  private static final long NODE_CACHE_BYTES = 96 << 20;
+  private static final long NODE_EXCESS_BYTES = 32 << 20;
+ private static final long NODE_CACHE_BYTES = 96 << 20;
   private static final long LEAST_UNSAVED_BYTES = 2 << 20;
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
@@ -42,16 +45,18 @@ public final class Lane<S> {
   private final ReplicaKind<S> kind;
   private final Pieces<S> pieces;
   private final Pacer pacer;
-  private final MemoryTurns memory = new MemoryTurns();
+  private final NodeMemory memory;
   private final Follower<S> current;
   private final Follower<S> catchingUp;
   private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
+  /** The copies that a large commit has taken past their own limit of unsaved changes. */
+  private final Set<LocalReplica<S>> overfull = new LinkedHashSet<>();
+
   private boolean copying;
   private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
-  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind) {
-    this.host = host;
+  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory) { this.memory = memory; this.host = host;
     this.loop = loop;
     this.network = host.network(loop);
     this.membership = membership;
@@ -116,6 +121,18 @@ public final class Lane<S> {
     return host.heap().scaled(Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES));
   }
 
+  void noteOverfull(LocalReplica<S> replica) { overfull.add(replica); }
+
+  /** Any copy may pass its limit by one commit, but they may not all do so at once. */
+  boolean isOverfull() {
+    if (overfull.isEmpty()) {
+      return false;
+    }
+    overfull.removeIf(replica -> replica.isStopped() || replica.excessBytes() <= 0);
+    return overfull.stream().mapToLong(LocalReplica::excessBytes).sum()
+        > host.heap().scaled(NODE_EXCESS_BYTES) / host.lanes();
+  }
+
   long cacheLimit() {
     return host.heap().scaled(NODE_CACHE_BYTES) / host.lanes() / Math.max(1, keepers.size());
   }
@@ -174,7 +191,7 @@ public final class Lane<S> {
     return pieces;
   }
 
-  MemoryTurns memory() {
+  NodeMemory memory() {
     return memory;
   }
 

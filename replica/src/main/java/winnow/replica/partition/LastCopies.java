@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.replica.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import winnow.runtime.Unavailable;
 record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
   private static final Logger LOG = LoggerFactory.getLogger(LastCopies.class);
   private static final long CALL_TIMEOUT_MS = 20_000;
+
+ /** Bodies are held as they were read, as they are sent, and by a receiver on this node. */
+ private static final int COPIES = 6;
 
   /** In a fiber. False if one of the copies at these addresses did not see it through. */
   boolean handOverTo(List<String> addresses) {
@@ -44,7 +48,7 @@ record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
       if (damaged.bodies().isEmpty()) {
         return;
       }
-      offer(address, damaged.bodies(), finder);
+      lane.memory().inTurn(loop, MemoryUse.BACKGROUND, COPIES * damaged.bytes(), () -> offer(address, damaged.bodies(), finder));
       RescueCalls.Wanted last = damaged.bodies().getLast();
       from = new RescueCalls.Wanted(last.id(), last.version() + 1);
     }

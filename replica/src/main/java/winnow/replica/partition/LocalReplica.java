@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.replica.MemoryUse;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
@@ -113,7 +114,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   void stop(Stop reason) {
     scope.close();
-    lane.memory().forget(this);
+    lane.memory().forget(scope);
     stopped.complete(reason);
   }
 
@@ -148,7 +149,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         () -> {
           rows.charge(records.bytesFor(partition()));
           lane.pieces().deliver(records.pieces(), partition(), position(), applier);
-          applier.skipTo(records.through());
+          if (excessBytes() > 0) { lane.noteOverfull(this); saver.saveIfDue(); }
+ applier.skipTo(records.through());
           waiters.reached(position());
           if (applier.isOutdated()) {
             stop(Stop.OUTDATED);
@@ -162,9 +164,12 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         });
   }
 
+  /** By how much its unsaved changes pass its limit. */
+ long excessBytes() { return rows.unsavedBytes() - unsavedLimit(); }
+
   private void awaitRoom(double share) {
     scope.run(saver::saveIfDue);
-    while (!isStopped() && saver.isFullerThan(share)) {
+    while (!isStopped() && (saver.isFullerThan(share) || lane.isOverfull())) {
       lane.loop().sleep(ROOM_POLL_MS);
     }
   }
@@ -364,8 +369,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
-  public <T> T withMemory(long bytes, Supplier<T> answer) {
-    return lane.memory().inTurn(this, bytes, answer);
+  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work) { return lane.memory().inTurn(scope, use, bytes, work);
   }
 
   @Override

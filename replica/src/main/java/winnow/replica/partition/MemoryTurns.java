@@ -2,52 +2,75 @@ package winnow.replica.partition;
 
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
+import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * Bounds the memory of one lane's large answers. They start in the order of asking, while they fit
- * together. The first always fits.
+ * Bounds the memory of large pieces of work. They start in the order of asking, while they fit
+ * together. The first always fits. All lanes of a node may call it.
  */
 final class MemoryTurns {
-  static final long MAX_BYTES = 32 << 20;
-  static final int MAX_TURNS = 256;
+  private record Turn(Loop loop, long bytes, Promise<Boolean> granted) {}
 
-  private record Turn(Object owner, long bytes, Promise<Boolean> granted) {}
+  private final long maxBytes;
+  private final int maxWaiting;
+  private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Turn> running = new ArrayDeque<>();
 
-  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+  MemoryTurns(long maxBytes, int maxWaiting) {
+    this.maxBytes = maxBytes;
+    this.maxWaiting = maxWaiting;
+  }
 
-  /** In a fiber: waits for room, and runs the work. */
-  <T> T inTurn(Object owner, long bytes, Supplier<T> work) {
-    if (turns.size() == MAX_TURNS) {
-      throw new Unavailable("too many large reads wait at this node; try again later");
-    }
-    Turn turn = new Turn(owner, bytes, new Promise<>());
-    turns.add(turn);
-    grant();
+  /** In a fiber of {@code loop}: waits for room, and runs the work. */
+  <T> T inTurn(Loop loop, long bytes, Supplier<T> work) {
+    Turn turn = new Turn(loop, bytes, new Promise<>());
+    boolean started = join(turn);
     try {
-      turn.granted().await();
+      if (!started) {
+        turn.granted().await();
+      }
       return work.get();
     } finally {
-      turns.remove(turn);
-      grant();
+      end(turn);
     }
   }
 
-  /** Ends the turns of an owner whose fibers will never run again. */
-  void forget(Object owner) {
-    turns.removeIf(turn -> turn.owner().equals(owner));
+  /** Ends the turns of a loop whose fibers will never run again. */
+  synchronized void forget(Loop loop) {
+    waiting.removeIf(turn -> turn.loop().equals(loop));
+    running.removeIf(turn -> turn.loop().equals(loop));
+    grant();
+  }
+
+  private synchronized boolean join(Turn turn) {
+    if (waiting.isEmpty() && fits(turn)) {
+      running.add(turn);
+      return true;
+    }
+    if (waiting.size() >= maxWaiting) {
+      throw new Unavailable("too many large reads wait at this node; try again later");
+    }
+    waiting.add(turn);
+    return false;
+  }
+
+  private synchronized void end(Turn turn) {
+    running.remove(turn);
     grant();
   }
 
   private void grant() {
-    long taken = 0;
-    for (Turn turn : turns) {
-      if (taken > 0 && taken + turn.bytes() > MAX_BYTES) {
-        return;
-      }
-      taken += turn.bytes();
-      turn.granted().complete(true);
+    while (!waiting.isEmpty() && fits(waiting.getFirst())) {
+      Turn turn = waiting.removeFirst();
+      running.add(turn);
+      turn.loop().execute(() -> turn.granted().complete(true));
     }
+  }
+
+  private boolean fits(Turn turn) {
+    return running.isEmpty()
+        || running.stream().mapToLong(Turn::bytes).sum() + turn.bytes() <= maxBytes;
   }
 }

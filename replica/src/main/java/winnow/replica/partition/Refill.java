@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import winnow.replica.MemoryUse;
+import winnow.replica.Slices;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -156,8 +158,7 @@ final class Refill {
             folder.abandon(table);
           });
       return null;
-    } finally {
-      scope.close();
+    } finally { scope.close(); lane.memory().forget(scope);
     }
   }
 
@@ -223,8 +224,11 @@ final class Refill {
 
   /** In a fiber: does blocking work on another thread. */
   private boolean step(BooleanSupplier work) {
-    stuckAtMs = scope.millis() + STUCK_MS;
-    boolean result = scope.offload(work::getAsBoolean).await();
+    return lane.memory().inTurn(scope, MemoryUse.BACKGROUND, Slices.STEP_BYTES, () -> watched(work));
+  }
+
+  private boolean watched(BooleanSupplier work) {
+    stuckAtMs = scope.millis() + STUCK_MS; boolean result = scope.offload(work::getAsBoolean).await();
     stuckAtMs = NOT_WORKING;
     return result;
   }

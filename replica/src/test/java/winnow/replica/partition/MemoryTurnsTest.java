@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,24 +14,23 @@ import winnow.runtime.Unavailable;
 import winnow.world.World;
 
 class MemoryTurnsTest {
-  private static final long HALF = MemoryTurns.MAX_BYTES / 2;
+  private static final long HALF = 16 << 20;
+ private static final int MAX_WAITING = 254;
 
   private final World world = new World(1);
-  private final Loop loop = world.host("node").newLoop("lane");
-  private final MemoryTurns turns = new MemoryTurns();
+  private final Map<String, Loop> lanes = new HashMap<>();
+  private final MemoryTurns turns = new MemoryTurns(2 * HALF, MAX_WAITING);
   private final List<String> started = new ArrayList<>();
   private final Promise<Boolean> never = new Promise<>();
 
   @Test
   void readsStartInOrderWhileTheyFitAndAHugeOneRunsAlone() {
-    Promise<Boolean> firstTwo = new Promise<>();
-    ask("a", HALF, firstTwo);
-    ask("b", HALF, firstTwo);
+    Promise<Boolean> first = new Promise<>(); Promise<Boolean> second = new Promise<>(); ask("a", HALF, first); ask("b", HALF, second);
     ask("huge", 8 * HALF, never);
     ask("small", 1, never);
     assertThat(started).containsExactly("a", "b");
 
-    loop.execute(() -> firstTwo.complete(true));
+    lane("a").execute(() -> first.complete(true)); lane("b").execute(() -> second.complete(true));
     world.runFor(10);
 
     assertThat(started).containsExactly("a", "b", "huge");
@@ -40,7 +41,7 @@ class MemoryTurnsTest {
     ask("closed", 2 * HALF, never);
     ask("next", HALF, never);
 
-    loop.execute(() -> turns.forget("closed"));
+    turns.forget(lane("closed"));
     world.runFor(10);
 
     assertThat(started).containsExactly("closed", "next");
@@ -48,7 +49,7 @@ class MemoryTurnsTest {
 
   @Test
   void aFullQueueRefuses() {
-    for (int i = 0; i < MemoryTurns.MAX_TURNS; i++) {
+    for (int i = 0; i < 2 + MAX_WAITING; i++) {
       ask("waits", HALF, never);
     }
 
@@ -57,8 +58,10 @@ class MemoryTurnsTest {
 
   private Promise<Boolean> ask(String owner, long bytes, Promise<Boolean> ends) {
     Promise<Boolean> answer =
-        loop.fork(() -> turns.inTurn(owner, bytes, () -> started.add(owner) && ends.await()));
+        lane(owner).fork(() -> turns.inTurn(lane(owner), bytes, () -> started.add(owner) && ends.await()));
     world.runFor(10);
     return answer;
   }
+
+  private Loop lane(String name) { return lanes.computeIfAbsent(name, world.host("node")::newLoop); }
 }

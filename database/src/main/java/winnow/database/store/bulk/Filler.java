@@ -1,5 +1,9 @@
 package winnow.database.store.bulk;
 
+import java.util.Arrays;
+import winnow.replica.MemoryUse;
+import winnow.database.store.Metering;
+import winnow.database.gateway.Api;
 import java.util.stream.IntStream;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
@@ -53,11 +57,7 @@ public final class Filler {
     byte[] saved = replica.rows().get(key(stripe.number()));
     for (byte[] from = saved == null ? FIRST : saved; from.length > 0; ) {
       try {
-        filling.awaitRoom();
-        from =
-            from[0] == Kinds.HEADERS
-                ? takeObjects(stripe, Keys.number(from, 0))
-                : takeOldVersions(stripe, from);
+        from = takeNext(stripe, from);
         replica.rows().put(key(stripe.number()), from);
       } catch (Unavailable e) {
         replica.loop().sleep(RETRY_MS);
@@ -66,11 +66,25 @@ public final class Filler {
     return true;
   }
 
+  /** A large object comes alone, and only once this node has the memory for it. */
+  private byte[] takeNext(BulkCalls.Stripe stripe, byte[] from) {
+    byte[] next = take(stripe, from, true);
+    return Arrays.equals(next, from)
+        ? replica.withMemory(MemoryUse.BACKGROUND, (long) Metering.COPIES * Api.MAX_COMMIT_BYTES, () -> take(stripe, from, false))
+        : next;
+  }
+
+  private byte[] take(BulkCalls.Stripe stripe, byte[] from, boolean onlySmall) {
+    filling.awaitRoom();
+    return from[0] == Kinds.HEADERS
+        ? takeObjects(stripe, Keys.number(from, 0), onlySmall)
+        : takeOldVersions(stripe, from, onlySmall);
+  }
+
   /** A version that the log has replaced meanwhile comes again among the old ones. */
-  private byte[] takeObjects(BulkCalls.Stripe stripe, long from) {
+  private byte[] takeObjects(BulkCalls.Stripe stripe, long from, boolean onlySmall) {
     BulkCalls.Objects answer =
-        ask(new BulkCalls.GetObjects(replica.partition(), 0, filling.start(), stripe, from, false));
-    catchUpWith(answer.position());
+        ask(new BulkCalls.GetObjects(replica.partition(), 0, filling.start(), stripe, from, false, onlySmall)); catchUpWith(answer.position());
     long bytes = 0;
     for (BulkCalls.Version version : answer.versions()) {
       BulkCalls.Item item = version.item();
@@ -88,10 +102,10 @@ public final class Filler {
   }
 
   /** The peer must know of every write that made this copy pass over a version. */
-  private byte[] takeOldVersions(BulkCalls.Stripe stripe, byte[] from) {
+  private byte[] takeOldVersions(BulkCalls.Stripe stripe, byte[] from, boolean onlySmall) {
     long need = replica.position();
     BulkCalls.OldVersions answer =
-        ask(new BulkCalls.GetOldVersions(replica.partition(), need, filling.start(), stripe, from));
+        ask(new BulkCalls.GetOldVersions(replica.partition(), need, filling.start(), stripe, from, onlySmall));
     catchUpWith(answer.position());
     OldVersions kept = contents.oldVersions();
     long bytes = 0;

@@ -1,5 +1,10 @@
 package winnow.database.store.bulk;
 
+import winnow.database.store.Metering.Job;
+import winnow.replica.MemoryUse;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.database.store.objects.OldRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -41,68 +46,19 @@ public final class Outlet {
   public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
     replica.awaitPosition(request.at());
     replica.paceIdly();
-    long position = replica.position();
-    List<Header> headers = new ArrayList<>();
-    long next = list(request, headers);
-    IdSet lost = lostAmong(headers);
-    byte[][] bytes = request.repaired() ? soundOrEmpty(headers) : bodies.readAsIs(headers);
-    return new BulkCalls.Objects(versions(headers, bytes), next, position, lost);
+    return metered(() -> lookUp(request));
   }
 
   /** It is not paced, since a backup that falls out of the window loses these versions. */
   public BulkCalls.Written written(BulkCalls.GetWritten request) {
-    long[] ids = request.ids();
-    replica.awaitPosition(request.tids()[ids.length - 1]);
-    List<Header> headers = new ArrayList<>();
-    int most = Math.min(ids.length, tuning.streamObjects());
-    int answered = 0;
-    for (long size = 0; answered < most && size < tuning.streamBytes(); answered++) {
-      Header header = bodies.readable(ids[answered], request.tids()[answered]).orElse(null);
-      if (header != null) {
-        long[] refs = header.refs(replica.rows());
-        headers.add(new Header(header.id(), header.version(), header.body(), refs));
-        size += Write.bytes(refs, header.body().size());
-      }
-    }
-    IdSet lost = lostAmong(headers);
-    return new BulkCalls.Written(versions(headers, soundOrEmpty(headers)), answered, lost);
+    replica.awaitPosition(request.tids()[request.ids().length - 1]);
+    return metered(() -> lookUp(request));
   }
 
   public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
     replica.awaitPosition(request.need());
     replica.paceIdly();
-    long position = replica.position();
-    List<OldVersions.Listed> listed =
-        contents.oldVersions().list(request.from(), tuning.streamObjects());
-    List<OldVersions.Listed> wanted = new ArrayList<>();
-    byte[] next = {};
-    long size = 0;
-    for (int i = 0; i < listed.size() && size < tuning.streamBytes(); i++) {
-      OldVersions.Listed old = listed.get(i);
-      next = old.nextKey();
-      if (request.stripe().has(old.header().id())
-          && old.header().version() <= request.at()
-          && old.replacedAt() > replica.time().oldestSnapshot()
-          && !replica.reclaimed().contains(old.header().id())) {
-        wanted.add(old);
-        size += Write.bytes(old.refs().middle(), old.header().body().size());
-      }
-    }
-    byte[][] bytes = bodies.readAsIs(wanted.stream().map(OldVersions.Listed::header).toList());
-    List<BulkCalls.OldVersion> versions = new ArrayList<>();
-    for (int i = 0; i < bytes.length; i++) {
-      OldVersions.Listed old = wanted.get(i);
-      Header header = old.header();
-      versions.add(
-          new BulkCalls.OldVersion(
-              header.id(),
-              header.version(),
-              old.replacedAt(),
-              old.refs(),
-              header.body().checksum(),
-              bytes[i]));
-    }
-    return new BulkCalls.OldVersions(versions, next, position);
+    return metered(() -> lookUp(request));
   }
 
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
@@ -110,30 +66,98 @@ public final class Outlet {
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
   }
 
-  /** Adds headers that hold their references, so that they outlast a wait. Returns the next id. */
-  private long list(BulkCalls.GetObjects request, List<Header> headers) {
+  private <T> T metered(Supplier<Job<T>> lookUp) {
+    return contents.metering().run(MemoryUse.ANSWERS, tuning.streamBytes(), lookUp);
+  }
+
+  private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request) {
     contents.headers().flush();
-    long snapshot = Math.max(request.at(), replica.time().oldestSnapshot());
-    long[] size = {0};
-    return HeaderPage.walk(
-        replica.rows(),
-        request.from(),
-        request.stripe()::has,
-        tuning.streamObjects(),
-        newest -> {
-          Header header =
-              newest.version() <= request.after() || replica.reclaimed().contains(newest.id())
-                  ? null
-                  : OldVersions.at(replica.rows(), newest, snapshot);
-          if (header != null
-              && header.version() > request.after()
-              && header.version() <= request.at()) {
-            long[] refs = header.refs(replica.rows());
-            headers.add(new Header(header.id(), header.version(), header.body(), refs));
-            size[0] += Write.bytes(refs, header.body().size());
-          }
-          return headers.size() < tuning.streamObjects() && size[0] < tuning.streamBytes();
+    long position = replica.position();
+    Answer<Header> answer = new Answer<>(request.onlySmall());
+    long after =
+        HeaderPage.walk(
+            replica.rows(),
+            request.from(),
+            request.stripe()::has,
+            tuning.streamObjects(),
+            newest -> {
+              Header header = wantedVersion(request, newest);
+              return header == null || answer.add(header, header.bytes(replica.rows()));
+            });
+    long next = answer.leftOut == null ? after : answer.leftOut.id();
+    return new Job<>(
+        answer.bytes,
+        () -> {
+          List<Header> headers = withRefs(answer.items);
+          IdSet lost = lostAmong(headers);
+          byte[][] bytes = request.repaired() ? soundOrEmpty(headers) : bodies.readAsIs(headers);
+          return new BulkCalls.Objects(versions(headers, bytes), next, position, lost);
         });
+  }
+
+  private @Nullable Header wantedVersion(BulkCalls.GetObjects request, Header newest) {
+    if (newest.version() <= request.after() || replica.reclaimed().contains(newest.id())) {
+      return null;
+    }
+    long snapshot = Math.max(request.at(), replica.time().oldestSnapshot());
+    Header header = OldVersions.at(replica.rows(), newest, snapshot);
+    return header != null && header.version() > request.after() && header.version() <= request.at()
+        ? header
+        : null;
+  }
+
+  private Job<BulkCalls.Written> lookUp(BulkCalls.GetWritten request) {
+    Answer<Header> answer = new Answer<>(false);
+    int most = Math.min(request.ids().length, tuning.streamObjects());
+    int taken = 0;
+    for (; taken < most; taken++) {
+      Header header = bodies.readable(request.ids()[taken], request.tids()[taken]).orElse(null);
+      if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
+        break;
+      }
+    }
+    int answered = taken;
+    return new Job<>(
+        answer.bytes,
+        () -> {
+          List<Header> headers = withRefs(answer.items);
+          IdSet lost = lostAmong(headers);
+          return new BulkCalls.Written(versions(headers, soundOrEmpty(headers)), answered, lost);
+        });
+  }
+
+  private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request) {
+    long position = replica.position();
+    OldVersions.Page page =
+        contents.oldVersions().list(request.from(), request.stripe()::has, tuning.streamObjects(), tuning.streamBytes());
+    Answer<OldRow> answer = new Answer<>(request.onlySmall());
+    for (OldRow old : page.rows()) {
+      if (old.header().version() <= request.at()
+          && old.replacedAt() > replica.time().oldestSnapshot()
+          && !replica.reclaimed().contains(old.header().id())
+          && !answer.add(old, old.decodedBytes())) {
+        break;
+      }
+    }
+    byte[] next = answer.leftOut == null ? page.next().orElse(new byte[0]) : answer.leftOut.key();
+    return new Job<>(answer.bytes, () -> new BulkCalls.OldVersions(read(answer.items), next, position));
+  }
+
+  private List<BulkCalls.OldVersion> read(List<OldRow> rows) {
+    byte[][] bytes = bodies.readAsIs(rows.stream().map(OldRow::header).toList());
+    List<BulkCalls.OldVersion> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      OldRow old = rows.get(i);
+      Header header = old.header();
+      versions.add(
+          new BulkCalls.OldVersion(
+              header.id(), header.version(), old.replacedAt(), old.splice(), header.body().checksum(), bytes[i]));
+    }
+    return versions;
+  }
+
+  private List<Header> withRefs(List<Header> headers) {
+    return headers.stream().map(header -> header.withRefs(replica.rows())).toList();
   }
 
   private List<BulkCalls.Version> versions(List<Header> headers, byte[][] bytes) {
@@ -157,5 +181,28 @@ public final class Outlet {
     return headers.stream()
         .map(header -> unreadable.contains(header) ? new byte[0] : sound.next())
         .toArray(byte[][]::new);
+  }
+
+  /** The versions for one answer: as many as fit its usual size, or one that is larger. */
+  private final class Answer<T> {
+    final List<T> items = new ArrayList<>();
+    final boolean onlySmall;
+    long bytes;
+    @Nullable T leftOut;
+
+    Answer(boolean onlySmall) {
+      this.onlySmall = onlySmall;
+    }
+
+    /** False if there is no room for it, and the next answer must begin with it. */
+    boolean add(T item, long size) {
+      boolean fits = items.size() < tuning.streamObjects() && bytes + size <= tuning.streamBytes();
+      if (!fits && (onlySmall || !items.isEmpty())) {
+        leftOut = item;
+        return false;
+      }
+      bytes += size;
+      return items.add(item);
+    }
   }
 }

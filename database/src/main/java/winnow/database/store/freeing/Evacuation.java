@@ -1,5 +1,7 @@
 package winnow.database.store.freeing;
 
+import winnow.database.store.Metering.Job;
+import winnow.replica.MemoryUse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -62,6 +64,10 @@ public final class Evacuation {
 
   private long evacuateSome(LongSet sparse, long from) {
     replica.pace(-Replica.LAZY_MS);
+    return contents.metering().run(MemoryUse.BACKGROUND, () -> lookUp(sparse, from));
+  }
+
+  private Job<Long> lookUp(LongSet sparse, long from) {
     contents.headers().flush();
     List<Header> found = new ArrayList<>();
     long[] bytes = {0};
@@ -78,6 +84,10 @@ public final class Evacuation {
               }
               return bytes[0] < tuning.checking().bytesASlice();
             });
+    return new Job<>(bytes[0], () -> { appendAgain(found); return next; });
+  }
+
+  private void appendAgain(List<Header> found) {
     byte[][] bodies = contents.segments().read(found.stream().map(Header::body).toList());
     Ranges.Builder left = new Ranges.Builder();
     for (int i = 0; i < bodies.length; i++) {
@@ -90,9 +100,7 @@ public final class Evacuation {
     }
     contents.deaths().add(left.build(), replica.time().clockMs());
     if (!found.isEmpty()) {
-      replica.awaitSaved();
-    }
-    return next;
+      replica.awaitSaved(); }
   }
 
   private static boolean liesIn(LongSet segments, Body body) {

@@ -1,5 +1,8 @@
 package winnow.database.store.objects;
 
+import static winnow.database.store.objects.OldRow.key;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +32,7 @@ import winnow.runtime.Keys;
 public final class OldVersions {
   private static final long POLL_MS = 200;
 
-  /** {@code refs} turns the references of the version that replaced this one into its own. */
-  record Row(long version, Body body, Write.Splice refs) {}
+  
 
   /** A version to prune when the window has passed the TID that replaced it. */
   record Replaced(long id, long tid, long address, int size) {}
@@ -39,13 +41,12 @@ public final class OldVersions {
   record Group(List<Replaced> versions) {}
 
   /** A version, the TID that replaced it, and its references as its row has them. */
-  public record Listed(Header header, long replacedAt, Write.Splice refs) {
-    public byte[] nextKey() {
-      return key(header.id(), replacedAt + 1);
-    }
-  }
+  public record Listed(Header header, long replacedAt, Write.Splice refs) {}
 
-  private static final Codec<Row> ROW = Codec.of(Row.class);
+  /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
+  public record Page(List<OldRow> rows, Optional<byte[]> next) {}
+
+  
 
   private final Replica replica;
   private final Rows rows;
@@ -111,49 +112,53 @@ public final class OldVersions {
     return rows.get(key(id, replacedAt)) != null;
   }
 
-  /** The object at a snapshot, or null if it was created later or that version is pruned. */
+  /**
+   * The object at a snapshot, or null if it was created later or that version is pruned. It reads
+   * one row, and decodes no references.
+   */
   public static @Nullable Header at(KeyValueReader rows, Header newest, long snapshot) {
     if (newest.version() <= snapshot) {
       return newest;
     }
-    long id = newest.id();
-    List<Row> chain = new ArrayList<>();
-    boolean whole = false;
-    try (KeyValueReader.Scan scan = rows.scan(key(id, snapshot + 1), key(id, Long.MAX_VALUE))) {
-      while (!whole && scan.next()) {
-        Row row = ROW.decode(scan.value());
-        chain.add(row);
-        whole = row.refs().head() == 0 && row.refs().tail() == 0;
+    try (KeyValueReader.Scan scan = OldRow.scan(rows, newest.id(), snapshot + 1)) {
+      OldRow row = scan.next() ? new OldRow(scan) : null;
+      if (row == null || row.header().version() > snapshot) {
+        return null;
       }
+      boolean inline = row.middleLength() <= Headers.MAX_INLINE_REFS && row.refCount() == row.middleLength();
+      return new Header(newest.id(), row.header().version(), row.header().body(),
+          inline ? row.splice().middle() : null, new Header.Replaced(row.replacedAt(), newest));
     }
-    if (chain.isEmpty() || chain.getFirst().version() > snapshot) {
-      return null;
-    }
-    long[] refs = whole ? new long[0] : newest.refs(rows);
-    for (Row row : chain.reversed()) {
-      refs = row.refs().applyTo(refs);
-    }
-    return new Header(id, chain.getFirst().version(), chain.getFirst().body(), refs);
   }
 
-  /** Up to {@code limit} versions, in the order of their keys. */
-  public List<Listed> list(byte[] from, int limit) {
-    List<Listed> found = new ArrayList<>();
+  /**
+   * The rows of wanted ids, in the order of their keys. It ends once it has passed so many rows, or
+   * so many bytes of them, wanted or not.
+   */
+  public Page list(byte[] from, LongPredicate wanted, int maxRows, long maxBytes) {
+    List<OldRow> found = new ArrayList<>();
     try (KeyValueReader.Scan scan = rows.scan(from, Keys.after(Kinds.OLD_VERSIONS))) {
-      while (found.size() < limit && scan.next()) {
-        Row row = ROW.decode(scan.value());
-        var header = new Header(Keys.number(scan.key(), 0), row.version(), row.body(), null);
-        found.add(new Listed(header, Keys.number(scan.key(), 1), row.refs()));
+      for (long passed = 1, bytes = 0; scan.next(); passed++) {
+        OldRow row = new OldRow(scan);
+        long id = row.header().id();
+        boolean taken = wanted.test(id);
+        if (taken) {
+          found.add(row);
+        }
+        bytes += row.rowBytes();
+        if (passed == maxRows || bytes >= maxBytes) {
+          return new Page(found, Optional.of(taken ? row.nextKey() : key(id, Long.MAX_VALUE)));
+        }
       }
     }
-    return found;
+    return new Page(found, Optional.empty());
   }
 
   /** Adds the addresses of all versions of an object that are kept. */
   public void addAddresses(long id, Ranges.Builder addresses) {
-    try (KeyValueReader.Scan scan = rows.scan(key(id, 0), key(id, Long.MAX_VALUE))) {
+    try (KeyValueReader.Scan scan = OldRow.scan(rows, id, 0)) {
       while (scan.next()) {
-        Body body = ROW.decode(scan.value()).body();
+        Body body = new OldRow(scan).header().body();
         addresses.add(body.address(), body.end());
       }
     }
@@ -169,7 +174,7 @@ public final class OldVersions {
 
   private Replaced put(Listed version) {
     Header header = version.header();
-    byte[] row = ROW.encode(new Row(header.version(), header.body(), version.refs()));
+    byte[] row = OldRow.encode(header, version.refs());
     rows.put(key(header.id(), version.replacedAt()), row);
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
@@ -242,7 +247,5 @@ public final class OldVersions {
         || copied.oldest() <= time.oldestSnapshot();
   }
 
-  private static byte[] key(long id, long replacedAt) {
-    return Keys.of(Kinds.OLD_VERSIONS, id, replacedAt);
-  }
+  
 }

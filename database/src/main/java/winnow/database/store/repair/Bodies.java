@@ -1,5 +1,7 @@
 package winnow.database.store.repair;
 
+import winnow.database.store.Metering.Job;
+import winnow.replica.MemoryUse;
 import winnow.database.store.objects.Body;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -80,11 +82,13 @@ public final class Bodies {
   /** Answers another copy's repair. It waits for none itself, or two copies could wait for ever. */
   public StoreCalls.Fetched supply(StoreCalls.FetchBody request) {
     replica.awaitPosition(request.version());
-    Optional<Header> header = readable(request.id(), request.version());
-    if (header.isEmpty()) {
-      return new StoreCalls.Fetched(true, new byte[0]);
-    }
-    return new StoreCalls.Fetched(false, readAsIs(List.of(header.get()))[0]);
+    return contents.metering().run(MemoryUse.REPAIRS, () -> lookUp(request)); }
+
+  private Job<StoreCalls.Fetched> lookUp(StoreCalls.FetchBody request) {
+    Header header = readable(request.id(), request.version()).orElse(null);
+    return header == null
+        ? Job.of(new StoreCalls.Fetched(true, new byte[0]))
+        : new Job<>(header.body().size(), () -> new StoreCalls.Fetched(false, readAsIs(List.of(header))[0]));
   }
 
   /** The header of a version that a snapshot can still read. A header alone does not prove that. */

@@ -1,5 +1,10 @@
 package winnow.database.store.repair;
 
+import winnow.database.store.Metering.Job;
+import winnow.replica.MemoryUse;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
+import winnow.database.store.objects.OldRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,10 +57,10 @@ public final class Scrub {
     do {
       replica.pace(-Replica.LAZY_MS);
       int most = (int) Math.min(left, tuning.bodiesASlice());
-      Batch batch = currentBodies(totals.scrubFrom, most);
+      Batch batch = metered(() -> currentBodies(totals.scrubFrom, most), it -> bodies.check(it, true));
       totals.scrubFrom = batch.next().map(key -> Keys.number(key, 0)).orElse(0L);
       left -= batch.headers().isEmpty() ? most : batch.headers().size();
-      bodies.check(batch.headers(), true);
+      
     } while (left > 0 && totals.scrubFrom != 0);
   }
 
@@ -64,14 +69,24 @@ public final class Scrub {
     byte[] from = damage.awaitCheck();
     replica.pace(0);
     boolean current = from[0] == Kinds.HEADERS;
-    Batch batch =
-        current ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice()) : oldBodies(from);
-    bodies.check(batch.headers(), false);
+    Batch batch = metered(() -> current ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice()) : oldBodies(from), it -> bodies.check(it, false));
     if (batch.next().isPresent() || current) {
       damage.checkedUpTo(batch.next().orElse(Keys.of(Kinds.OLD_VERSIONS, 0, 0)));
     } else {
       damage.checkedAll();
     }
+  }
+
+  /** In a fiber: works on a batch once there is memory for its bodies. */
+  private Batch metered(Supplier<Batch> lookUp, Consumer<List<Header>> work) {
+    return contents.metering().run(MemoryUse.BACKGROUND, () -> {
+      Batch batch = lookUp.get();
+      long bytes = batch.headers().stream().mapToLong(it -> it.body().size()).sum();
+      return new Job<>(bytes, () -> {
+        work.accept(batch.headers());
+        return batch;
+      });
+    });
   }
 
   /** Reclaimed ids count toward the limit, or a slice could be as long as the purge's backlog. */
@@ -94,45 +109,52 @@ public final class Scrub {
   }
 
   private Batch oldBodies(byte[] from) {
-    List<OldVersions.Listed> listed = contents.oldVersions().list(from, tuning.bodiesASlice());
+    OldVersions.Page page =
+        contents.oldVersions().list(from, _ -> true, tuning.bodiesASlice(), tuning.bytesASlice());
     List<Header> headers = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < listed.size(); i++) {
-      Header header = listed.get(i).header();
-      if (listed.get(i).replacedAt() > replica.time().oldestSnapshot()
+    for (OldRow row : page.rows()) {
+      Header header = row.header();
+      if (row.replacedAt() > replica.time().oldestSnapshot()
           && !replica.reclaimed().contains(header.id())) {
         headers.add(header);
         bytes += header.body().size();
       }
-      if (bytes >= tuning.bytesASlice() || i + 1 == tuning.bodiesASlice()) {
-        return new Batch(headers, Optional.of(listed.get(i).nextKey()));
+      if (bytes >= tuning.bytesASlice()) {
+        return new Batch(headers, Optional.of(row.nextKey()));
       }
     }
-    return new Batch(headers, Optional.empty());
+    return new Batch(headers, page.next());
   }
 
   /** Lost bodies are asked for too, since a node may have come back with them. */
   private void retryRepairs() {
-    for (long id = 0, version = 0; !damage.isEmpty(); ) {
+    Optional<byte[]> next = Optional.of(Keys.of(Kinds.DAMAGED, 0, 0));
+    while (next.isPresent() && !damage.isEmpty()) {
       replica.pace(0);
-      List<Damage.Entry> entries = damage.list(id, version, tuning.repairsAtOnce());
-      if (entries.isEmpty()) {
-        return;
-      }
-      List<Header> wanted = new ArrayList<>();
-      long bytes = 0;
-      for (int i = 0; i < entries.size() && bytes < tuning.bytesASlice(); i++) {
-        id = entries.get(i).id();
-        version = entries.get(i).version() + 1;
-        Optional<Header> header = bodies.readable(id, entries.get(i).version());
-        if (header.isPresent()) {
-          wanted.add(header.get());
-          bytes += header.get().body().size();
-        } else {
-          damage.remove(id, entries.get(i).version());
-        }
-      }
-      bodies.repair(wanted);
+      byte[] from = next.get();
+      next = metered(() -> damagedBodies(from), bodies::repair).next();
     }
+  }
+
+  /** It forgets those that no snapshot can read any longer. */
+  private Batch damagedBodies(byte[] from) {
+    List<Header> wanted = new ArrayList<>();
+    Optional<byte[]> next = Optional.empty();
+    long bytes = 0;
+    for (Damage.Entry entry : damage.list(Keys.number(from, 0), Keys.number(from, 1), tuning.repairsAtOnce())) {
+      next = Optional.of(Keys.of(Kinds.DAMAGED, entry.id(), entry.version() + 1));
+      Optional<Header> header = bodies.readable(entry.id(), entry.version());
+      if (header.isPresent()) {
+        wanted.add(header.get());
+        bytes += header.get().body().size();
+      } else {
+        damage.remove(entry.id(), entry.version());
+      }
+      if (bytes >= tuning.bytesASlice()) {
+        break;
+      }
+    }
+    return new Batch(wanted, next);
   }
 }

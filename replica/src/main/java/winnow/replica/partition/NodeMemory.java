@@ -1,0 +1,36 @@
+package winnow.replica.partition;
+
+import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import winnow.replica.MemoryUse;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+
+/** The memory in which all the copies on a node decode references and read bodies. */
+public final class NodeMemory {
+  private static final int PARTS_OF_THE_HEAP = 10;
+  private static final int REQUESTS_WAITING_A_LANE = 256;
+
+  private final Map<MemoryUse, MemoryTurns> turns = new EnumMap<>(MemoryUse.class);
+
+  public NodeMemory(Host host) {
+    for (MemoryUse use : MemoryUse.values()) {
+      // Each copy has only a few background jobs, and none of them is turned away.
+      int waiting =
+          use == MemoryUse.BACKGROUND ? Integer.MAX_VALUE : REQUESTS_WAITING_A_LANE * host.lanes();
+      turns.put(use, new MemoryTurns(host.heap().part(PARTS_OF_THE_HEAP), waiting));
+    }
+  }
+
+  /** In a fiber of {@code loop}: waits for room, and runs the work. */
+  <T> T inTurn(Loop loop, MemoryUse use, long bytes, Supplier<T> work) {
+    return Objects.requireNonNull(turns.get(use)).inTurn(loop, bytes, work);
+  }
+
+  /** Ends the turns of a loop whose fibers will never run again. */
+  void forget(Loop loop) {
+    turns.values().forEach(it -> it.forget(loop));
+  }
+}
