@@ -1,7 +1,7 @@
 package winnow.node;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
@@ -60,5 +60,7 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
- public Optional<BodyFinder> bodyFinder() { return kind.bodyFinder(); }
+  public Optional<BodyFinder> bodyFinder() {
+    return kind.bodyFinder();
+  }
 }

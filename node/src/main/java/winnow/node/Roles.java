@@ -15,6 +15,7 @@ import winnow.database.feed.FeedTuning;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
 import winnow.database.gateway.GatewayTuning;
+import winnow.database.gateway.ReplacedRefs;
 import winnow.database.gateway.Sightings;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Founding;
@@ -107,6 +108,7 @@ public final class Roles {
     Membership membership = new Membership(host, peers);
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
     Sightings sightings = new Sightings(tuning.cache());
+    ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
@@ -116,6 +118,7 @@ public final class Roles {
                   host.network(loop),
                   membership.cluster(loop),
                   sightings,
+                  replacedRefs,
                   tuning,
                   host.tuning(FeedTuning.STANDARD));
             })

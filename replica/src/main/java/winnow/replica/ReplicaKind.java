@@ -1,11 +1,11 @@
 package winnow.replica;
 
-import java.util.Optional;
-import winnow.replica.partition.SavedCopy;
 import java.util.List;
+import java.util.Optional;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.replica.partition.SavedCopy;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -60,7 +60,9 @@ public interface ReplicaKind<S> {
   }
 
   /** Present for a kind that keeps bodies, whose states then serve {@link RescueCalls}. */
-  default Optional<BodyFinder> bodyFinder() { return Optional.empty(); }
+  default Optional<BodyFinder> bodyFinder() {
+    return Optional.empty();
+  }
 
   /** Looks into a copy that is not running. */
   interface BodyFinder {

@@ -1,6 +1,5 @@
 package winnow.replica;
 
-import winnow.replica.partition.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.partition.Lane;
+import winnow.replica.partition.NodeMemory;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -38,7 +38,8 @@ public final class Replicas {
     this.role = kind.role();
     this.partitionsByLane = new int[host.lanes()];
     this.foundOnDisk = Lane.partitionsOn(disk);
-    NodeMemory memory = new NodeMemory(host); for (int i = 0; i < host.lanes(); i++) {
+    NodeMemory memory = new NodeMemory(host);
+    for (int i = 0; i < host.lanes(); i++) {
       Loop loop = host.newLoop(role.word() + "-" + i);
       Promise<Lane<?>> lane = new Promise<>();
       loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory)));

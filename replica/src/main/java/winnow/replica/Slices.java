@@ -1,8 +1,8 @@
 package winnow.replica;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,9 +23,12 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** Whether the caller has a turn for memory that covers its steps. */
   private final boolean charged;
 
-  public Slices(Replica replica, Function<Replica.Checkpoint, V> view) { this(replica, view, false); }
+  public Slices(Replica replica, Function<Replica.Checkpoint, V> view) {
+    this(replica, view, false);
+  }
 
-  private Slices(Replica replica, Function<Replica.Checkpoint, V> view, boolean charged) { this.charged = charged;
+  private Slices(Replica replica, Function<Replica.Checkpoint, V> view, boolean charged) {
+    this.charged = charged;
     this.replica = replica;
     this.view = view;
     tuning = replica.tuning(ReplicaTuning.STANDARD).scans();
@@ -49,7 +52,8 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber: one turn for memory, for work that keeps what its steps have read. */
   public <T> T holding(long bytes, Function<Slices<V, R>, T> work) {
-    return replica.withMemory(MemoryUse.BACKGROUND, bytes, () -> work.apply(new Slices<>(replica, view, true)));
+    return replica.withMemory(
+        MemoryUse.BACKGROUND, bytes, () -> work.apply(new Slices<>(replica, view, true)));
   }
 
   private <T> T offload(long marker, Function<V, T> work) {

@@ -1,8 +1,5 @@
 package winnow.world;
 
-import java.util.Set;
-
-import winnow.runtime.Damaged;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,10 +7,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
@@ -47,7 +46,7 @@ public final class MemoryDisk implements Disk {
   private final Runnable crashMachine;
   private NavigableMap<String, Stored> contents = new TreeMap<>();
   private Set<String> unopenable = Set.of();
- private long totalBytes = 1L << 40;
+  private long totalBytes = 1L << 40;
   private long foreignBytes;
   private int stepsToCrash = -1;
   private int stepsToFailure = -1;
@@ -65,7 +64,8 @@ public final class MemoryDisk implements Disk {
     if (unopenable.contains(path)) {
       throw new Damaged("the table " + path + " lacks a file");
     }
-    StoredTable table = (StoredTable) open(path, StoredTable::new); table.checkIntact(path);
+    StoredTable table = (StoredTable) open(path, StoredTable::new);
+    table.checkIntact(path);
     return new OpenTable(table, new Handle(this, path, table));
   }
 
@@ -156,10 +156,14 @@ public final class MemoryDisk implements Disk {
   public void relent() {
     foreignBytes = 0;
     stepsToCrash = -1;
-    stepsToFailure = -1; readsToFail = 0; }
+    stepsToFailure = -1;
+    readsToFail = 0;
+  }
 
   /** Only these tables fail to open from now on, as if a file of each were away. */
-  public void refuseToOpen(String... paths) { unopenable = Set.of(paths); }
+  public void refuseToOpen(String... paths) {
+    unopenable = Set.of(paths);
+  }
 
   /** Flips the bits of one byte of a file. */
   public void damage(String path, long offset) {

@@ -1,7 +1,5 @@
 package winnow.collector.bootstrap;
 
-import java.util.concurrent.atomic.LongAdder;
-import winnow.model.view.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import winnow.collector.index.IndexBuilder;
@@ -18,6 +17,7 @@ import winnow.collector.index.Limits;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.model.view.StoreView;
+import winnow.model.view.View;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
@@ -34,7 +34,9 @@ public final class GraphSender {
    */
   private static final long SLICE_BYTES = 64L * (2 * View.SCAN_REFS + 1_000_000);
 
-  /** A call that has waited this long for memory is answered with an empty slice, and comes again. */
+  /**
+   * A call that has waited this long for memory is answered with an empty slice, and comes again.
+   */
   private static final long PATIENCE_MS = 20_000;
 
   /** An index copy that is being built. */
@@ -83,10 +85,12 @@ public final class GraphSender {
 
   private Sent send(Send request) {
     long endMs = replica.loop().millis() + PATIENCE_MS;
-    return slices.holding(SLICE_BYTES, own ->
-        replica.loop().millis() < endMs
-            ? sendSlice(request, own)
-            : new Sent(request.from(), new long[replica.partitions()], List.of()));
+    return slices.holding(
+        SLICE_BYTES,
+        own ->
+            replica.loop().millis() < endMs
+                ? sendSlice(request, own)
+                : new Sent(request.from(), new long[replica.partitions()], List.of()));
   }
 
   private Sent sendSlice(Send request, Slices<StoreView, StoreView.Header> own) {
@@ -96,10 +100,12 @@ public final class GraphSender {
     LongFunction<Gathered> shareOf =
         id -> shares.computeIfAbsent(Ids.partition(id, partitions), (int _) -> new Gathered());
     long next =
-        own.scan( request.marker(),
+        own.scan(
+            request.marker(),
             request.from(),
             header -> {
-              long[] referents = header.referents(); refs.add(referents.length);
+              long[] referents = header.referents();
+              refs.add(referents.length);
               shareOf
                   .apply(header.id())
                   .objects()
@@ -107,21 +113,24 @@ public final class GraphSender {
               for (long referent : referents) {
                 Gathered share = shareOf.apply(referent);
                 share.targets().add(referent);
-                share.referrers().add(header.id()); } }, () -> refs.sum() < View.SCAN_REFS);
+                share.referrers().add(header.id());
+              }
+            },
+            () -> refs.sum() < View.SCAN_REFS);
     long[] sums = new long[partitions];
     Map<Integer, byte[]> parts = new HashMap<>();
     replica
         .loop()
         .awaitOffloaded(
             () -> {
-  for (int partition : shares.keySet().toIntArray()) {
-    IndexBuilder.Part part = shares.remove(partition).toPart();
-    sums[partition] = part.sum();
-    parts.put(partition, IndexBuilder.PARTS.encode(part));
-  }
-});
+              for (int partition : shares.keySet().toIntArray()) {
+                IndexBuilder.Part part = shares.remove(partition).toPart();
+                sums[partition] = part.sum();
+                parts.put(partition, IndexBuilder.PARTS.encode(part));
+              }
+            });
 
-  List<Receiver> wanted = new ArrayList<>(request.receivers());
+    List<Receiver> wanted = new ArrayList<>(request.receivers());
     wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
     // Each store starts at another place, or all would call the same few collectors at once.
     Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);

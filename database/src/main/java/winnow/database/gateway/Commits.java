@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls.Newest;
@@ -20,6 +21,7 @@ final class Commits {
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final Sightings sightings;
+  private final ReplacedRefs replacedRefs;
   private final GatewayTuning tuning;
 
   Commits(
@@ -27,7 +29,9 @@ final class Commits {
       Cluster cluster,
       NewestPosition newestPosition,
       Sightings sightings,
+      ReplacedRefs replacedRefs,
       GatewayTuning tuning) {
+    this.replacedRefs = replacedRefs;
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
@@ -39,15 +43,30 @@ final class Commits {
     RequestChecks.checkCommit(transaction);
     RequestKey key = keyOf(transaction);
     long deadline = loop.millis() + tuning.commitMs();
+    return replacedRefs.commit(
+        loop,
+        transaction,
+        cluster.topology().partitions(),
+        maxRefs -> commit(transaction, key, deadline, maxRefs));
+  }
+
+  /** Empty if the versions that it replaces have more than {@code maxRefs} references. */
+  private OptionalLong commit(
+      Api.Transaction transaction, RequestKey key, long deadline, long maxRefs) {
     Newest fresh = null;
     while (loop.millis() < deadline) {
       Validation validation =
-          fresh == null ? firstValidation(transaction) : finalValidation(transaction, fresh);
+          fresh == null
+              ? firstValidation(transaction, maxRefs)
+              : finalValidation(transaction, fresh, maxRefs);
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
         request = validation.run(key);
       } catch (Refusal e) {
+        if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
+          return OptionalLong.empty();
+        }
         // The fault may be a stale answer, or the work of this very request, sent before.
         refusal = fresh == null ? null : e;
         request = new CommitCalls.Recall(key);
@@ -56,7 +75,7 @@ final class Commits {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
           noteWritten(transaction.writes(), committed.tid());
-          return committed.tid();
+          return OptionalLong.of(committed.tid());
         }
         case CommitCalls.NotCommitted answer -> {
           if (refusal != null) {
@@ -89,19 +108,21 @@ final class Commits {
    * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
    * that is behind a version that the client has seen there, which would report a false conflict.
    */
-  private Validation firstValidation(Api.Transaction transaction) {
+  private Validation firstValidation(Api.Transaction transaction, long maxRefs) {
     Inspector inspector =
         new Inspector(
             loop,
             cluster,
             sightings,
+            maxRefs,
             version -> Math.min(version, newestPosition.known()),
             id -> sightings.find(id, newestPosition.known()));
     return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
   }
 
-  private Validation finalValidation(Api.Transaction transaction, Newest fresh) {
-    Inspector inspector = new Inspector(loop, cluster, sightings, _ -> fresh.position(), _ -> null);
+  private Validation finalValidation(Api.Transaction transaction, Newest fresh, long maxRefs) {
+    Inspector inspector =
+        new Inspector(loop, cluster, sightings, maxRefs, _ -> fresh.position(), _ -> null);
     return new Validation(inspector, transaction, fresh.nextId(), tuning);
   }
 

@@ -33,13 +33,14 @@ public final class Gateway implements Database {
       Network network,
       Cluster cluster,
       Sightings sightings,
+      ReplacedRefs replacedRefs,
       GatewayTuning tuning,
       FeedTuning feedTuning) {
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
-    commits = new Commits(loop, cluster, newestPosition, sightings, tuning);
+    commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);

@@ -19,6 +19,7 @@ final class Inspector {
   private final Loop loop;
   private final Cluster cluster;
   private final Sightings sightings;
+  private final long mostRefs;
   private final LongUnaryOperator need;
   private final LongFunction<@Nullable Sighting> recent;
   private long position = Long.MAX_VALUE;
@@ -31,11 +32,13 @@ final class Inspector {
       Loop loop,
       Cluster cluster,
       Sightings sightings,
+      long mostRefs,
       LongUnaryOperator need,
       LongFunction<@Nullable Sighting> recent) {
     this.loop = loop;
     this.cluster = cluster;
     this.sightings = sightings;
+    this.mostRefs = mostRefs;
     this.need = need;
     this.recent = recent;
   }
@@ -45,8 +48,8 @@ final class Inspector {
   }
 
   /**
-   * In a fiber. The first {@code withRefs} heads come with their references, if they have the expected version. A sighting is used
-   * only if it has the version given here, where one is.
+   * In a fiber. The first {@code withRefs} heads come with their references, if they have the
+   * expected version. A sighting is used only if it has the version given here, where one is.
    */
   Head[] inspect(long[] ids, long[] versions, int withRefs) {
     Head[] heads = new Head[ids.length];
@@ -78,8 +81,7 @@ final class Inspector {
   private List<Head> askStores(long[] ids, IntToLongFunction expected, int withRefs) {
     int partitions = cluster.topology().partitions();
     Allowance refs =
-        new Allowance(
-            Api.MAX_REPLACED_REFS, Math.clamp(withRefs, 1, partitions), Inspector::replacesTooMuch);
+        new Allowance(mostRefs, Math.clamp(withRefs, 1, partitions), Inspector::replacesTooMuch);
     return Scatter.ask(
         loop,
         partitions,
@@ -88,7 +90,8 @@ final class Inspector {
           int found = Arrays.binarySearch(positions, withRefs);
           int split = found < 0 ? -found - 1 : found;
           long[] written = Arrays.copyOf(own, split);
-          long[] versions = Arrays.stream(positions, 0, split).mapToLong(expected).toArray(); long[] others = Arrays.copyOfRange(own, split, own.length);
+          long[] versions = Arrays.stream(positions, 0, split).mapToLong(expected).toArray();
+          long[] others = Arrays.copyOfRange(own, split, own.length);
           long from =
               need.applyAsLong(Arrays.stream(positions).mapToLong(expected).max().orElse(0));
           StoreCalls.Inspected answer =
@@ -96,7 +99,8 @@ final class Inspector {
                   maxRefs ->
                       cluster.askCopy(
                           Role.STORE,
-                          new StoreCalls.Inspect(partition, from, written, versions, others, maxRefs)),
+                          new StoreCalls.Inspect(
+                              partition, from, written, versions, others, maxRefs)),
                   Inspector::refsIn);
           position = Math.min(position, answer.position());
           // Those that are about to be written would be out of date at once.

@@ -48,8 +48,17 @@ public final class BulkCalls {
    * @param onlySmall whether the answer ends before an object that is larger than a usual answer,
    *     even if it is then empty. Otherwise such an object comes alone
    */
-  public record GetObjects( int partition, long after, long at, Stripe stripe, long from, boolean repaired, boolean onlySmall) implements Request<Objects> {
-    public GetObjects(int partition, long after, long at, Stripe stripe, long from, boolean repaired) {
+  public record GetObjects(
+      int partition,
+      long after,
+      long at,
+      Stripe stripe,
+      long from,
+      boolean repaired,
+      boolean onlySmall)
+      implements Request<Objects> {
+    public GetObjects(
+        int partition, long after, long at, Stripe stripe, long from, boolean repaired) {
       this(partition, after, at, stripe, from, repaired, false);
     }
   }
@@ -81,7 +90,9 @@ public final class BulkCalls {
    * replaced and are still readable, ascending from a key.
    *
    * @param onlySmall as in {@link GetObjects}
-   */ public record GetOldVersions(int partition, long need, long at, Stripe stripe, byte[] from, boolean onlySmall)
+   */
+  public record GetOldVersions(
+      int partition, long need, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
 
   /** {@code refs} turns the references of the version that replaced it into its own. */

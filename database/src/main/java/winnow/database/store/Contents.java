@@ -25,7 +25,8 @@ public record Contents(
     Space space,
     Deaths deaths,
     Damage damage,
-    Wakeup cleaner, Metering metering) {
+    Wakeup cleaner,
+    Metering metering) {
 
   static Contents open(Replica replica, StoreTuning tuning) {
     Space space = new Space(replica.rows());
@@ -42,7 +43,9 @@ public record Contents(
         new Segments(replica, totals, space, damage, tuning.reading()),
         space,
         deaths,
-        damage, cleaner, new Metering(replica, tuning.reading().smallAnswerBytes()));
+        damage,
+        cleaner,
+        new Metering(replica, tuning.reading().smallAnswerBytes()));
   }
 
   public void write(long tid, Write write) {

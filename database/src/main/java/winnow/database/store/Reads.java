@@ -1,25 +1,23 @@
 package winnow.database.store;
 
-import winnow.database.store.Metering.Job;
-import winnow.replica.MemoryUse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.database.store.Metering.Job;
 import winnow.database.store.objects.Header;
 import winnow.database.store.repair.Bodies;
-import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
-  
 
   private static final long NO_VERSION = -1;
- private static final long[] NO_REFS = {};
+  private static final long[] NO_REFS = {};
   private static final byte[] NO_BODY = {};
 
   private final Replica replica;
@@ -90,7 +88,9 @@ final class Reads {
     long refs = 0;
     for (int i = 0; i < request.withRefs().length; i++) {
       Header header = newest(request.withRefs()[i]);
-      if (header != null && header.version() == request.versions()[i]) { refs += header.refCount(replica.rows()); }
+      if (header != null && header.version() == request.versions()[i]) {
+        refs += header.refCount(replica.rows());
+      }
       if (refs > request.maxRefs()) {
         return Job.of(new StoreCalls.Inspected(replica.position(), List.of()));
       }
@@ -124,6 +124,7 @@ final class Reads {
     return replica.reclaimed().contains(id) ? null : contents.headers().get(id);
   }
 
-  private State missing(long id) { return replica.reclaimed().contains(id) ? State.RECLAIMED : State.ABSENT;
+  private State missing(long id) {
+    return replica.reclaimed().contains(id) ? State.RECLAIMED : State.ABSENT;
   }
 }

@@ -1,7 +1,6 @@
 package winnow.database.store;
 
 import java.util.ArrayList;
-import winnow.replica.RescueCalls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.objects.Header;
@@ -9,6 +8,7 @@ import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.objects.OldVersions;
 import winnow.database.store.segments.SegmentFiles;
 import winnow.database.store.segments.Space;
+import winnow.replica.RescueCalls;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.Damaged;
 

@@ -1,7 +1,5 @@
 package winnow.database.store;
 
-import winnow.replica.RescueCalls;
-import winnow.database.store.repair.Rescue;
 import winnow.database.store.bulk.Filler;
 import winnow.database.store.bulk.Intake;
 import winnow.database.store.bulk.Outlet;
@@ -15,6 +13,7 @@ import winnow.database.store.objects.OldVersions;
 import winnow.database.store.repair.Bodies;
 import winnow.database.store.repair.Damage;
 import winnow.database.store.repair.FileCheck;
+import winnow.database.store.repair.Rescue;
 import winnow.database.store.repair.Scrub;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -24,6 +23,7 @@ import winnow.model.message.StoreCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
+import winnow.replica.RescueCalls;
 import winnow.runtime.Gauge;
 import winnow.runtime.Network;
 
@@ -71,9 +71,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
     Rescue rescue = new Rescue(replica, contents, bodies);
- network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
- network.serve(RescueCalls.Offer.class, replica.partition(), rescue::take);
- network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
+    network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
+    network.serve(RescueCalls.Offer.class, replica.partition(), rescue::take);
+    network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
     network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
     network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);

@@ -1,9 +1,9 @@
 package winnow.database.store;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -61,5 +61,7 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   }
 
   @Override
- public Optional<BodyFinder> bodyFinder() { return Optional.of(SavedObjects::soundBodies); }
+  public Optional<BodyFinder> bodyFinder() {
+    return Optional.of(SavedObjects::soundBodies);
+  }
 }

@@ -155,14 +155,17 @@ class MemoryTest {
   private StoreCalls.Head inspect(long version) {
     long[] ids = {FOLDER};
     return stores
-        .ask(new StoreCalls.Inspect(0, log.position(), ids, new long[] {version}, new long[0], WIDTH))
+        .ask(
+            new StoreCalls.Inspect(
+                0, log.position(), ids, new long[] {version}, new long[0], WIDTH))
         .heads()
         .getFirst();
   }
 
   private BulkCalls.Objects getObjects(long from, boolean onlySmall) {
     return stores.ask(
-        new BulkCalls.GetObjects(0, 0, log.position(), BulkCalls.Stripe.ALL, from, true, onlySmall));
+        new BulkCalls.GetObjects(
+            0, 0, log.position(), BulkCalls.Stripe.ALL, from, true, onlySmall));
   }
 
   private static long allocatedBy(Runnable work) {

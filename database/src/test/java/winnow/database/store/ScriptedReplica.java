@@ -1,14 +1,13 @@
 package winnow.database.store;
 
-import winnow.replica.MemoryUse;
-import java.util.Map;
-import java.util.EnumMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,6 +22,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
+import winnow.replica.MemoryUse;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
@@ -49,7 +49,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   boolean stalled;
   boolean savesHeld;
   long memoryAsked;
- final Map<MemoryUse, Long> mostMemory = new EnumMap<>(MemoryUse.class);
+  final Map<MemoryUse, Long> mostMemory = new EnumMap<>(MemoryUse.class);
   long turnMs = 1;
 
   private final Host host;
@@ -249,8 +249,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> answer) { memoryAsked += use == MemoryUse.ANSWERS ? bytes : 0;
- mostMemory.merge(use, bytes, Math::max);
+  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> answer) {
+    memoryAsked += use == MemoryUse.ANSWERS ? bytes : 0;
+    mostMemory.merge(use, bytes, Math::max);
     loop.sleep(1);
     return answer.get();
   }

@@ -59,7 +59,14 @@ class SnapshotTest {
 
     stores.assertReads(at, 0, 1, 2, 3);
     var inspected =
-        stores.ask(new StoreCalls.Inspect(0, log.position(), new long[] {2}, new long[] {log.newest(2).tid()}, new long[] {1, 3}, 0));
+        stores.ask(
+            new StoreCalls.Inspect(
+                0,
+                log.position(),
+                new long[] {2},
+                new long[] {log.newest(2).tid()},
+                new long[] {1, 3},
+                0));
     assertThat(inspected.heads())
         .extracting(StoreCalls.Head::state)
         .containsExactly(State.PRESENT, State.RECLAIMED, State.ABSENT);

@@ -58,7 +58,8 @@ public final class StoreCalls {
    * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
    * references, and only if they have the {@code versions} that the commit expects.
    */
-  public record Inspect(int partition, long need, long[] withRefs, long[] versions, long[] withoutRefs, long maxRefs)
+  public record Inspect(
+      int partition, long need, long[] withRefs, long[] versions, long[] withoutRefs, long maxRefs)
       implements Request<Inspected> {
     @Override
     public boolean brief() {

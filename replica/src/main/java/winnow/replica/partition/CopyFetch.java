@@ -1,11 +1,10 @@
 package winnow.replica.partition;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import winnow.model.message.Request;
 import winnow.replica.Rows;
 import winnow.runtime.Damaged;
@@ -36,7 +35,8 @@ final class CopyFetch {
   private final LongAdder bytesCopied;
 
   /** {@code canDoWithout} waits, and says whether these generations may be deleted. */
-  CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Folder>> canDoWithout) { this.canDoWithout = canDoWithout;
+  CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Folder>> canDoWithout) {
+    this.canDoWithout = canDoWithout;
     this.lane = lane;
     this.loop = lane.loop();
     this.disk = lane.host().disk();

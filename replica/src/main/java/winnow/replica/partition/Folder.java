@@ -1,11 +1,11 @@
 package winnow.replica.partition;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import winnow.runtime.Damaged;
@@ -50,11 +50,17 @@ record Folder(Disk disk, int partition, long generation) {
    * The newest generation that can be opened and upgraded; a {@link StandIn} only if there is no
    * other. Newer ones without a bookmark are removed, unless they have files.
    */
-  static Optional<Opened> openNewest(Disk disk, int partition, Consumer<KeyValues> upgrade, Consumer<Damaged> onDamage) {
-    return openNewest(disk, partition, onDamage, Folder::deleteIfBare, opened -> {
-      upgrade.accept(opened.table());
-      return true;
-    });
+  static Optional<Opened> openNewest(
+      Disk disk, int partition, Consumer<KeyValues> upgrade, Consumer<Damaged> onDamage) {
+    return openNewest(
+        disk,
+        partition,
+        onDamage,
+        Folder::deleteIfBare,
+        opened -> {
+          upgrade.accept(opened.table());
+          return true;
+        });
   }
 
   /** The newest that is whole. It changes nothing. */
@@ -133,11 +139,13 @@ record Folder(Disk disk, int partition, long generation) {
 
   /** Does nothing if the table has no bookmark. */
   void whileOpen(Consumer<Opened> read) {
-    open(_ -> true).ifPresent(opened -> {
-      try (KeyValues _ = opened.table()) {
-        read.accept(opened);
-      }
-    });
+    open(_ -> true)
+        .ifPresent(
+            opened -> {
+              try (KeyValues _ = opened.table()) {
+                read.accept(opened);
+              }
+            });
   }
 
   /** One with files may have lost only its table, and stays until another generation is checked. */

@@ -1,6 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.runtime.KeyValues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +18,7 @@ import winnow.replica.partition.Siblings.Sibling;
 import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
@@ -186,8 +186,12 @@ final class Keeper<S> {
   /** What the disk has, or else an empty generation. Null if the partition does not belong here. */
   private Folder.@Nullable Opened open() {
     List<Damaged> damage = new ArrayList<>();
-    Optional<Folder.Opened> found = loop.offload(() -> Folder.openNewest(disk, partition, lane.kind()::upgrade, damage::add)).await();
- if (!damaged) { damage.forEach(this::noteDamage); }
+    Optional<Folder.Opened> found =
+        loop.offload(() -> Folder.openNewest(disk, partition, lane.kind()::upgrade, damage::add))
+            .await();
+    if (!damaged) {
+      damage.forEach(this::noteDamage);
+    }
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
       position = found.get().whole() ? found.get().bookmark().position() : position;
@@ -264,7 +268,7 @@ final class Keeper<S> {
   /** Once the copy is checked, older generations can go, and known damage is due for repair. */
   private void tidyUp(LocalReplica<S> running, Folder.Opened opened) {
     running.unfinished().ifPresent(filling -> watchFilling(running, opened.folder(), filling));
- while (!running.isServing() || !replacesOthers(running, opened.folder())) {
+    while (!running.isServing() || !replacesOthers(running, opened.folder())) {
       loop.sleep(RETRY_MS);
     }
     damaged &= !opened.standIn();
@@ -277,7 +281,9 @@ final class Keeper<S> {
     }
   }
 
-  /** In a fiber of the copy: whether it is checked, and lacks no body that another generation has. */
+  /**
+   * In a fiber of the copy: whether it is checked, and lacks no body that another generation has.
+   */
   private boolean replacesOthers(LocalReplica<S> running, Folder folder) {
     boolean checkedBefore = !running.isUnchecked();
     List<Folder> others = running.isOnlyGeneration() ? List.of() : folder.others();
@@ -438,7 +444,8 @@ final class Keeper<S> {
         serving.size() >= siblings.othersUp().size() || disk.space() != Heartbeat.Space.AMPLE;
     return good >= Math.clamp(siblings.holders().size(), 1, 2)
         && heardAll
-        && new LastCopies(lane, own, generations).handOverTo(serving.stream().map(Sibling::address).toList());
+        && new LastCopies(lane, own, generations)
+            .handOverTo(serving.stream().map(Sibling::address).toList());
   }
 
   private void reportNotServing(long pinned) {

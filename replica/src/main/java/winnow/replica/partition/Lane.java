@@ -1,15 +1,15 @@
 package winnow.replica.partition;
 
-import java.util.Set;
 import java.util.LinkedHashSet;
-import winnow.model.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.Cluster;
@@ -33,7 +33,7 @@ public final class Lane<S> {
   private static final long TURN_POLL_MS = 20;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
   private static final long NODE_EXCESS_BYTES = 32 << 20;
- private static final long NODE_CACHE_BYTES = 96 << 20;
+  private static final long NODE_CACHE_BYTES = 96 << 20;
   private static final long LEAST_UNSAVED_BYTES = 2 << 20;
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
@@ -49,6 +49,7 @@ public final class Lane<S> {
   private final Follower<S> current;
   private final Follower<S> catchingUp;
   private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
+
   /** The copies that a large commit has taken past their own limit of unsaved changes. */
   private final Set<LocalReplica<S>> overfull = new LinkedHashSet<>();
 
@@ -56,7 +57,9 @@ public final class Lane<S> {
   private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
-  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory) { this.memory = memory; this.host = host;
+  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory) {
+    this.memory = memory;
+    this.host = host;
     this.loop = loop;
     this.network = host.network(loop);
     this.membership = membership;
@@ -121,7 +124,9 @@ public final class Lane<S> {
     return host.heap().scaled(Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES));
   }
 
-  void noteOverfull(LocalReplica<S> replica) { overfull.add(replica); }
+  void noteOverfull(LocalReplica<S> replica) {
+    overfull.add(replica);
+  }
 
   /** Any copy may pass its limit by one commit, but they may not all do so at once. */
   boolean isOverfull() {
@@ -169,7 +174,9 @@ public final class Lane<S> {
     return membership;
   }
 
-  Member self() { return membership.peers().self(); }
+  Member self() {
+    return membership.peers().self();
+  }
 
   Cluster cluster() {
     return routes;

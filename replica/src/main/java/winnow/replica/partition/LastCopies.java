@@ -1,11 +1,11 @@
 package winnow.replica.partition;
 
-import winnow.replica.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.replica.MemoryUse;
 import winnow.replica.ReplicaKind;
 import winnow.replica.RescueCalls;
 import winnow.runtime.Damaged;
@@ -23,8 +23,8 @@ record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
   private static final Logger LOG = LoggerFactory.getLogger(LastCopies.class);
   private static final long CALL_TIMEOUT_MS = 20_000;
 
- /** Bodies are held as they were read, as they are sent, and by a receiver on this node. */
- private static final int COPIES = 6;
+  /** Bodies are held as they were read, as they are sent, and by a receiver on this node. */
+  private static final int COPIES = 6;
 
   /** In a fiber. False if one of the copies at these addresses did not see it through. */
   boolean handOverTo(List<String> addresses) {
@@ -48,7 +48,12 @@ record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
       if (damaged.bodies().isEmpty()) {
         return;
       }
-      lane.memory().inTurn(loop, MemoryUse.BACKGROUND, COPIES * damaged.bytes(), () -> offer(address, damaged.bodies(), finder));
+      lane.memory()
+          .inTurn(
+              loop,
+              MemoryUse.BACKGROUND,
+              COPIES * damaged.bytes(),
+              () -> offer(address, damaged.bodies(), finder));
       RescueCalls.Wanted last = damaged.bodies().getLast();
       from = new RescueCalls.Wanted(last.id(), last.version() + 1);
     }

@@ -1,12 +1,12 @@
 package winnow.replica.partition;
 
-import winnow.replica.MemoryUse;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
+import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaTuning;
@@ -149,8 +149,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         () -> {
           rows.charge(records.bytesFor(partition()));
           lane.pieces().deliver(records.pieces(), partition(), position(), applier);
-          if (excessBytes() > 0) { lane.noteOverfull(this); saver.saveIfDue(); }
- applier.skipTo(records.through());
+          if (excessBytes() > 0) {
+            lane.noteOverfull(this);
+            saver.saveIfDue();
+          }
+          applier.skipTo(records.through());
           waiters.reached(position());
           if (applier.isOutdated()) {
             stop(Stop.OUTDATED);
@@ -158,14 +161,18 @@ final class LocalReplica<S> implements Replica, Saver.Source {
             confirmed = true;
             behind = stillBehind;
             caughtUpOnce |= !behind;
-            if (!behind && isWhole() && !isServing()) { StandIn.end(rows); scope.startServing();
+            if (!behind && isWhole() && !isServing()) {
+              StandIn.end(rows);
+              scope.startServing();
             }
           }
         });
   }
 
   /** By how much its unsaved changes pass its limit. */
- long excessBytes() { return rows.unsavedBytes() - unsavedLimit(); }
+  long excessBytes() {
+    return rows.unsavedBytes() - unsavedLimit();
+  }
 
   private void awaitRoom(double share) {
     scope.run(saver::saveIfDue);
@@ -369,7 +376,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
-  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work) { return lane.memory().inTurn(scope, use, bytes, work);
+  public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work) {
+    return lane.memory().inTurn(scope, use, bytes, work);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package winnow.replica.partition;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -10,21 +12,22 @@ import winnow.runtime.Unavailable;
  * Bounds the memory of large pieces of work. They start in the order of asking, while they fit
  * together. The first always fits. All lanes of a node may call it.
  */
-final class MemoryTurns {
+public final class MemoryTurns {
   private record Turn(Loop loop, long bytes, Promise<Boolean> granted) {}
 
   private final long maxBytes;
   private final int maxWaiting;
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
-  private final ArrayDeque<Turn> running = new ArrayDeque<>();
+  private final Set<Turn> running = new HashSet<>();
+  private long takenBytes;
 
-  MemoryTurns(long maxBytes, int maxWaiting) {
+  public MemoryTurns(long maxBytes, int maxWaiting) {
     this.maxBytes = maxBytes;
     this.maxWaiting = maxWaiting;
   }
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
-  <T> T inTurn(Loop loop, long bytes, Supplier<T> work) {
+  public <T> T inTurn(Loop loop, long bytes, Supplier<T> work) {
     Turn turn = new Turn(loop, bytes, new Promise<>());
     boolean started = join(turn);
     try {
@@ -41,12 +44,13 @@ final class MemoryTurns {
   synchronized void forget(Loop loop) {
     waiting.removeIf(turn -> turn.loop().equals(loop));
     running.removeIf(turn -> turn.loop().equals(loop));
+    takenBytes = running.stream().mapToLong(Turn::bytes).sum();
     grant();
   }
 
   private synchronized boolean join(Turn turn) {
     if (waiting.isEmpty() && fits(turn)) {
-      running.add(turn);
+      start(turn);
       return true;
     }
     if (waiting.size() >= maxWaiting) {
@@ -57,20 +61,24 @@ final class MemoryTurns {
   }
 
   private synchronized void end(Turn turn) {
-    running.remove(turn);
+    takenBytes -= running.remove(turn) ? turn.bytes() : 0;
     grant();
   }
 
   private void grant() {
     while (!waiting.isEmpty() && fits(waiting.getFirst())) {
       Turn turn = waiting.removeFirst();
-      running.add(turn);
+      start(turn);
       turn.loop().execute(() -> turn.granted().complete(true));
     }
   }
 
   private boolean fits(Turn turn) {
-    return running.isEmpty()
-        || running.stream().mapToLong(Turn::bytes).sum() + turn.bytes() <= maxBytes;
+    return running.isEmpty() || takenBytes + turn.bytes() <= maxBytes;
+  }
+
+  private void start(Turn turn) {
+    running.add(turn);
+    takenBytes += turn.bytes();
   }
 }

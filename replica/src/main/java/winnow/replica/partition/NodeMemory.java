@@ -1,8 +1,8 @@
 package winnow.replica.partition;
 
-import java.util.Objects;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import winnow.replica.MemoryUse;
 import winnow.runtime.Host;

@@ -1,7 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.replica.MemoryUse;
-import winnow.replica.Slices;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -12,10 +10,12 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.message.Request;
+import winnow.replica.MemoryUse;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.ReplicaTuning;
+import winnow.replica.Slices;
 import winnow.replica.refill.PartInbox;
 import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
@@ -158,7 +158,9 @@ final class Refill {
             folder.abandon(table);
           });
       return null;
-    } finally { scope.close(); lane.memory().forget(scope);
+    } finally {
+      scope.close();
+      lane.memory().forget(scope);
     }
   }
 
@@ -224,11 +226,13 @@ final class Refill {
 
   /** In a fiber: does blocking work on another thread. */
   private boolean step(BooleanSupplier work) {
-    return lane.memory().inTurn(scope, MemoryUse.BACKGROUND, Slices.STEP_BYTES, () -> watched(work));
+    return lane.memory()
+        .inTurn(scope, MemoryUse.BACKGROUND, Slices.STEP_BYTES, () -> watched(work));
   }
 
   private boolean watched(BooleanSupplier work) {
-    stuckAtMs = scope.millis() + STUCK_MS; boolean result = scope.offload(work::getAsBoolean).await();
+    stuckAtMs = scope.millis() + STUCK_MS;
+    boolean result = scope.offload(work::getAsBoolean).await();
     stuckAtMs = NOT_WORKING;
     return result;
   }

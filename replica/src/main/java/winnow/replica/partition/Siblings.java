@@ -37,9 +37,12 @@ final class Siblings {
 
   /** In a fiber: the others that are serving. */
   List<Sibling> serving() {
-    return probe(othersUp()); }
+    return probe(othersUp());
+  }
 
- List<Topology.Node> othersUp() { return holders().stream().filter(node -> node.up() && !isSelf(node)).toList(); }
+  List<Topology.Node> othersUp() {
+    return holders().stream().filter(node -> node.up() && !isSelf(node)).toList();
+  }
 
   /**
    * Whether no copy before this one can run the partition's sweeps. A node may be up while its copy

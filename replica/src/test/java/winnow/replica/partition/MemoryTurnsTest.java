@@ -1,12 +1,12 @@
 package winnow.replica.partition;
 
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -15,7 +15,7 @@ import winnow.world.World;
 
 class MemoryTurnsTest {
   private static final long HALF = 16 << 20;
- private static final int MAX_WAITING = 254;
+  private static final int MAX_WAITING = 254;
 
   private final World world = new World(1);
   private final Map<String, Loop> lanes = new HashMap<>();
@@ -25,12 +25,16 @@ class MemoryTurnsTest {
 
   @Test
   void readsStartInOrderWhileTheyFitAndAHugeOneRunsAlone() {
-    Promise<Boolean> first = new Promise<>(); Promise<Boolean> second = new Promise<>(); ask("a", HALF, first); ask("b", HALF, second);
+    Promise<Boolean> first = new Promise<>();
+    Promise<Boolean> second = new Promise<>();
+    ask("a", HALF, first);
+    ask("b", HALF, second);
     ask("huge", 8 * HALF, never);
     ask("small", 1, never);
     assertThat(started).containsExactly("a", "b");
 
-    lane("a").execute(() -> first.complete(true)); lane("b").execute(() -> second.complete(true));
+    lane("a").execute(() -> first.complete(true));
+    lane("b").execute(() -> second.complete(true));
     world.runFor(10);
 
     assertThat(started).containsExactly("a", "b", "huge");
@@ -58,10 +62,13 @@ class MemoryTurnsTest {
 
   private Promise<Boolean> ask(String owner, long bytes, Promise<Boolean> ends) {
     Promise<Boolean> answer =
-        lane(owner).fork(() -> turns.inTurn(lane(owner), bytes, () -> started.add(owner) && ends.await()));
+        lane(owner)
+            .fork(() -> turns.inTurn(lane(owner), bytes, () -> started.add(owner) && ends.await()));
     world.runFor(10);
     return answer;
   }
 
-  private Loop lane(String name) { return lanes.computeIfAbsent(name, world.host("node")::newLoop); }
+  private Loop lane(String name) {
+    return lanes.computeIfAbsent(name, world.host("node")::newLoop);
+  }
 }

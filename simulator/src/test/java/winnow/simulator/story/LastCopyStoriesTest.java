@@ -47,7 +47,8 @@ class LastCopyStoriesTest {
         .isGreaterThan(story.oracle.lastCommit());
     story.restart(stores);
     assertReadable(story, folder);
-    story.settle(); story.world.runFor(5_000);
+    story.settle();
+    story.world.runFor(5_000);
     assertThat(disks).allSatisfy(disk -> assertThat(disk.list("partitions/0")).hasSize(1));
   }
 

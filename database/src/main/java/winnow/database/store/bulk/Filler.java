@@ -1,18 +1,18 @@
 package winnow.database.store.bulk;
 
 import java.util.Arrays;
-import winnow.replica.MemoryUse;
-import winnow.database.store.Metering;
-import winnow.database.gateway.Api;
 import java.util.stream.IntStream;
+import winnow.database.gateway.Api;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
 import winnow.database.store.Kinds;
+import winnow.database.store.Metering;
 import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.OldVersions;
 import winnow.model.Role;
 import winnow.model.message.Request;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
@@ -70,7 +70,10 @@ public final class Filler {
   private byte[] takeNext(BulkCalls.Stripe stripe, byte[] from) {
     byte[] next = take(stripe, from, true);
     return Arrays.equals(next, from)
-        ? replica.withMemory(MemoryUse.BACKGROUND, (long) Metering.COPIES * Api.MAX_COMMIT_BYTES, () -> take(stripe, from, false))
+        ? replica.withMemory(
+            MemoryUse.BACKGROUND,
+            (long) Metering.COPIES * Api.MAX_COMMIT_BYTES,
+            () -> take(stripe, from, false))
         : next;
   }
 
@@ -84,7 +87,10 @@ public final class Filler {
   /** A version that the log has replaced meanwhile comes again among the old ones. */
   private byte[] takeObjects(BulkCalls.Stripe stripe, long from, boolean onlySmall) {
     BulkCalls.Objects answer =
-        ask(new BulkCalls.GetObjects(replica.partition(), 0, filling.start(), stripe, from, false, onlySmall)); catchUpWith(answer.position());
+        ask(
+            new BulkCalls.GetObjects(
+                replica.partition(), 0, filling.start(), stripe, from, false, onlySmall));
+    catchUpWith(answer.position());
     long bytes = 0;
     for (BulkCalls.Version version : answer.versions()) {
       BulkCalls.Item item = version.item();
@@ -105,7 +111,9 @@ public final class Filler {
   private byte[] takeOldVersions(BulkCalls.Stripe stripe, byte[] from, boolean onlySmall) {
     long need = replica.position();
     BulkCalls.OldVersions answer =
-        ask(new BulkCalls.GetOldVersions(replica.partition(), need, filling.start(), stripe, from, onlySmall));
+        ask(
+            new BulkCalls.GetOldVersions(
+                replica.partition(), need, filling.start(), stripe, from, onlySmall));
     catchUpWith(answer.position());
     OldVersions kept = contents.oldVersions();
     long bytes = 0;

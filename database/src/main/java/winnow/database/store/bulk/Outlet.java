@@ -1,25 +1,24 @@
 package winnow.database.store.bulk;
 
-import winnow.database.store.Metering.Job;
-import winnow.replica.MemoryUse;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import winnow.database.store.objects.OldRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
+import winnow.database.store.Metering.Job;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
+import winnow.database.store.objects.OldRow;
 import winnow.database.store.objects.OldVersions;
 import winnow.database.store.repair.Bodies;
 import winnow.model.IdSet;
-import winnow.model.log.Write;
+import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 
@@ -129,7 +128,13 @@ public final class Outlet {
   private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request) {
     long position = replica.position();
     OldVersions.Page page =
-        contents.oldVersions().list(request.from(), request.stripe()::has, tuning.streamObjects(), tuning.streamBytes());
+        contents
+            .oldVersions()
+            .list(
+                request.from(),
+                request.stripe()::has,
+                tuning.streamObjects(),
+                tuning.streamBytes());
     Answer<OldRow> answer = new Answer<>(request.onlySmall());
     for (OldRow old : page.rows()) {
       if (old.header().version() <= request.at()
@@ -140,7 +145,8 @@ public final class Outlet {
       }
     }
     byte[] next = answer.leftOut == null ? page.next().orElse(new byte[0]) : answer.leftOut.key();
-    return new Job<>(answer.bytes, () -> new BulkCalls.OldVersions(read(answer.items), next, position));
+    return new Job<>(
+        answer.bytes, () -> new BulkCalls.OldVersions(read(answer.items), next, position));
   }
 
   private List<BulkCalls.OldVersion> read(List<OldRow> rows) {
@@ -151,7 +157,12 @@ public final class Outlet {
       Header header = old.header();
       versions.add(
           new BulkCalls.OldVersion(
-              header.id(), header.version(), old.replacedAt(), old.splice(), header.body().checksum(), bytes[i]));
+              header.id(),
+              header.version(),
+              old.replacedAt(),
+              old.splice(),
+              header.body().checksum(),
+              bytes[i]));
     }
     return versions;
   }

@@ -47,12 +47,13 @@ public final class Cleaner {
   }
 
   /** {@code awaitMeasured} returns once the files' lengths are known. */
- public void start(Runnable awaitMeasured) {
+  public void start(Runnable awaitMeasured) {
     replica
         .loop()
         .spawn(
             () -> {
-              awaitMeasured.run(); visit(deaths.settledMs(clockMs())).resume();
+              awaitMeasured.run();
+              visit(deaths.settledMs(clockMs())).resume();
               while (contents.totals().unerasedRegions > 0) {
                 eraseOldRegions();
                 freeDeaths();

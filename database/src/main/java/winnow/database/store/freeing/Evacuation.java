@@ -1,19 +1,19 @@
 package winnow.database.store.freeing;
 
-import winnow.database.store.Metering.Job;
-import winnow.replica.MemoryUse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import winnow.database.store.Contents;
+import winnow.database.store.Metering.Job;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.segments.Ranges;
 import winnow.database.store.segments.SegmentFiles;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 
 /**
@@ -84,7 +84,12 @@ public final class Evacuation {
               }
               return bytes[0] < tuning.checking().bytesASlice();
             });
-    return new Job<>(bytes[0], () -> { appendAgain(found); return next; });
+    return new Job<>(
+        bytes[0],
+        () -> {
+          appendAgain(found);
+          return next;
+        });
   }
 
   private void appendAgain(List<Header> found) {
@@ -100,7 +105,8 @@ public final class Evacuation {
     }
     contents.deaths().add(left.build(), replica.time().clockMs());
     if (!found.isEmpty()) {
-      replica.awaitSaved(); }
+      replica.awaitSaved();
+    }
   }
 
   private static boolean liesIn(LongSet segments, Body body) {

@@ -1,9 +1,9 @@
 package winnow.database.store.objects;
 
-import winnow.model.codec.Decoder;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.Kinds;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -14,12 +14,16 @@ import winnow.runtime.Keys;
  * @param inlineRefs null if they are in rows of their own
  * @param replaced for an old version whose references are not inline, where to find them
  */
-public record Header(long id, long version, Body body, long @Nullable [] inlineRefs, @Nullable Replaced replaced) {
+public record Header(
+    long id, long version, Body body, long @Nullable [] inlineRefs, @Nullable Replaced replaced) {
   /** The TID that replaced a version, and the object's newest header. */
   public record Replaced(long at, Header newest) {}
+
   private static final Codec<long[]> REFS = Codec.of(long[].class);
 
-  public Header(long id, long version, Body body, long @Nullable [] inlineRefs) { this(id, version, body, inlineRefs, null); }
+  public Header(long id, long version, Body body, long @Nullable [] inlineRefs) {
+    this(id, version, body, inlineRefs, null);
+  }
 
   static byte[] wideKey(long id) {
     return Keys.of(Kinds.WIDE_REFS, id);
@@ -42,7 +46,9 @@ public record Header(long id, long version, Body body, long @Nullable [] inlineR
     if (inlineRefs != null) {
       return inlineRefs.length;
     }
-    return replaced == null ? new Decoder(readWideRow(rows)).count() : OldRefs.count(rows, replaced);
+    return replaced == null
+        ? new Decoder(readWideRow(rows)).count()
+        : OldRefs.count(rows, replaced);
   }
 
   /** The object's size as the limits count it. */

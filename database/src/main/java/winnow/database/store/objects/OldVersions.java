@@ -1,12 +1,13 @@
 package winnow.database.store.objects;
 
 import static winnow.database.store.objects.OldRow.key;
-import java.util.Optional;
-import java.util.function.LongPredicate;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.Backlog;
 import winnow.database.store.Kinds;
@@ -15,7 +16,6 @@ import winnow.database.store.Totals;
 import winnow.database.store.freeing.Deaths;
 import winnow.database.store.freeing.Wakeup;
 import winnow.database.store.segments.Ranges;
-import winnow.model.codec.Codec;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
@@ -32,8 +32,6 @@ import winnow.runtime.Keys;
 public final class OldVersions {
   private static final long POLL_MS = 200;
 
-  
-
   /** A version to prune when the window has passed the TID that replaced it. */
   record Replaced(long id, long tid, long address, int size) {}
 
@@ -45,8 +43,6 @@ public final class OldVersions {
 
   /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
   public record Page(List<OldRow> rows, Optional<byte[]> next) {}
-
-  
 
   private final Replica replica;
   private final Rows rows;
@@ -125,9 +121,14 @@ public final class OldVersions {
       if (row == null || row.header().version() > snapshot) {
         return null;
       }
-      boolean inline = row.middleLength() <= Headers.MAX_INLINE_REFS && row.refCount() == row.middleLength();
-      return new Header(newest.id(), row.header().version(), row.header().body(),
-          inline ? row.splice().middle() : null, new Header.Replaced(row.replacedAt(), newest));
+      boolean inline =
+          row.middleLength() <= Headers.MAX_INLINE_REFS && row.refCount() == row.middleLength();
+      return new Header(
+          newest.id(),
+          row.header().version(),
+          row.header().body(),
+          inline ? row.splice().middle() : null,
+          new Header.Replaced(row.replacedAt(), newest));
     }
   }
 
@@ -246,6 +247,4 @@ public final class OldVersions {
     return (oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot())
         || copied.oldest() <= time.oldestSnapshot();
   }
-
-  
 }

@@ -1,8 +1,5 @@
 package winnow.database.store.repair;
 
-import winnow.database.store.Metering.Job;
-import winnow.replica.MemoryUse;
-import winnow.database.store.objects.Body;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +8,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.database.placement.Planner;
 import winnow.database.store.Contents;
+import winnow.database.store.Metering.Job;
 import winnow.database.store.StoreTuning;
+import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.model.Topology;
 import winnow.model.message.StoreCalls;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -68,7 +68,8 @@ public final class Bodies {
    * @param spotCheck whether finding damage has all bodies checked
    */
   void check(List<Header> headers, boolean spotCheck) {
-    List<Integer> damaged = findDamaged(headers, contents.segments().readAfresh(bodiesOf(headers)), spotCheck);
+    List<Integer> damaged =
+        findDamaged(headers, contents.segments().readAfresh(bodiesOf(headers)), spotCheck);
     for (List<Integer> some : Lists.partition(damaged, tuning.repairsAtOnce())) {
       repair(some.stream().map(headers::get).toList());
     }
@@ -82,13 +83,16 @@ public final class Bodies {
   /** Answers another copy's repair. It waits for none itself, or two copies could wait for ever. */
   public StoreCalls.Fetched supply(StoreCalls.FetchBody request) {
     replica.awaitPosition(request.version());
-    return contents.metering().run(MemoryUse.REPAIRS, () -> lookUp(request)); }
+    return contents.metering().run(MemoryUse.REPAIRS, () -> lookUp(request));
+  }
 
   private Job<StoreCalls.Fetched> lookUp(StoreCalls.FetchBody request) {
     Header header = readable(request.id(), request.version()).orElse(null);
     return header == null
         ? Job.of(new StoreCalls.Fetched(true, new byte[0]))
-        : new Job<>(header.body().size(), () -> new StoreCalls.Fetched(false, readAsIs(List.of(header))[0]));
+        : new Job<>(
+            header.body().size(),
+            () -> new StoreCalls.Fetched(false, readAsIs(List.of(header))[0]));
   }
 
   /** The header of a version that a snapshot can still read. A header alone does not prove that. */
@@ -123,9 +127,12 @@ public final class Bodies {
   }
 
   private byte[][] readUnchecked(List<Header> headers) {
-    return contents.segments().read(bodiesOf(headers)); }
+    return contents.segments().read(bodiesOf(headers));
+  }
 
-  private static List<Body> bodiesOf(List<Header> headers) { return headers.stream().map(Header::body).toList(); }
+  private static List<Body> bodiesOf(List<Header> headers) {
+    return headers.stream().map(Header::body).toList();
+  }
 
   /** Lists the damaged bodies in {@link Damage}, and returns their places among the headers. */
   private List<Integer> findDamaged(List<Header> headers, byte[][] bytes, boolean spotCheck) {
@@ -146,8 +153,10 @@ public final class Bodies {
   }
 
   /** In a fiber: writes sound bodies back. */
- void restore(List<Header> headers, List<PeerBodies.Sound> sound) { contents.segments().restore(bodiesOf(headers),
-            sound.stream().map(PeerBodies.Sound::bytes).toList());
+  void restore(List<Header> headers, List<PeerBodies.Sound> sound) {
+    contents
+        .segments()
+        .restore(bodiesOf(headers), sound.stream().map(PeerBodies.Sound::bytes).toList());
     for (int i = 0; i < headers.size(); i++) {
       if (damage.remove(headers.get(i).id(), headers.get(i).version())) {
         replica.counters().get("store_repaired_bodies").increment();

@@ -1,12 +1,12 @@
 package winnow.database.store.repair;
 
-import winnow.runtime.Promise;
 import java.util.HashSet;
 import java.util.Set;
 import winnow.database.store.Contents;
 import winnow.database.store.segments.SegmentFiles;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
+import winnow.runtime.Promise;
 
 /**
  * Holds the files against the rows without reading them. It finds a file that is missing or short
@@ -37,10 +37,13 @@ public final class FileCheck {
 
   /** Whether every file has been looked at since the copy was opened. */
   public boolean hasCheckedOnce() {
-    return checkedOnce.isDone(); }
+    return checkedOnce.isDone();
+  }
 
   /** In a fiber. Until then, a write could lengthen a short file that nobody has measured. */
-  public void awaitCheckedOnce() { checkedOnce.await(); }
+  public void awaitCheckedOnce() {
+    checkedOnce.await();
+  }
 
   public void close() {
     usedBytes.show(0);
@@ -67,7 +70,11 @@ public final class FileCheck {
     } else if (contents.segments().size(file) >= length) {
       reported.remove(file);
     } else if (reported.add(file)) {
-      report(file); } }
+      report(file);
+    }
+  }
 
- private void report(long file) { contents.damage().checkAll(contents.segments().path(file) + " is missing or too short"); }
+  private void report(long file) {
+    contents.damage().checkAll(contents.segments().path(file) + " is missing or too short");
+  }
 }

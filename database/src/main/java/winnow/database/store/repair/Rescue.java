@@ -53,7 +53,8 @@ public final class Rescue {
       }
     }
     bodies.restore(headers, sound);
-    readBack(headers.stream().flatMap(it -> bodies.readable(it.id(), it.version()).stream()).toList());
+    readBack(
+        headers.stream().flatMap(it -> bodies.readable(it.id(), it.version()).stream()).toList());
     return new Request.Done();
   }
 

@@ -1,21 +1,21 @@
 package winnow.database.store.repair;
 
-import winnow.database.store.Metering.Job;
-import winnow.replica.MemoryUse;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
-import winnow.database.store.objects.OldRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import winnow.database.store.Contents;
 import winnow.database.store.Kinds;
+import winnow.database.store.Metering.Job;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
+import winnow.database.store.objects.OldRow;
 import winnow.database.store.objects.OldVersions;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Keys;
 
@@ -57,10 +57,11 @@ public final class Scrub {
     do {
       replica.pace(-Replica.LAZY_MS);
       int most = (int) Math.min(left, tuning.bodiesASlice());
-      Batch batch = metered(() -> currentBodies(totals.scrubFrom, most), it -> bodies.check(it, true));
+      Batch batch =
+          metered(() -> currentBodies(totals.scrubFrom, most), it -> bodies.check(it, true));
       totals.scrubFrom = batch.next().map(key -> Keys.number(key, 0)).orElse(0L);
       left -= batch.headers().isEmpty() ? most : batch.headers().size();
-      
+
     } while (left > 0 && totals.scrubFrom != 0);
   }
 
@@ -69,7 +70,13 @@ public final class Scrub {
     byte[] from = damage.awaitCheck();
     replica.pace(0);
     boolean current = from[0] == Kinds.HEADERS;
-    Batch batch = metered(() -> current ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice()) : oldBodies(from), it -> bodies.check(it, false));
+    Batch batch =
+        metered(
+            () ->
+                current
+                    ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice())
+                    : oldBodies(from),
+            it -> bodies.check(it, false));
     if (batch.next().isPresent() || current) {
       damage.checkedUpTo(batch.next().orElse(Keys.of(Kinds.OLD_VERSIONS, 0, 0)));
     } else {
@@ -79,14 +86,20 @@ public final class Scrub {
 
   /** In a fiber: works on a batch once there is memory for its bodies. */
   private Batch metered(Supplier<Batch> lookUp, Consumer<List<Header>> work) {
-    return contents.metering().run(MemoryUse.BACKGROUND, () -> {
-      Batch batch = lookUp.get();
-      long bytes = batch.headers().stream().mapToLong(it -> it.body().size()).sum();
-      return new Job<>(bytes, () -> {
-        work.accept(batch.headers());
-        return batch;
-      });
-    });
+    return contents
+        .metering()
+        .run(
+            MemoryUse.BACKGROUND,
+            () -> {
+              Batch batch = lookUp.get();
+              long bytes = batch.headers().stream().mapToLong(it -> it.body().size()).sum();
+              return new Job<>(
+                  bytes,
+                  () -> {
+                    work.accept(batch.headers());
+                    return batch;
+                  });
+            });
   }
 
   /** Reclaimed ids count toward the limit, or a slice could be as long as the purge's backlog. */
@@ -142,7 +155,8 @@ public final class Scrub {
     List<Header> wanted = new ArrayList<>();
     Optional<byte[]> next = Optional.empty();
     long bytes = 0;
-    for (Damage.Entry entry : damage.list(Keys.number(from, 0), Keys.number(from, 1), tuning.repairsAtOnce())) {
+    for (Damage.Entry entry :
+        damage.list(Keys.number(from, 0), Keys.number(from, 1), tuning.repairsAtOnce())) {
       next = Optional.of(Keys.of(Kinds.DAMAGED, entry.id(), entry.version() + 1));
       Optional<Header> header = bodies.readable(entry.id(), entry.version());
       if (header.isPresent()) {

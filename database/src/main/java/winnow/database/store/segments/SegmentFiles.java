@@ -42,7 +42,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final Disk disk;
   private final String folder;
   private final KnownLengths lengths;
- private final Consumer<String> onDamage;
+  private final Consumer<String> onDamage;
   private final Long2ObjectLinkedOpenHashMap<DataFile> open = new Long2ObjectLinkedOpenHashMap<>();
 
   /** For reading alone. */
@@ -52,7 +52,7 @@ public final class SegmentFiles implements AutoCloseable {
 
   /** {@code onDamage} hears, on the caller's thread, of damage that a write has met and hidden. */
   SegmentFiles(Disk disk, String folder, KnownLengths lengths, Consumer<String> onDamage) {
- this.lengths = lengths;
+    this.lengths = lengths;
     this.onDamage = onDamage;
     this.disk = disk;
     this.folder = folder;
@@ -172,7 +172,8 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /** Cuts a segment to a length. */
-  void truncate(long segment, long size) { lengths.forget(segment);
+  void truncate(long segment, long size) {
+    lengths.forget(segment);
     DataFile file = file(segment);
     overUnreadablePages(segment, size, 1, () -> file.truncate(size));
   }
@@ -185,7 +186,11 @@ public final class SegmentFiles implements AutoCloseable {
     if (lengths.hasShrunk(number, file::size)) {
       onDamage.accept(path(number) + " has lost its end");
     }
-    overUnreadablePages( number, offset, span.length(), () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
+    overUnreadablePages(
+        number,
+        offset,
+        span.length(),
+        () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
     lengths.reaches(number, offset + span.length());
   }
 
@@ -225,7 +230,8 @@ public final class SegmentFiles implements AutoCloseable {
   void delete(long[] numbers) {
     close(numbers);
     for (long number : numbers) {
-      lengths.forget(number); disk.delete(path(number));
+      lengths.forget(number);
+      disk.delete(path(number));
     }
   }
 

@@ -52,7 +52,7 @@ public final class Segments {
   private final Space space;
   private final StoreTuning.Reading tuning;
   private final KnownLengths lengths = new KnownLengths();
-private final Supplier<SegmentFiles> opener;
+  private final Supplier<SegmentFiles> opener;
   private final SegmentFiles files;
   private final ArrayDeque<Tail> tails = new ArrayDeque<>();
   private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
@@ -112,7 +112,8 @@ private final Supplier<SegmentFiles> opener;
       try (SegmentFiles own = opener.get()) {
         own.append(tail.start, tail.bytes, tail.size);
       }
-      tail.written = true; replica.loop().execute(() -> tails.remove(tail));
+      tail.written = true;
+      replica.loop().execute(() -> tails.remove(tail));
     };
   }
 
@@ -145,7 +146,9 @@ private final Supplier<SegmentFiles> opener;
       }
     }
     List<Span> spans = space.locate(onDisk, blanks);
-    if (mayUseOpenFiles && size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) { files.read(spans); } else if (!spans.isEmpty()) {
+    if (mayUseOpenFiles && size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) {
+      files.read(spans);
+    } else if (!spans.isEmpty()) {
       offload(own -> own.read(spans));
     }
     return bytes;
@@ -157,8 +160,8 @@ private final Supplier<SegmentFiles> opener;
         () -> {
           List<Span> spans = space.locate(bodies, bytes);
           offload(own -> own.write(spans));
- // The repair may have made a file anew, in place of one that is still held open.
- files.close();
+          // The repair may have made a file anew, in place of one that is still held open.
+          files.close();
         });
   }
 
