@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import winnow.collector.analyser.Touches.Touch;
 import winnow.model.Ids;
 import winnow.model.log.Commit;
 import winnow.replica.ReplicaKind;
@@ -19,13 +18,10 @@ final class CommitAnalysis {
 
   private static final int[] NONE = {};
 
-  private final int partitions;
   private final List<Written> writes;
   private final Long2ObjectOpenHashMap<Written> created = new Long2ObjectOpenHashMap<>();
-  private final NavigableMap<Integer, Touches> byPartition = new TreeMap<>();
 
-  private CommitAnalysis(Commit commit, int partitions) {
-    this.partitions = partitions;
+  private CommitAnalysis(Commit commit) {
     writes = commit.writes().stream().map(Written::new).toList();
     for (Written object : writes) {
       if (object.isCreated()) {
@@ -36,40 +32,40 @@ final class CommitAnalysis {
 
   /** Each partition's share is dropped once it has been handed over. */
   static void split(Commit commit, int partitions, ReplicaKind.Shares<Share> shares) {
-    CommitAnalysis analysis = new CommitAnalysis(commit, partitions);
-    analysis.noteTouches();
-    analysis.findParents();
-    int[] touched =
-        analysis.byPartition.size() > MOST_LISTED
-            ? NONE
-            : Ints.toArray(analysis.byPartition.keySet());
-    while (!analysis.byPartition.isEmpty()) {
-      Map.Entry<Integer, Touches> share = analysis.byPartition.pollFirstEntry();
-      List<Use> uses = share.getValue().uses();
-      boolean candidates = uses.stream().anyMatch(Use::makesCandidate);
-      shares.add(share.getKey(), new Share.Uses(uses, candidates ? touched : NONE));
+    NavigableMap<Integer, PackedUses.Packer> byPartition =
+        new CommitAnalysis(commit).pack(partitions);
+    int[] touched = byPartition.size() > MOST_LISTED ? NONE : Ints.toArray(byPartition.keySet());
+    while (!byPartition.isEmpty()) {
+      Map.Entry<Integer, PackedUses.Packer> share = byPartition.pollFirstEntry();
+      PackedUses.Packer uses = share.getValue();
+      shares.add(
+          share.getKey(), new Share.Uses(uses.finish(), uses.hasCandidates() ? touched : NONE));
     }
   }
 
-  private void noteTouches() {
-    for (int i = 0; i < writes.size(); i++) {
-      Written source = writes.get(i);
-      touches(source.id).add(source.id, Touch.WROTE, i);
+  private NavigableMap<Integer, PackedUses.Packer> pack(int partitions) {
+    noteLinks();
+    findParents();
+    NavigableMap<Integer, PackedUses.Packer> byPartition = new TreeMap<>();
+    Touches touches = new Touches(writes);
+    while (touches.hasNext()) {
+      Use use = touches.next();
+      byPartition
+          .computeIfAbsent(Ids.partition(use.id(), partitions), _ -> new PackedUses.Packer())
+          .add(use);
+    }
+    return byPartition;
+  }
+
+  private void noteLinks() {
+    for (Written source : writes) {
       for (long id : source.referents.added()) {
-        touches(id).add(id, Touch.LINKED, i);
         Written target = created.get(id);
         if (target != null) {
           target.linked = true;
         }
       }
-      for (long id : source.referents.dropped()) {
-        touches(id).add(id, Touch.UNLINKED, i);
-      }
     }
-  }
-
-  private Touches touches(long id) {
-    return byPartition.computeIfAbsent(Ids.partition(id, partitions), _ -> new Touches(writes));
   }
 
   /**

@@ -14,7 +14,7 @@ public sealed interface Share {
    *     candidate in this one
    */
   @Tag(0)
-  record Uses(List<Use> uses, int[] partitions) implements Share {}
+  record Uses(PackedUses uses, int[] partitions) implements Share {}
 
   @Tag(1)
   record Suspects(IdSet ids) implements Share {}

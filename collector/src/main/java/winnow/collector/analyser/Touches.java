@@ -1,88 +1,90 @@
 package winnow.collector.analyser;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.AbstractList;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.List;
 import winnow.model.ReferenceDiff;
 
 /**
- * What one commit did to the objects of one partition. A commit may touch eight million, and this
- * runs on the ledger, so it keeps two numbers for each touch and makes a {@link Use} only when that
- * is asked for.
+ * What one commit did to each object, by ascending id. A commit may touch eight million, and this
+ * runs on the ledger, so it merges the writes' own sorted lists and keeps nothing for an object.
  */
 final class Touches {
-  private static final ReferenceDiff UNCHANGED =
-      new ReferenceDiff(LongArrays.EMPTY_ARRAY, LongArrays.EMPTY_ARRAY);
-
   /** What a write did to an object. */
-  enum Touch {
+  private enum Touch {
     WROTE,
     LINKED,
     UNLINKED
   }
 
-  private static final List<Touch> TOUCHES = List.of(Touch.values());
+  /** The objects to which one write did the same. Of two at one object, the earlier write is first. */
+  private static final class Run implements Comparable<Run> {
+    final Written source;
+    final int write;
+    final Touch touch;
+    final long[] ids;
+    int at;
 
-  private final List<Written> writes;
-  private final LongArrayList ids = new LongArrayList();
+    Run(Written source, int write, Touch touch, long[] ids) {
+      this.source = source;
+      this.write = write;
+      this.touch = touch;
+      this.ids = ids;
+    }
 
-  /** For each of {@link #ids}: the write's place in the commit, and then the touch. */
-  private final LongArrayList causes = new LongArrayList();
+    long id() {
+      return ids[at];
+    }
+
+    @Override
+    public int compareTo(Run other) {
+      return id() != other.id()
+          ? Long.compare(id(), other.id())
+          : Integer.compare(write, other.write);
+    }
+  }
+
+  private final ObjectHeapPriorityQueue<Run> runs = new ObjectHeapPriorityQueue<>();
+  private final LongArrayList gained = new LongArrayList();
+  private final LongArrayList lost = new LongArrayList();
 
   Touches(List<Written> writes) {
-    this.writes = writes;
-  }
-
-  void add(long id, Touch touch, int write) {
-    ids.add(id);
-    causes.add((long) write * TOUCHES.size() + TOUCHES.indexOf(touch));
-  }
-
-  /** One for each object, ascending. */
-  List<Use> uses() {
-    LongArrays.radixSort(ids.elements(), causes.elements(), 0, ids.size());
-    IntArrayList starts = new IntArrayList();
-    for (int i = 0; i < ids.size(); i++) {
-      if (i == 0 || ids.getLong(i) != ids.getLong(i - 1)) {
-        starts.add(i);
-      }
+    for (int i = 0; i < writes.size(); i++) {
+      Written source = writes.get(i);
+      add(new Run(source, i, Touch.WROTE, new long[] {source.id}));
+      add(new Run(source, i, Touch.LINKED, source.referents.added()));
+      add(new Run(source, i, Touch.UNLINKED, source.referents.dropped()));
     }
-    starts.add(ids.size());
-    return new AbstractList<>() {
-      @Override
-      public Use get(int index) {
-        return use(starts.getInt(index), starts.getInt(index + 1));
-      }
-
-      @Override
-      public int size() {
-        return starts.size() - 1;
-      }
-    };
   }
 
-  private Use use(int from, int to) {
-    long id = ids.getLong(from);
+  boolean hasNext() {
+    return !runs.isEmpty();
+  }
+
+  Use next() {
+    long id = runs.first().id();
     Written own = null;
     Written via = null;
-    LongArrayList gained = new LongArrayList();
-    LongArrayList lost = new LongArrayList();
-    for (int i = from; i < to; i++) {
-      Written source = writes.get((int) (causes.getLong(i) / TOUCHES.size()));
-      switch (TOUCHES.get((int) (causes.getLong(i) % TOUCHES.size()))) {
-        case WROTE -> own = source;
-        case UNLINKED -> lost.add(source.id);
+    while (hasNext() && runs.first().id() == id) {
+      Run run = runs.first();
+      switch (run.touch) {
+        case WROTE -> own = run.source;
+        case UNLINKED -> lost.add(run.source.id);
         case LINKED -> {
-          gained.add(source.id);
+          gained.add(run.source.id);
           // An older referrer is likelier to lead to the root than one that was just created.
-          via = via == null || via.isCreated() ? source : via;
+          via = via == null || via.isCreated() ? run.source : via;
         }
       }
+      if (++run.at < run.ids.length) {
+        runs.changed();
+      } else {
+        runs.dequeue();
+      }
     }
-    ReferenceDiff referrers = new ReferenceDiff(sorted(gained), sorted(lost));
+    ReferenceDiff referrers = new ReferenceDiff(takeSorted(gained), takeSorted(lost));
     if (own != null && own.isCreated()) {
       return new Use(
           id, own.kind, own.size, own.referents, referrers, own.parent, false, own.depth);
@@ -90,13 +92,20 @@ final class Touches {
     long viaId = via == null ? id : via.id;
     boolean newborn = via != null && via.isCreated();
     return own == null
-        ? new Use(id, Use.Kind.REFERRED, 0, UNCHANGED, referrers, viaId, newborn, 0)
+        ? Use.referred(id, referrers, viaId, newborn)
         : new Use(id, own.kind, own.size, own.referents, referrers, viaId, newborn, 0);
   }
 
-  private static long[] sorted(LongArrayList ids) {
+  private void add(Run run) {
+    if (run.ids.length > 0) {
+      runs.enqueue(run);
+    }
+  }
+
+  private static long[] takeSorted(LongArrayList ids) {
     long[] array = ids.isEmpty() ? LongArrays.EMPTY_ARRAY : ids.toLongArray();
     Arrays.sort(array);
+    ids.clear();
     return array;
   }
 }

@@ -175,7 +175,7 @@ public final class Index {
     census.flush();
   }
 
-  private void analyse(long tid, List<Use> uses) {
+  private void analyse(long tid, Iterable<Use> uses) {
     IdSet queued = new IdSet();
     for (Use use : uses) {
       Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());

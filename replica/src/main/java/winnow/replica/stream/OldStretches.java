@@ -62,17 +62,24 @@ final class OldStretches {
   }
 
   private Promise<Optional<List<SplitBatch>>> stretchAfter(long position) {
+    Optional<List<SplitBatch>> kept = keptAfter(position);
+    if (kept.isPresent()) {
+      return Promise.of(kept);
+    }
+    Promise<Optional<List<SplitBatch>>> stretch = stretches.get(position);
+    return stretch == null || stretch.isDone() ? load(position) : stretch;
+  }
+
+  private Optional<List<SplitBatch>> keptAfter(long position) {
     for (Promise<Optional<List<SplitBatch>>> stretch : stretches.values()) {
       List<SplitBatch> kept = batchesOf(stretch);
       if (!kept.isEmpty()
           && kept.getFirst().previous() <= position
           && position < kept.getLast().last()) {
-        return Promise.of(
-            Optional.of(kept.stream().filter(batch -> batch.last() > position).toList()));
+        return Optional.of(kept.stream().filter(batch -> batch.last() > position).toList());
       }
     }
-    Promise<Optional<List<SplitBatch>>> stretch = stretches.get(position);
-    return stretch == null || stretch.isDone() ? load(position) : stretch;
+    return Optional.empty();
   }
 
   private Promise<Optional<List<SplitBatch>>> load(long position) {
@@ -94,7 +101,8 @@ final class OldStretches {
     lastTurn = mine;
     previous.await();
     try {
-      return readAndSplit(position);
+      // Those who waited for one large commit share one copy of it.
+      return keptAfter(position).or(() -> readAndSplit(position));
     } finally {
       mine.complete(true);
     }
