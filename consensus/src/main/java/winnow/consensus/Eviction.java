@@ -5,9 +5,10 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 
 /**
- * Keeps a leader's cache of the log within its bound. While a follower is down, Ratis drops one
- * segment for each signal, and the signals of segments that close together count as one. So its
- * cache grows with every large entry, and it has no public way to ask for more.
+ * Keeps a member's cache of the log within its bound. Ratis trims it only when a segment closes by
+ * size, so never under a light load, where {@link SegmentRoller} closes them all. And on a leader
+ * whose follower is down, it drops one segment however many closed together. It has no public way
+ * to ask for more.
  */
 final class Eviction {
   private static final int MOST_SEGMENTS = 32;

@@ -219,9 +219,9 @@ final class OpenLog implements Closeable {
     long limit = Math.min(cut, saved.index());
     if (division.getInfo().isLeader()) {
       limit = retention.limit(limit, nowMs);
-      Eviction.catchUp(division.getRaftLog());
     }
     roller.rollIfOld(division.getRaftLog(), nowMs);
+    Eviction.catchUp(division.getRaftLog());
     pruner.stepToward(limit, this::purge);
   }
 

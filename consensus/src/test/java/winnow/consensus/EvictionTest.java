@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,6 +27,26 @@ class EvictionTest {
       members.await(
           "the leader's cache to shrink to its bound",
           () -> cachedSegments(members.node(leader)) <= RatisTuning.CACHED_SEGMENTS);
+    }
+  }
+
+  @Test
+  void segmentsThatCloseByAgeDoNotPileUpInAFollowersCache() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int follower = members.follower();
+      RaftLog log = members.node(follower).consensus.log().division().getRaftLog();
+      SegmentRoller roller = new SegmentRoller();
+      for (int i = 0; i < 2 * RatisTuning.CACHED_SEGMENTS; i++) {
+        members.commit("entry " + i);
+        members.awaitAgreement();
+        roller.rollIfOld(log, 0);
+        roller.rollIfOld(log, 60_000);
+      }
+      assertThat(members.segments(follower)).hasSizeGreaterThan(RatisTuning.CACHED_SEGMENTS + 8);
+
+      members.await(
+          "the follower's cache to shrink to its bound",
+          () -> cachedSegments(members.node(follower)) <= RatisTuning.CACHED_SEGMENTS);
     }
   }
 
