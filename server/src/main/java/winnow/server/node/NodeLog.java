@@ -18,11 +18,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.platform.SetupFailure;
 
-/** Sends a node's log to a file, and keeps the one before it. */
+/** Sends a node's log to a file, and keeps the one before it. Logging never waits for the disk. */
 final class NodeLog {
   /** Control characters are replaced, so that a client's text cannot forge a line. */
   private static final String LINE =
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\\p{Cntrl}','?'}%n";
+
+  private static final String QUEUE = "queue";
 
   private NodeLog() {}
 
@@ -52,13 +54,25 @@ final class NodeLog {
     if (!appender.isStarted()) {
       throw new SetupFailure("cannot write the log " + file + ". Give another place with --log.");
     }
-    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
+    QueuedAppender queue = new QueuedAppender(appender);
+    queue.setName(QUEUE);
+    queue.start();
+    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // gRPC uses the JDK's logging, which writes to standard error.
     java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.SEVERE);
     // Ratis warns without end while a member is down.
     context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
     context.getLogger("winnow").setLevel(Level.INFO);
+  }
+
+  /** Waits until the lines so far are in the file, but no longer than so many seconds. */
+  static void flush(int seconds) {
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    if (context.getLogger(Logger.ROOT_LOGGER_NAME).getAppender(QUEUE)
+        instanceof QueuedAppender queue) {
+      queue.flush(java.time.Duration.ofSeconds(seconds));
+    }
   }
 
   /**

@@ -41,6 +41,7 @@ public final class NodeProcess {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FAILED = 1;
+  private static final int LOG_PATIENCE_SECONDS = 2;
 
   private final NodeSettings node;
   private final Secret secret;
@@ -98,6 +99,7 @@ public final class NodeProcess {
           secret.clusterId(),
           node.address(),
           node.share());
+      NodeLog.flush(LOG_PATIENCE_SECONDS);
       System.out.println(node.name() + STARTED + node.listensOn() + " and logs to " + node.log());
       new CountDownLatch(1).await();
     }
@@ -168,6 +170,7 @@ public final class NodeProcess {
   private static void halt(Thread thread, Throwable failure) {
     try {
       LOG.error("The node stops, because thread {} failed", thread.getName(), failure);
+      NodeLog.flush(LOG_PATIENCE_SECONDS);
       System.err.println("The node stops: " + Throwables.getRootCause(failure));
     } finally {
       Runtime.getRuntime().halt(FAILED);

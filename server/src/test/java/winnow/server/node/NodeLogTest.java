@@ -1,5 +1,9 @@
 package winnow.server.node;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.LoggerContext;
@@ -34,6 +38,7 @@ class NodeLogTest {
     for (int line = 0; line < 3000; line++) {
       LOG.info("x".repeat(10_000));
     }
+    NodeLog.flush(60);
 
     try (Stream<Path> files = Files.list(folder.resolve("100% (full)"))) {
       assertThat(files).hasSize(2).allMatch(file -> file.toFile().length() < 9 << 20);
@@ -45,7 +50,23 @@ class NodeLogTest {
     NodeLog.writeTo(folder.resolve("node.log"));
 
     LOG.info("hold {}", "a\nb");
+    NodeLog.flush(60);
 
     assertThat(folder.resolve("node.log")).content().hasLineCount(1).contains("hold a?b");
+  }
+
+  /** A pipe that nobody reads blocks its writer, as a stalled disk does. */
+  @Test
+  void aFileThatTakesNoMoreBlocksNobodyWhoLogs() throws IOException, InterruptedException {
+    Path pipe = folder.resolve("node.log");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      NodeLog.writeTo(pipe);
+
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> IntStream.range(0, 10_000).forEach(_ -> LOG.warn("x".repeat(200)))))
+          .succeedsWithin(Duration.ofSeconds(30));
+    }
   }
 }
