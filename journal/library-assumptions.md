@@ -124,8 +124,6 @@ the ledger and of a table. The rows inside a table are not fuzzed: RocksDB's che
 
 ## Left as it is
 
-- After a failed fsync, Linux may keep the lost pages in its cache, so a ledger member that restarts without a reboot can take
-  unwritten entries for durable. That is the one bad disk that the restart rule allows; the runbook says to replace it.
 - Ratis waits only 3 s for its log writer when it closes. An fsync that hangs longer, just as a member reopens its log, was not tried.
 - A gateway sends no pings, so a client that loses power holds one of its 20,000 connections for up to an hour.
 

@@ -36,6 +36,7 @@ final class LogFolder {
   private final MemberFile member;
   private final Path current;
   private final SetAside aside;
+  private volatile long firstIndex;
 
   // What the log's writer saw when it last synced the folder.
   private @Nullable Path syncedSegment;
@@ -67,6 +68,8 @@ final class LogFolder {
     if (damaged) {
       recordDamage();
     }
+    firstIndex = kept.isEmpty() ? saved.index() + 1 : kept.getFirst().first();
+    Files.deleteIfExists(current.resolve(Segment.FRESH_COPY));
     for (Segment segment : all) {
       if (kept.contains(segment)) {
         segment.seal(aside);
@@ -84,6 +87,11 @@ final class LogFolder {
     }
     Folders.sync(settings.folder().resolve(".."));
     return damaged;
+  }
+
+  /** Where the log began after the last {@link #reconcile}. */
+  long firstIndex() {
+    return firstIndex;
   }
 
   /** Call once the member is proven: the others then have all that it gave up. */

@@ -105,6 +105,9 @@ public final class RatisConsensus implements Consensus, Closeable {
   private Place saved = Place.START;
   private long cut = Place.START.index();
 
+  /** Stores may still need the log from here, though the saved state is past it. */
+  private long firstNeeded = Long.MAX_VALUE;
+
   public RatisConsensus(Loop loop, Network network, Addressing addressing, Settings settings) {
     this.addressing = addressing;
     this.loop = loop;
@@ -190,6 +193,7 @@ public final class RatisConsensus implements Consensus, Closeable {
       // The old server stays up meanwhile, so the leader sees this member and holds its cut.
       saved = listener.copyState(settings.address(source)).await();
       cut = Place.START.index();
+      firstNeeded = saved.index() + 1;
       return saved.index();
     } catch (Unavailable e) {
       LOG.warn("could not copy the ledger's state, and will try again: {}", e.getMessage());
@@ -260,17 +264,18 @@ public final class RatisConsensus implements Consensus, Closeable {
         && durable.index() <= dispatch.delivered()) {
       saved = durable;
       cut = upTo;
+      firstNeeded = upTo + 1;
     }
   }
 
   @Override
   public boolean proven() {
-    return rule.proven();
+    return rule.proven() && folder.firstIndex() <= firstNeeded;
   }
 
   @Override
   public long term() {
-    if (!proven()) {
+    if (!rule.proven()) {
       throw new Unavailable("this ledger member restarted, and is not proven yet");
     }
     return log().term();

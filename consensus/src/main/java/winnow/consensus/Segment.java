@@ -19,11 +19,16 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
 import winnow.consensus.disk.SetAside;
 import winnow.database.ledger.Consensus.Place;
+import winnow.platform.Folders;
 
 /** The part of one of Ratis's log files that passes its checksums. */
 final class Segment {
+  /** What {@link #seal} writes, and a crash may leave behind. */
+  static final String FRESH_COPY = "sealing";
+
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
   private final Path file;
@@ -31,6 +36,9 @@ final class Segment {
   private final LongArrayList terms = new LongArrayList();
   private int bytes = HEADER.length;
   private boolean cutShort;
+
+  /** All that was read, if the file was still open. */
+  private byte @Nullable [] openContent;
 
   private Segment(Path file) {
     this.file = file;
@@ -60,6 +68,7 @@ final class Segment {
       throw new UncheckedIOException("cannot read " + path.getPath() + "; check the disk", e);
     }
     segment.parse(content);
+    segment.openContent = LogFolder.isOpenSegment(path.getPath()) ? content : null;
     segment.cutShort =
         IntStream.range(segment.bytes, content.length).anyMatch(at -> content[at] != 0);
     return segment;
@@ -121,14 +130,22 @@ final class Segment {
   }
 
   /**
-   * Cuts off what cannot be read, and fsyncs the rest: a killed process may have left it unsynced.
+   * Cuts off what cannot be read, and makes the rest durable. A file that was still open is written
+   * anew: after a failed fsync, Linux serves the unwritten pages as if they were on the disk, and a
+   * second fsync passes over them.
    */
   void seal(SetAside aside) throws IOException {
     if (cutShort) {
       aside.copy(file);
     }
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(bytes).force(true);
+    if (openContent == null) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.truncate(bytes).force(true);
+      }
+    } else {
+      Path fresh = file.resolveSibling(FRESH_COPY);
+      Folders.sync(Files.write(fresh, Arrays.copyOf(openContent, bytes)));
+      Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
     }
     Files.move(file, closedName(), StandardCopyOption.ATOMIC_MOVE);
   }

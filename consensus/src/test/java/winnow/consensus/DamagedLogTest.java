@@ -116,6 +116,43 @@ class DamagedLogTest {
   }
 
   @Test
+  void aMemberThatLostLogBelowItsSavedStateIsNotProvenWhileThatPartIsKept() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.commitMuch();
+      members.awaitAgreement();
+      members.node(0).saveAndCut(-1);
+      members.stop(0);
+      damage(members.segments(0).get(1));
+      Node node = members.start(0);
+      members.commit("after the restart");
+      members.awaitAgreement();
+
+      node.saveAndCut(-1);
+      assertThat(node.proven()).isFalse();
+      node.saveAndCut(Long.MAX_VALUE);
+      assertThat(node.proven()).isTrue();
+    }
+  }
+
+  /** The old file stands for pages that a failed fsync left only in the cache. */
+  @Test
+  void aRestartWritesTheOpenSegmentAnewRatherThanTrustItsPages() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.commit("second");
+      members.stopAll();
+      Path pages = Files.createLink(root.resolve("pages"), members.segments(0).getLast());
+      members.startAll();
+      members.commit("third");
+      members.stopAll();
+
+      Files.write(pages, new byte[(int) Files.size(pages)]);
+      members.startAll();
+
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
   void aLoneMemberStopsRatherThanDropADamagedSegment() throws IOException {
     try (Members members = Members.started(root, 1)) {
       members.commitMuch();

@@ -7,6 +7,7 @@ import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.runtime.Disk;
+import winnow.runtime.Gauge;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -27,6 +28,7 @@ final class Pulse {
   private final Cluster cluster;
   private final DrainMark drainMark;
   private final long incarnation;
+  private final Gauge reserve;
   private long sequence;
   private int relaysSkipped;
   private long unheard;
@@ -38,6 +40,7 @@ final class Pulse {
     this.membership = membership;
     this.cluster = membership.cluster(loop);
     this.drainMark = new DrainMark(host.disk(), loop, membership.peers().self().name());
+    this.reserve = new Gauge(host.counters(), Heartbeat.DISK_RESERVE_BYTES);
     this.incarnation = loop.random().nextLong();
   }
 
@@ -48,6 +51,7 @@ final class Pulse {
 
   private Request.Done beat() {
     Disk disk = host.disk();
+    reserve.show(disk.reserveBytes());
     LedgerCalls.Heartbeats beat =
         new LedgerCalls.Heartbeats(
             List.of(

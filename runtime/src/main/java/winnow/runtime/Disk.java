@@ -33,13 +33,23 @@ public interface Disk {
 
   long totalBytes();
 
+  /** The space that is kept for the records and work that free space. */
+  default long reserveBytes() {
+    return Math.min(totalBytes() / 20, 4L << 30);
+  }
+
   default Heartbeat.Space space() {
-    long reserve = Math.min(totalBytes() / 20, 4L << 30);
+    long reserve = reserveBytes();
     long free = freeBytes();
     if (free < reserve) {
       return Heartbeat.Space.FULL;
     }
     return free < 2 * reserve ? Heartbeat.Space.LOW : Heartbeat.Space.AMPLE;
+  }
+
+  /** A table's new files are written before the old go, and others write meanwhile. */
+  default boolean hasRoomToRewrite(long bytes) {
+    return 2 * bytes <= freeBytes();
   }
 
   default boolean isFull() {

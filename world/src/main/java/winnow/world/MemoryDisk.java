@@ -175,6 +175,11 @@ public final class MemoryDisk implements Disk {
     stored(path).damage(random);
   }
 
+  /** Makes reads of one kind of row throw {@link Damaged}. The table still opens. */
+  public void damageRows(String path, char kind) {
+    ((StoredTable) stored(path)).damageRows(kind);
+  }
+
   /**
    * Makes the page at this offset unreadable, until all of it is written again or punched. As
    * behind a page cache, a write to only part of it fails too.

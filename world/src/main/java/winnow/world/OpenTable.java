@@ -39,7 +39,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
   @Override
   public void compact(byte[] from, byte[] to) {
     check();
-    handle.step(0);
+    handle.step(table.liveBytes(from, to));
     table.compact(from, to);
   }
 
@@ -66,6 +66,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
     @Override
     public byte @Nullable [] get(byte[] key) {
       byte[] value = Treap.get(rows(), key);
+      source.table.checkRow(key);
       return value == null ? null : value.clone();
     }
 
@@ -113,6 +114,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
       if (next == null || Arrays.compareUnsigned(next.key(), to) >= 0) {
         return false;
       }
+      source.table.checkRow(next.key());
       row = next;
       return true;
     }

@@ -16,6 +16,9 @@ final class StoredTable extends Stored {
   private long bytes;
   private boolean damaged;
 
+  /** The first byte of the keys whose rows cannot be read, if there are any. */
+  private int damagedKind = -1;
+
   @Nullable Treap rows() {
     return rows;
   }
@@ -44,6 +47,27 @@ final class StoredTable extends Stored {
     freed.clear();
   }
 
+  /** What a compaction writes before it frees anything. */
+  long liveBytes(byte[] from, byte[] to) {
+    long live = 0;
+    Treap row = Treap.seek(rows, from, true);
+    while (row != null && Arrays.compareUnsigned(row.key(), to) < 0) {
+      live += row.key().length + row.value().length;
+      row = Treap.seek(rows, row.key(), false);
+    }
+    return live;
+  }
+
+  void damageRows(char kind) {
+    damagedKind = kind;
+  }
+
+  void checkRow(byte[] key) {
+    if (key[0] == damagedKind) {
+      throw new Damaged("a row failed its checksum", new MemoryDisk.Failure("Bad checksum"));
+    }
+  }
+
   void checkIntact(String path) {
     if (damaged) {
       throw new Damaged(path + " failed its checksum", new MemoryDisk.Failure("Bad checksum"));
@@ -62,6 +86,7 @@ final class StoredTable extends Stored {
     copy.rows = rows;
     copy.bytes = bytes;
     copy.damaged = damaged;
+    copy.damagedKind = damagedKind;
     return copy;
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.model.ReferenceDiff;
 import winnow.model.codec.Codec;
@@ -23,7 +24,7 @@ import winnow.model.codec.Encoder;
 public record PackedUses(byte[] bytes) implements Iterable<Use> {
   private static final Codec<Use> USE = Codec.of(Use.class);
   private static final int WHOLE = 0;
-  private static final Form[] FORMS = Form.values();
+  private static final List<Form> FORMS = List.of(Form.values());
 
   private enum Form {
     LINKED,
@@ -62,7 +63,7 @@ public record PackedUses(byte[] bytes) implements Iterable<Use> {
 
     private void addShort(long id, Form form, long referrer) {
       int place = places.getOrDefault(referrer, places.size());
-      out.number(1 + (long) place * FORMS.length + form.ordinal()).number(id - previous);
+      out.number(1 + (long) place * FORMS.size() + FORMS.indexOf(form)).number(id - previous);
       if (place == places.size()) {
         places.put(referrer, place);
         out.number(referrer);
@@ -93,7 +94,7 @@ public record PackedUses(byte[] bytes) implements Iterable<Use> {
       Use use =
           code == WHOLE
               ? USE.read(in)
-              : readShort(FORMS[(code - 1) % FORMS.length], (code - 1) / FORMS.length);
+              : readShort(FORMS.get((code - 1) % FORMS.size()), (code - 1) / FORMS.size());
       previous = use.id();
       return use;
     }

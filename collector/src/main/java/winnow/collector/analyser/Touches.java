@@ -19,7 +19,9 @@ final class Touches {
     UNLINKED
   }
 
-  /** The objects to which one write did the same. Of two at one object, the earlier write is first. */
+  /**
+   * The objects to which one write did the same. Of two at one object, the earlier write is first.
+   */
   private static final class Run implements Comparable<Run> {
     final Written source;
     final int write;

@@ -1,6 +1,7 @@
 package winnow.collector.index;
 
 import winnow.replica.Replica;
+import winnow.runtime.Disk;
 import winnow.runtime.Keys;
 
 /**
@@ -45,8 +46,13 @@ final class Compaction {
     }
   }
 
-  /** In a fiber. */
+  /** In a fiber. Without room on the disk, it is left to {@link #runIfWorthIt}. */
   void run() {
+    Disk disk = replica.disk();
+    String table = replica.rowsFolder();
+    if (!replica.loop().offload(() -> disk.hasRoomToRewrite(disk.allocatedBytes(table))).await()) {
+      return;
+    }
     long removed = census.removed();
     replica.awaitSaved();
     replica.rows().compact(Keys.of('a'), Keys.after('z'));

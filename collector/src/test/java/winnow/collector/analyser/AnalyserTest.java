@@ -1,9 +1,5 @@
 package winnow.collector.analyser;
 
-import winnow.model.codec.Encoder;
-import winnow.model.codec.Codec;
-import winnow.model.Ids;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.collector.analyser.Use.Kind.CREATED;
@@ -13,7 +9,11 @@ import static winnow.collector.analyser.Use.Kind.WRITTEN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.model.Ids;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Encoder;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -75,10 +75,10 @@ class AnalyserTest {
     int width = 50_000;
     List<Write> writes = new ArrayList<>();
     for (int folder = 0; folder < 4; folder++) {
-      long first = Ids.FIRST + 250 * folder;
+      long first = Ids.FIRST + 250L * folder;
       writes.add(
           replace(
-              1_000_000_000 + folder,
+              1_000_000_000L + folder,
               LongStream.range(0, width).map(i -> first + 2_000 * i).toArray(),
               LongStream.range(0, width).map(i -> first + 2_000 * i + 1_000).toArray()));
     }

@@ -53,7 +53,7 @@ public interface Consensus {
    */
   void release(Place saved, long cut);
 
-  /** Whether this member has been proven since it started. */
+  /** Whether this member has been proven since it started, and has every entry after the cut. */
   boolean proven();
 
   /**

@@ -12,6 +12,7 @@ import winnow.database.ledger.leader.Mandate;
 import winnow.database.ledger.leader.Sequencer;
 import winnow.database.ledger.state.LedgerFolder;
 import winnow.database.ledger.state.LedgerState;
+import winnow.database.ledger.state.LedgerTable;
 import winnow.model.log.Batch;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
@@ -50,7 +51,13 @@ public final class LedgerMember implements Consensus.Listener {
       Function<History, StreamSink> feed) {
     Network network = host.network(loop);
     LedgerFolder folder =
-        new LedgerFolder(loop, network, host.disk(), consensus, host.tuning(FeedTuning.STANDARD));
+        new LedgerFolder(
+            loop,
+            network,
+            host.disk(),
+            consensus,
+            host.tuning(FeedTuning.STANDARD),
+            () -> Mandate.othersAreProven(network, peers));
     LedgerMember member =
         new LedgerMember(host, loop, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, member::leader);
@@ -150,7 +157,8 @@ public final class LedgerMember implements Consensus.Listener {
   private FeedCalls.Answer changesAfter(FeedCalls.GetPage request) {
     leader();
     host.counters().get("change_pages").increment();
-    return folder.table().changes().after(request.after(), loop);
+    LedgerTable table = folder.table();
+    return table.damage().guard(() -> table.changes().after(request.after(), loop));
   }
 
   private void restartStream() {

@@ -309,6 +309,29 @@ class LedgerTest {
         .isInstanceOf(Committed.class);
   }
 
+  @Test
+  void commitsSlowDownBeforeTheirRequestIdsFillAMembersHeapAndNeverStop() {
+    long heapBytes = 200_000;
+    Member member = new Member("ledger-1", Role.LEDGER, "ledger", "");
+    var heap = new Heartbeat.Counter(CommitMemory.HEAP_COUNTER, heapBytes);
+    ledger.ask(
+        new LedgerCalls.Heartbeats(
+            List.of(
+                new Heartbeat(
+                    member, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
+    ledger.world.runFor(2 * Heartbeat.INTERVAL_MS);
+
+    long most = heapBytes / 4 / 12;
+    long began = ledger.world.millis();
+    long taken = 0;
+    while (taken <= most && ledger.world.millis() < began + 200_000) {
+      assertThat(ledger.ask(write(x))).isInstanceOf(Committed.class);
+      taken++;
+    }
+
+    assertThat(taken).isBetween(most / 2, most);
+  }
+
   private Propose write(long id, long... refs) {
     return propose(Write.creating(id, refs, new byte[0]));
   }

@@ -28,6 +28,9 @@ public record Heartbeat(
   /** The counter of how long the node's disk lately takes to make a small write durable. */
   public static final String DISK_SYNC_MS = "disk_sync_ms";
 
+  /** The counter of the free space below which the node's disk is full. */
+  public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
+
   /** The counter of the node's copies that hold commits which the ledger does not have. */
   public static final String COPIES_AHEAD = "replicas_ahead";
 

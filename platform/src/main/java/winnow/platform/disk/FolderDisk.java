@@ -178,6 +178,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private void flushSome() {
     second++;
     for (RocksTable table : tables) {
+      table.compactWhile(this::hasRoomToRewrite);
       if (Math.floorMod(table.hashCode() + second, FLUSH_SECONDS) == 0) {
         table.flushRecent();
       }

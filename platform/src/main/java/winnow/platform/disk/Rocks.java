@@ -97,6 +97,8 @@ final class Rocks implements AutoCloseable {
         .setTargetFileSizeBase(16 * MIB)
         .setMaxBytesForLevelBase(64 * MIB)
         .setAllowFAllocate(false)
+        // Each table turns them on once it has seen that the disk has room.
+        .setDisableAutoCompactions(true)
         .setManifestPreallocationSize(0)
         .setMaxManifestFileSize(MIB / 4)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -7,10 +7,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -30,6 +32,9 @@ final class RocksTable implements KeyValues {
   /** What a deleted row is taken to hold on disk until its deletion is compacted. */
   private static final int DELETED_ROW_BYTES = 64;
 
+  /** RocksDB's own bound on one compaction: 25 files. */
+  private static final long LARGEST_COMPACTION_BYTES = 400L << 20;
+
   /** The files that a table has only once it has been created whole. */
   private static final Pattern HOLDS_ROWS = Pattern.compile(".*\\.(sst|log)|" + HighWater.FILE);
 
@@ -43,6 +48,7 @@ final class RocksTable implements KeyValues {
   private final Lock writing = new ReentrantLock();
 
   private long writes;
+  private boolean compactsByItself;
 
   /** Opens or creates the table. A damaged one is refused, and its files are left as they are. */
   RocksTable(Path folder, Options options, Lock compactionTurn, Consumer<RocksTable> onClose) {
@@ -174,6 +180,25 @@ final class RocksTable implements KeyValues {
           });
     } catch (Unavailable | Damaged | UncheckedIOException e) {
       // It was closed meanwhile, or its owner meets the same failure at its next write.
+    }
+  }
+
+  /** Lets RocksDB compact by itself only while there is room: running out would stop the node. */
+  void compactWhile(LongPredicate hasRoomToRewrite) {
+    try {
+      long bytes = handle.use(db -> db.getLongProperty("rocksdb.live-sst-files-size"));
+      boolean room = hasRoomToRewrite.test(Math.min(bytes, LARGEST_COMPACTION_BYTES));
+      if (room != compactsByItself) {
+        var change = MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!room).build();
+        handle.use(
+            db -> {
+              db.setOptions(change);
+              return true;
+            });
+        compactsByItself = room;
+      }
+    } catch (Unavailable | Damaged | UncheckedIOException e) {
+      // It was closed meanwhile, or the next call tries again.
     }
   }
 

@@ -53,8 +53,8 @@ final class Mutants {
               swap(SWEEPS, "private boolean sealsAny(", "boolean sealsAny("),
               swap(
                   ADMISSION,
-                  "sweeps.awaitUnsealed(proposal);",
-                  "boolean waited = sweeps.sealsAny(proposal); sweeps.awaitUnsealed(proposal);"),
+                  "RequestKey key = proposal.commit().request();",
+                  "boolean waited = sweeps.sealsAny(proposal); RequestKey key = proposal.commit().request();"),
               swap(ADMISSION, "!stillValid(proposal)", "!(waited || stillValid(proposal))")),
           new Mutant(
               "term",
@@ -73,7 +73,7 @@ final class Mutants {
                   "roster = new Roster(loop);",
                   """
                   for (var left : sequencer.left()) {
-                    if (left.record() instanceof Commit commit && state.requests().find(commit.request()) == null) {
+                    if (left.record() instanceof Commit commit && state.requests().lookUp(commit.request()).known() == null) {
                       sequencer.append(commit);
                     }
                   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Api;
@@ -14,6 +15,7 @@ import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
+import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Draft;
 import winnow.world.MemoryDisk;
@@ -57,6 +59,67 @@ class SpaceStoriesTest {
     story.world.runFor(2_000);
 
     assertThat(story.present(story.folder(1, 100_000))).hasSize(2);
+  }
+
+  @Test
+  void savesThatAddOrDropAReferenceCannotUseUpTheReserve() {
+    story.order(new Order.SetGrace(600_000));
+    long[] tags = story.folder(100, 16);
+    long document = story.folder(0, 50_000)[0];
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    for (Node store : stores) {
+      store.machine().disk().setTotalBytes(20 << 20);
+      store.machine().disk().fill(900_000);
+    }
+    story.world.runFor(2_000);
+
+    int saved = 0;
+    for (int attempt = 0; attempt < 100; attempt++) {
+      long tag = tags[1 + saved / 2];
+      Consumer<Draft> edit =
+          saved % 2 == 0 ? it -> it.link(document, tag) : it -> it.unlink(document, tag);
+      try {
+        story.tryOnce(story.transaction(50_000, edit));
+        saved++;
+      } catch (Unavailable refused) {
+        assertThat(refused).hasMessageContaining("is full");
+      }
+    }
+    story.unlink(ROOT, tags[0]);
+    story.link(ROOT, tags[0]);
+    story.world.runFor(10_000);
+
+    assertThat(saved).isBetween(5, 18);
+    assertThat(stores).allMatch(store -> store.machine().disk().freeBytes() > 200_000);
+  }
+
+  @Test
+  void aTableThatIsLargerThanTheFreeSpaceIsRewrittenOnlyOnceThereIsRoom() {
+    long[] pages = story.folder(200, 0);
+    long[] lists = story.newIds(30);
+    for (long list : lists) {
+      story.commit(
+          0,
+          draft -> {
+            draft.create(list).link(ROOT, list);
+            story.world.random().ints(5_000, 0, 200).forEach(i -> draft.link(list, pages[i]));
+          });
+    }
+    story.world.runFor(30_000);
+    List<Node> nodes = story.fleet.nodes(Role.STORE);
+    for (Node node : nodes) {
+      node.machine().disk().setTotalBytes(2 << 20);
+      node.machine().disk().fill(40_000);
+    }
+
+    story.unlink(ROOT, lists[0]);
+    story.world.runFor(60_000);
+
+    assertThat(nodes).allMatch(node -> node.machine().isUp());
+    assertThat(story.present(lists)).hasSize(lists.length - 1);
+    long before = story.diskBytes(Role.STORE);
+    nodes.forEach(node -> node.machine().disk().relent());
+    story.rest.await("the rows' space", () -> story.diskBytes(Role.STORE) < before - 20_000);
   }
 
   @Test

@@ -11,6 +11,7 @@ import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
+import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
@@ -21,6 +22,7 @@ final class Admission {
 
   private record RequestId(long high, long low) {}
 
+  private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
   private final RecentChanges recent;
@@ -34,11 +36,13 @@ final class Admission {
   private long staleThrough;
 
   Admission(
+      Loop loop,
       Sequencer sequencer,
       LedgerState state,
       RecentChanges recent,
       OpenSweeps sweeps,
       Backpressure backpressure) {
+    this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
     this.recent = recent;
@@ -84,17 +88,18 @@ final class Admission {
   }
 
   private Verdict decide(Propose proposal) {
-    String lag = backpressure.awaitStores();
-    if (!lag.isEmpty()) {
-      return new CommitCalls.Overloaded(lag);
+    String delay = backpressure.awaitTurn();
+    if (!delay.isEmpty()) {
+      return new CommitCalls.Overloaded(delay);
     }
-    sweeps.awaitUnsealed(proposal);
-    refuseWhileImporting();
     RequestKey key = proposal.commit().request();
-    if (inFlight.contains(idOf(key))
-        || state.requests().find(key) != null
-        || !stillValid(proposal)) {
-      return recall(key);
+    RecentRequests.Lookup earlier = state.requests().lookUp(key);
+    do {
+      sweeps.awaitUnsealed(proposal);
+    } while (earlier.readRows(loop));
+    refuseWhileImporting();
+    if (inFlight.contains(idOf(key)) || earlier.known() != null || !stillValid(proposal)) {
+      return recall(key, earlier);
     }
     String excess = backpressure.excess(proposal);
     if (!excess.isEmpty()) {
@@ -106,11 +111,17 @@ final class Admission {
 
   /** Whether the request has committed, once every copy that was admitted before this call has. */
   Verdict recall(RequestKey key) {
-    RecentRequests.Known known = state.requests().find(key);
-    if (known == null) {
+    RecentRequests.Lookup earlier = state.requests().lookUp(key);
+    earlier.readRows(loop);
+    return recall(key, earlier);
+  }
+
+  private Verdict recall(RequestKey key, RecentRequests.Lookup earlier) {
+    if (earlier.known() == null) {
       sequencer.confirm();
-      known = state.requests().find(key);
+      earlier.readRows(loop);
     }
+    RecentRequests.Known known = earlier.known();
     if (known == null) {
       return new CommitCalls.NotCommitted(state.newest());
     }
@@ -131,6 +142,7 @@ final class Admission {
 
   private Verdict admit(Commit commit) {
     Sequencer.Appended appended = sequencer.append(commit);
+    backpressure.admitted(commit);
     for (Write write : commit.writes()) {
       recent.written(write.id(), appended.tid());
     }

@@ -8,14 +8,13 @@ import winnow.database.ledger.CommitCalls.Verdict;
 import winnow.database.ledger.CommitMemory;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
-import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
-import winnow.model.message.Heartbeat;
+import winnow.model.log.Commit;
 import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Loop;
 
-/** Slows and refuses commits when the stores, the log or some heap cannot take more. */
+/** Slows and refuses commits when the stores, the log, some disk or some heap cannot take more. */
 final class Backpressure {
   /** Commits slow down once stores are this far behind, and stop at the second limit. */
   private static final long SLOW_AT_LAG_MS = 2_000;
@@ -27,9 +26,11 @@ final class Backpressure {
   private final LedgerState state;
   private final Roster roster;
   private final CommitMemory memory = new CommitMemory();
+  private final DiskRoom disks = new DiskRoom();
+  private final RequestPace pace = new RequestPace();
   private SmallestHeap heap = SmallestHeap.UNKNOWN;
+  private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
   private long storeLagMs;
-  private String fullNode = "";
 
   Backpressure(Loop loop, Sequencer sequencer, LedgerState state, Roster roster) {
     this.loop = loop;
@@ -41,8 +42,9 @@ final class Backpressure {
   /** Reads the heartbeats, which would cost too much for each commit. */
   void observe() {
     storeLagMs = measureStoreLagMs();
-    fullNode = findFullNode();
-    heap = heap.update(roster);
+    disks.observe(roster.up(), sequencer.newest());
+    heap = heap.update(roster, role -> role != Role.GATEWAY);
+    memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
   }
 
   /** No more than this member's own, once that has been heard. */
@@ -75,35 +77,28 @@ final class Backpressure {
   }
 
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
-  String awaitStores() {
+  String awaitTurn() {
     if (refusesAll()) {
       return "stores are " + storeLagMs + " ms behind the log";
     }
     if (storeLagMs > SLOW_AT_LAG_MS) {
       loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
     }
-    return "";
+    return pace.awaitTurn(loop, state.requests().count(), memberHeap.bytes())
+        ? ""
+        : memberHeap.node()
+            + " has no memory for the request ids of so many commits; give it a larger memory-mib";
   }
 
   /** Why there is no room for the commit, or nothing. It never waits. */
   String objectionTo(Propose proposal) {
-    if (proposal.grows() && !fullNode.isEmpty()) {
-      return "the disk of "
-          + fullNode
-          + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added";
-    }
-    return sequencer.overloaded() ? "the ledger's queue is full" : "";
+    return disks
+        .objectionTo(proposal, proposal.commit().bytes())
+        .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
-  /** A node that holds commits and is down to its reserve of disk, or nothing. */
-  private String findFullNode() {
-    return roster.up().stream()
-        .filter(node -> node.full() && !node.replicas().isEmpty())
-        .map(Heartbeat::member)
-        .filter(member -> member.role() == Role.STORE || member.role() == Role.LEDGER)
-        .map(Member::name)
-        .findFirst()
-        .orElse("");
+  void admitted(Commit commit) {
+    disks.admitted(commit.bytes());
   }
 
   /**

@@ -148,7 +148,7 @@ public final class Leader {
     relinks = new RelinkWatch(state, roster, backpressure);
     Timekeeper timekeeper =
         new Timekeeper(loop, sequencer, state, () -> relinks.obstacle().isEmpty());
-    admission = new Admission(sequencer, state, recent, sweeps, backpressure);
+    admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
     Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);

@@ -1,5 +1,6 @@
 package winnow.database.ledger.leader;
 
+import java.util.List;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Rounds;
 import winnow.model.message.Request;
@@ -39,6 +40,20 @@ public final class Mandate {
           }
           return new Term(consensus.term());
         });
+  }
+
+  /** In a fiber: whether the ledger has other members, and all of them answer as proven. */
+  public static boolean othersAreProven(Network network, Peers peers) {
+    List<Promise<Term>> answers =
+        peers.ledgers().stream()
+            .filter(member -> !member.equals(peers.self().address()))
+            .map(member -> network.call(member, new GetTerm(member), 5 * PATIENCE_MS))
+            .toList();
+    try {
+      return !Promise.awaitAll(answers).isEmpty();
+    } catch (Unavailable e) {
+      return false;
+    }
   }
 
   Mandate(Loop loop, Network network, Sequencer sequencer, Peers peers) {

@@ -1,23 +1,24 @@
 package winnow.database.ledger.leader;
 
+import java.util.function.Predicate;
 import winnow.database.ledger.CommitMemory;
 import winnow.database.placement.Roster;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 
-/** The node with the least heap among those that follow the log, and so must hold each commit. */
+/** The node with the least heap among those of some roles. */
 record SmallestHeap(String node, long bytes) {
   static final SmallestHeap UNKNOWN = new SmallestHeap("", Long.MAX_VALUE);
   private static final long FORGET_MS = 600_000;
 
   /** A node stays the smallest for a while after it falls silent: it will have to catch up. */
-  SmallestHeap update(Roster roster) {
+  SmallestHeap update(Roster roster, Predicate<Role> counts) {
     SmallestHeap smallest = roster.isUp(node) || roster.silentMs(node) > FORGET_MS ? UNKNOWN : this;
     for (Heartbeat beat : roster.up()) {
       for (Heartbeat.Counter counter : beat.counters()) {
         if (counter.name().equals(CommitMemory.HEAP_COUNTER)
             && counter.value() < smallest.bytes
-            && beat.member().role() != Role.GATEWAY) {
+            && counts.test(beat.member().role())) {
           smallest = new SmallestHeap(beat.member().name(), counter.value());
         }
       }

@@ -1,7 +1,10 @@
 package winnow.database.ledger.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +25,16 @@ import winnow.runtime.Unavailable;
  * Keeps a member's table on disk: opens it, saves it every second, and swaps in a peer's.
  *
  * <p>Tables are numbered. A copy goes into the next number and counts from the moment its head is
- * written, so a crash leaves either the old state or the new.
+ * written, so a crash leaves either the old state or the new. A damaged table may hold the last
+ * copy of something, so it stays until this member is proven without it.
  */
 public final class LedgerFolder implements History {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerFolder.class);
   private static final String FOLDER = "ledger";
+
+  /** A file in the folder of a table that must not be opened again. */
+  private static final String GIVEN_UP = "given-up";
+
   private static final long SAVE_EVERY_MS = 1_000;
 
   private final Loop loop;
@@ -34,12 +42,21 @@ public final class LedgerFolder implements History {
   private final Consensus consensus;
   private final FeedTuning feedTuning;
   private final StateCopy copies;
+  private final BooleanSupplier othersAreSound;
+  private final List<String> leftOver = new ArrayList<>();
   private volatile LedgerTable table;
   private String path = "";
   private long newestNumber;
 
+  /** {@code othersAreSound} may wait. It says whether there are other members, all proven. */
   public LedgerFolder(
-      Loop loop, Network network, Disk disk, Consensus consensus, FeedTuning feedTuning) {
+      Loop loop,
+      Network network,
+      Disk disk,
+      Consensus consensus,
+      FeedTuning feedTuning,
+      BooleanSupplier othersAreSound) {
+    this.othersAreSound = othersAreSound;
     this.feedTuning = feedTuning;
     this.loop = loop;
     this.disk = disk;
@@ -89,10 +106,24 @@ public final class LedgerFolder implements History {
       }
       saving.save(loop);
     } catch (Damaged e) {
-      // The node stops, and its next start takes the state from a peer.
-      discard(table.rows(), path);
-      throw e;
+      throw giveUp(saving, e);
     }
+    Optional<Damaged> damage = saving.damage().first();
+    if (damage.isPresent() && othersAreSound.getAsBoolean() && saving.equals(table)) {
+      throw giveUp(saving, damage.get());
+    }
+    if (!leftOver.isEmpty() && consensus.proven() && table.state().position() > 0) {
+      loop.awaitOffloaded(() -> leftOver.forEach(disk::delete));
+      leftOver.clear();
+    }
+  }
+
+  /** The node stops on what this returns, and its next start takes the state from a peer. */
+  private Damaged giveUp(LedgerTable damaged, Damaged damage) {
+    if (damaged.equals(table)) {
+      disk.openFile(path + "/" + GIVEN_UP).close();
+    }
+    return damage;
   }
 
   private LedgerTable openNewest() {
@@ -100,12 +131,17 @@ public final class LedgerFolder implements History {
     for (String name : disk.list(FOLDER).reversed()) {
       newestNumber = Math.max(newestNumber, Long.parseLong(name));
       String candidate = FOLDER + "/" + name;
-      LedgerTable whole = newest == null ? openWhole(candidate) : null;
-      if (whole != null) {
-        newest = whole;
-        path = candidate;
-      } else {
-        disk.delete(candidate);
+      try {
+        if (newest == null) {
+          newest = openWhole(candidate);
+          path = candidate;
+        } else {
+          leftOver.add(candidate);
+        }
+      } catch (Damaged e) {
+        LOG.error(
+            "{} is damaged; this member takes its state from the log or a peer", candidate, e);
+        leftOver.add(candidate);
       }
     }
     if (newest != null) {
@@ -115,20 +151,22 @@ public final class LedgerFolder implements History {
     return new LedgerTable(consensus, disk.openKeyValues(path), Head.START, feedTuning);
   }
 
+  /** An unfinished copy is deleted, and gives null. */
   private @Nullable LedgerTable openWhole(String candidate) {
-    KeyValues rows = null;
+    if (disk.list(candidate).contains(GIVEN_UP)) {
+      throw new Damaged("it was given up before this start");
+    }
+    KeyValues rows = disk.openKeyValues(candidate);
     try {
-      rows = disk.openKeyValues(candidate);
       byte[] head = rows.get(LedgerTable.HEAD_KEY);
       if (head != null) {
         return new LedgerTable(consensus, rows, Head.decode(head), feedTuning);
       }
     } catch (Damaged e) {
-      LOG.error("{} is damaged; this member takes its state from the log or a peer", candidate, e);
-    }
-    if (rows != null) {
       rows.close();
+      throw e;
     }
+    discard(rows, candidate);
     return null;
   }
 

@@ -1,6 +1,5 @@
 package winnow.database.ledger.state;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.database.feed.ChangeHistory;
@@ -10,22 +9,16 @@ import winnow.database.ledger.Consensus.Place;
 import winnow.gate.OpenSets;
 import winnow.model.codec.Codec;
 import winnow.model.log.Batch;
-import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
  * A member's state and the table that it is saved in: one head row, the open sets, the change feed,
- * and a row of request ids for each save. A table without a head is an unfinished copy.
+ * and the request ids. A table without a head is an unfinished copy.
  */
 public final class LedgerTable {
-  /** The interface promises ten minutes. The rest covers a tick that was under way. */
-  private static final long REQUEST_LIFE_MS = 605_000;
-
-  private static final char REQUESTS = 'r';
   private static final Codec<Head> HEAD = Codec.of(Head.class);
-  private static final Codec<Requests> REQUESTS_ROW = Codec.of(Requests.class);
 
   static final byte[] HEAD_KEY = Keys.of('h');
 
@@ -53,14 +46,9 @@ public final class LedgerTable {
     }
   }
 
-  private record Requests(long clockMs, long[] entries) {}
-
-  private record RequestsRow(long tid, long clockMs) {}
-
   private final Consensus consensus;
   private final KeyValues table;
-  private final RecentRequests requests = new RecentRequests();
-  private final ArrayDeque<RequestsRow> requestRows = new ArrayDeque<>();
+  private final ReadDamage damage = new ReadDamage();
   private final LedgerState state;
   private final RetainedLog log;
   private final ChangeHistory changes;
@@ -70,16 +58,9 @@ public final class LedgerTable {
     this.consensus = consensus;
     this.table = table;
     place = head.place();
-    state = new LedgerState(head.state(), requests, OpenSets.load(table));
+    state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
     changes = new ChangeHistory(table, head.state().lastCommit(), feedTuning);
     log = new RetainedLog(consensus, table, head.log());
-    try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
-      while (scan.next()) {
-        Requests row = REQUESTS_ROW.decode(scan.value());
-        requests.restore(row.entries());
-        requestRows.add(new RequestsRow(Keys.number(scan.key(), 0), row.clockMs()));
-      }
-    }
   }
 
   public LedgerState state() {
@@ -101,6 +82,10 @@ public final class LedgerTable {
     return changes;
   }
 
+  public ReadDamage damage() {
+    return damage;
+  }
+
   RetainedLog log() {
     return log;
   }
@@ -114,7 +99,8 @@ public final class LedgerTable {
    */
   void save(Loop loop) {
     Head head = new Head(place, state.save(), log.save());
-    List<KeyValues.Change> rows = requestChanges();
+    List<KeyValues.Change> rows = new ArrayList<>();
+    state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
     changes.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
@@ -126,24 +112,5 @@ public final class LedgerTable {
           table.write(rows);
         });
     consensus.release(head.place(), head.log().marks().getFirst().index() - 1);
-  }
-
-  private List<KeyValues.Change> requestChanges() {
-    List<KeyValues.Change> rows = new ArrayList<>();
-    long now = state.clockMs();
-    while (!requestRows.isEmpty() && now - requestRows.getFirst().clockMs() > REQUEST_LIFE_MS) {
-      long tid = requestRows.remove().tid();
-      requests.forgetThrough(tid);
-      rows.add(new KeyValues.Change(Keys.of(REQUESTS, tid), null));
-    }
-    long[] entries = requests.takeUnsaved();
-    if (entries.length > 0) {
-      requestRows.add(new RequestsRow(state.position(), now));
-      rows.add(
-          new KeyValues.Change(
-              Keys.of(REQUESTS, state.position()),
-              REQUESTS_ROW.encode(new Requests(now, entries))));
-    }
-    return rows;
   }
 }

@@ -1,104 +1,195 @@
 package winnow.database.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
 import winnow.model.log.RequestKey;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
 
 /**
  * The request ids that committed lately: 12 million of them at 20,000 commits a second.
  *
- * <p>They live in flat arrays, which the JVM's collector need not trace, and in many small tables,
- * so that growing one does not stall commits. Forgotten entries go when their table is rebuilt.
+ * <p>They are in rows of the member's table. The heap holds only the rows that are not yet durable,
+ * and a {@link RequestIndex}. So a new id is told at once, and a repeated one costs a read.
  */
 public final class RecentRequests {
-  /** How a request id committed. */
-  public record Known(long content, long tid) {}
+  /** The most heap that an id takes. */
+  public static final int BYTES_EACH = 12;
 
-  private static final int TABLES = 256;
+  /** The interface promises ten minutes. The rest covers a tick that was under way. */
+  private static final long LIFE_MS = 605_000;
 
-  // An entry is four longs. A TID of 0 marks a free slot.
+  private static final char REQUESTS = 'r';
+  private static final int IDS_A_ROW = 256;
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  // An entry is four longs.
   private static final int HIGH = 0;
   private static final int LOW = 1;
   private static final int CONTENT = 2;
   private static final int TID = 3;
   private static final int WIDTH = 4;
 
-  private final long[][] tables = new long[TABLES][0];
-  private final int[] used = new int[TABLES];
-  private final LongArrayList unsaved = new LongArrayList();
-  private long forgottenThrough;
+  /** How a request id committed. */
+  public record Known(long content, long tid) {}
 
-  public @Nullable Known find(RequestKey key) {
-    long[] table = tables[tableOf(key.high())];
-    if (table.length == 0) {
+  /** A row as it is saved, under a TID that is at or after its last. */
+  private record Stored(long clockMs, long[] entries) {}
+
+  private static final class Row {
+    long tid;
+    int ids;
+
+    /** When it was saved. */
+    long clockMs = Long.MAX_VALUE;
+
+    /** Null once it is durable. */
+    @Nullable LongArrayList entries;
+  }
+
+  private final KeyValueReader table;
+  private final ReadDamage damage;
+
+  /** By number, oldest first. */
+  private final Int2ObjectLinkedOpenHashMap<Row> rows = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final RequestIndex index = new RequestIndex(rows::containsKey);
+  private List<Row> unsaved = new ArrayList<>();
+  private List<Row> inLastSave = List.of();
+  private int newestRow;
+  private long count;
+
+  RecentRequests(KeyValueReader table, ReadDamage damage) {
+    this.table = table;
+    this.damage = damage;
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
+      while (scan.next()) {
+        Stored stored = STORED.decode(scan.value());
+        Row row = startRow();
+        row.tid = Keys.number(scan.key(), 0);
+        row.clockMs = stored.clockMs();
+        for (int at = 0; at < stored.entries().length; at += WIDTH) {
+          addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);
+        }
+      }
+    }
+  }
+
+  public long count() {
+    return count;
+  }
+
+  public Lookup lookUp(RequestKey key) {
+    return new Lookup(key);
+  }
+
+  /** The search for one id. It may be repeated, and reads no row twice. */
+  public final class Lookup {
+    private final RequestKey key;
+    private final IntSet read = new IntArraySet();
+    private @Nullable Known found;
+
+    private Lookup(RequestKey key) {
+      this.key = key;
+    }
+
+    /** In a fiber: reads the saved rows that may hold the id. Returns whether it had to wait. */
+    public boolean readRows(Loop loop) {
+      int before = read.size();
+      for (int number = unreadRow(); number != 0; number = unreadRow()) {
+        byte[] rowKey = Keys.of(REQUESTS, rows.get(number).tid);
+        // A row that has gone meanwhile was forgotten.
+        byte[] value = damage.guard(() -> loop.offload(() -> valueOf(rowKey)).await());
+        found = value.length == 0 ? null : search(STORED.decode(value).entries());
+        read.add(number);
+      }
+      return read.size() > before;
+    }
+
+    /** Exact if the caller has not waited since {@link #readRows}. */
+    public @Nullable Known known() {
+      for (int number : index.rowsOf(key.high(), key.low())) {
+        LongArrayList entries = rows.get(number).entries;
+        if (found == null && entries != null) {
+          found = search(entries.toLongArray());
+        }
+      }
+      return found;
+    }
+
+    /** 0 if there is none, or no need for one. */
+    private int unreadRow() {
+      for (int number : index.rowsOf(key.high(), key.low())) {
+        if (found == null && rows.get(number).entries == null && !read.contains(number)) {
+          return number;
+        }
+      }
+      return 0;
+    }
+
+    private @Nullable Known search(long[] entries) {
+      for (int at = 0; at < entries.length; at += WIDTH) {
+        if (entries[at + HIGH] == key.high() && entries[at + LOW] == key.low()) {
+          return new Known(entries[at + CONTENT], entries[at + TID]);
+        }
+      }
       return null;
     }
-    int at = slot(table, key.high(), key.low());
-    return table[at + TID] > forgottenThrough
-        ? new Known(table[at + CONTENT], table[at + TID])
-        : null;
   }
 
   void add(RequestKey key, long tid) {
-    long[] entry = {key.high(), key.low(), key.content(), tid};
-    unsaved.addElements(unsaved.size(), entry);
-    restore(entry);
-  }
-
-  /** The entries added since the last call, in the form that {@link #restore} takes. */
-  long[] takeUnsaved() {
-    long[] entries = unsaved.toLongArray();
-    unsaved.clear();
-    return entries;
-  }
-
-  void restore(long[] entries) {
-    for (int from = 0; from < entries.length; from += WIDTH) {
-      int index = tableOf(entries[from + HIGH]);
-      if ((used[index] + 1L) * WIDTH * 5 > tables[index].length * 4L) {
-        rebuild(index);
-      }
-      put(index, entries, from);
+    if (unsaved.isEmpty() || unsaved.getLast().ids == IDS_A_ROW) {
+      unsaved.add(startRow());
+      unsaved.getLast().entries = new LongArrayList();
     }
+    Row row = unsaved.getLast();
+    Objects.requireNonNull(row.entries)
+        .addElements(row.ids * WIDTH, new long[] {key.high(), key.low(), key.content(), tid});
+    row.tid = tid;
+    addToNewestRow(row, key.high(), key.low());
   }
 
-  void forgetThrough(long tid) {
-    forgottenThrough = tid;
-  }
-
-  private void rebuild(int index) {
-    long[] old = tables[index];
-    int[] kept =
-        IntStream.iterate(0, at -> at < old.length, at -> at + WIDTH)
-            .filter(at -> old[at + TID] > forgottenThrough)
-            .toArray();
-    tables[index] = new long[(kept.length * 2 + 4) * WIDTH];
-    used[index] = 0;
-    for (int at : kept) {
-      put(index, old, at);
+  /** Hands over the rows of the next save, and forgets the old. The last save must be durable. */
+  void save(long clockMs, Consumer<KeyValues.Change> changes) {
+    inLastSave.forEach(row -> row.entries = null);
+    while (!rows.isEmpty() && rows.get(rows.firstIntKey()).clockMs < clockMs - LIFE_MS) {
+      Row old = rows.removeFirst();
+      count -= old.ids;
+      changes.accept(new KeyValues.Change(Keys.of(REQUESTS, old.tid), null));
     }
-  }
-
-  private void put(int index, long[] entries, int from) {
-    long[] table = tables[index];
-    int at = slot(table, entries[from + HIGH], entries[from + LOW]);
-    if (table[at + TID] == 0) {
-      used[index]++;
+    for (Row row : unsaved) {
+      row.clockMs = clockMs;
+      Stored stored = new Stored(clockMs, Objects.requireNonNull(row.entries).toLongArray());
+      changes.accept(new KeyValues.Change(Keys.of(REQUESTS, row.tid), STORED.encode(stored)));
     }
-    System.arraycopy(entries, from, table, at, WIDTH);
+    inLastSave = unsaved;
+    unsaved = new ArrayList<>();
   }
 
-  private static int tableOf(long high) {
-    return (int) high & (TABLES - 1);
+  private byte[] valueOf(byte[] rowKey) {
+    return Objects.requireNonNullElse(table.get(rowKey), new byte[0]);
   }
 
-  /** Where the key is, or else the free slot where it belongs. */
-  private static int slot(long[] table, long high, long low) {
-    int at = (int) Math.unsignedMultiplyHigh(low, table.length / WIDTH) * WIDTH;
-    while (table[at + TID] != 0 && (table[at + HIGH] != high || table[at + LOW] != low)) {
-      at = at + WIDTH == table.length ? 0 : at + WIDTH;
-    }
-    return at;
+  private Row startRow() {
+    newestRow = newestRow % RequestIndex.LAST_ROW + 1;
+    Row row = new Row();
+    rows.put(newestRow, row);
+    return row;
+  }
+
+  private void addToNewestRow(Row row, long high, long low) {
+    index.add(high, low, newestRow);
+    row.ids++;
+    count++;
   }
 }

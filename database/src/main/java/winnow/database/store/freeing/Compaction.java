@@ -54,7 +54,7 @@ public final class Compaction {
     boolean quiet = removed == removedBefore;
     long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
     // In the middle of a burst it would rewrite the rows that are about to go.
-    if (removed > enough && !purge.isInBurst()) {
+    if (removed > enough && !purge.isInBurst() && replica.disk().hasRoomToRewrite(tableBytes)) {
       dueMs = replica.time().clockMs();
       replica.awaitSaved();
       replica.paceIdly();

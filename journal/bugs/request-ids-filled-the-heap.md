@@ -1,0 +1,23 @@
+# Request ids filled the ledger's heap
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With a `memory-mib` of 512, two members ran out of heap after 6M small commits in five minutes, and again after
+their restart. At 256, 4,000 commits a second did it.
+
+**Cause.** Every id of the last ten minutes was on the heap, at 40 to 64 bytes, and nothing counted them.
+
+**Fix.** The ids were in the member's table already. The heap now holds only `RequestIndex`: 52 bits of each id and the number of its
+row, in at most 12 bytes. A new id is told from that alone, and a repeated one costs a read of 256 ids, off the loop. `RequestPace`
+keeps the index within a quarter of the smallest member's heap. The rows' format is the same, so an old table loads into the new index.
+
+| option | why not |
+| --- | --- |
+| A row for each id, and no index | Every commit would read the disk on the leader's loop, and a stalled disk would block it |
+| Bloom filters | A hit does not say which row to read |
+| Refuse at a fixed count | All commits, re-links too, would stop for minutes, until the oldest ids expire |
+| Memory off the heap | It would be as unbounded, and outside `memory-mib` |
+
+**Cost.** A sustained rate is limited by the members' memory; [deployment.md](../../docs/deployment.md#memory) has the table. A repeat that is older than two seconds reads a row.
+
+**Tests.** `RecentRequestsTest`, and `LedgerTest.commitsSlowDownBeforeTheirRequestIdsFillAMembersHeapAndNeverStop`.
