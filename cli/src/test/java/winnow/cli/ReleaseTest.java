@@ -1,5 +1,7 @@
 package winnow.cli;
 
+import winnow.cli.Programs.Result;
+import static winnow.cli.Programs.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,16 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Builds the archive, and uses it outside the checkout as an operator would. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReleaseTest {
-  private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
-
   @TempDir static Path folder;
-
-  private record Result(int exit, String output) {
-    String succeeded() {
-      assertThat(exit).as(output).isZero();
-      return output;
-    }
-  }
 
   @BeforeAll
   static void unpack() throws Exception {
@@ -111,9 +104,6 @@ class ReleaseTest {
   }
 
   private static Result run(String... command) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
-    String output = process.inputReader().readAllAsString();
-    return new Result(process.waitFor(), output);
+    return Programs.run(folder, command);
   }
 }

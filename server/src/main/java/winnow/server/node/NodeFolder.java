@@ -12,7 +12,12 @@ import winnow.platform.SetupFailure;
 
 /** A node's hold on its folder: no other process uses it, and it is this very node's. */
 public final class NodeFolder implements AutoCloseable {
-  private static final int FORMAT = 1;
+  /**
+   * Raise this with every other format of what a folder holds. It is the only one that older
+   * programs check before they open a table, and they damage a table that they cannot read.
+   */
+  private static final int FORMAT = 2;
+
   private static final String LABEL = "node.json";
   private static final String LOCK = "lock";
 
@@ -25,10 +30,10 @@ public final class NodeFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Locks the folder, and labels it if it is new. */
+  /** Locks the folder, and durably gives it this version's label before anything is opened. */
   static NodeFolder claim(NodeSettings node, String clusterId) {
     NodeFolder folder = lock(node.dir(), false);
-    if (!check(node, clusterId)) {
+    if (!check(node, clusterId) || label(node.dir()).format < FORMAT) {
       JsonFiles.write(
           node.dir().resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
     }
@@ -104,11 +109,10 @@ public final class NodeFolder implements AutoCloseable {
 
   private static Label label(Path dir) {
     Label label = JsonFiles.read(dir.resolve(LABEL), Label.class);
-    if (label.format != FORMAT) {
-      throw refusal(
-          dir,
-          "has format " + label.format + ", and this version reads only format " + FORMAT,
-          "Run the version that wrote it");
+    if (label.format < 1 || label.format > FORMAT) {
+      throw new SetupFailure(
+          "the folder %s has format %s, and this version reads only formats 1 to %s. Run the version that wrote it."
+              .formatted(dir, label.format, FORMAT));
     }
     return label;
   }
