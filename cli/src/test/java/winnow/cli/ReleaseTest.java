@@ -1,9 +1,8 @@
 package winnow.cli;
 
-import winnow.cli.Programs.Result;
-import static winnow.cli.Programs.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static winnow.cli.Programs.CHECKOUT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cli.Programs.Result;
 
 /** Builds the archive, and uses it outside the checkout as an operator would. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

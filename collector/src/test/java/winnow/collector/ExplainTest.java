@@ -6,6 +6,7 @@ import static winnow.model.Ids.ROOT;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -188,6 +189,60 @@ class ExplainTest {
     assertThat(preview(detach, 1_000).subtrees()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderOrphanThatLinksToANewerDetachDoesNotAbsorbIt(boolean noteHasLowerId) {
+    long first = scene.farId();
+    long[] folder = scene.plant(ROOT, 50, 49, true);
+    long note = noteHasLowerId ? first : scene.farId();
+    scene.edit().link(ROOT, note).link(note, folder[0]).commit();
+    var onPurpose = new Detachment(Cause.CUT_OFF, note, ROOT, detach(note));
+    var accident = new Detachment(Cause.CUT_OFF, folder[0], ROOT, detach(folder[0]));
+
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::detachment, Subtree::objects)
+        .containsExactly(tuple(accident, 50L), tuple(onPurpose, 1L));
+  }
+
+  @Test
+  void eachTopOfOneCommitHasItsRowThoughOneLinksToTheOther() {
+    long[] first = scene.plant(ROOT, 5, 4, false);
+    long[] second = scene.plant(ROOT, 3, 2, false);
+    scene.edit().link(first[1], second[0]).commit();
+    scene.edit().unlink(ROOT, first[0], second[0]).commit();
+    long commit = scene.ledger.position();
+
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::detachment, Subtree::objects)
+        .containsExactly(
+            tuple(new Detachment(Cause.CUT_OFF, first[0], ROOT, commit), 5L),
+            tuple(new Detachment(Cause.CUT_OFF, second[0], ROOT, commit), 3L));
+  }
+
+  @Test
+  void aMoveInsideWhatIsDetachedMakesNoRowOfItsOwn() {
+    long[] site = scene.plant(ROOT, 20, 2, false);
+    detach(site[0]);
+    scene.edit().unlink(site[9], site[19]).link(site[1], site[19]).commit();
+
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::top, Subtree::objects)
+        .containsExactly(tuple(site[0], 20L));
+  }
+
+  @Test
+  void aSaveOfOneDocumentDoesNotPutOffTheDueTimeOfItsFolder() {
+    long moved = scene.plant(ROOT, 1, 1, false)[0];
+    long[] folder = scene.plant(ROOT, 10, 9, false);
+    scene.edit().unlink(ROOT, moved).link(folder[0], moved).commit();
+    long detach = detach(folder[0]);
+    scene.edit().link(moved).commit();
+
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::top, Subtree::objects, Subtree::lastUse)
+        .containsExactly(tuple(folder[0], 11L, detach));
+  }
+
   @Test
   void aPreviewThatLeavesCandidatesOutSaysSo() {
     for (int i = 0; i < 40; i++) {
@@ -249,7 +304,7 @@ class ExplainTest {
   }
 
   private Pending preview(long since, int candidates) {
-    return ask(new ExplainCalls.Preview(0, scene.ledger.position(), since, candidates));
+    return ask(new ExplainCalls.Preview(0, scene.ledger.position(), since, candidates, List.of()));
   }
 
   private <R> R ask(Request<R> question) {

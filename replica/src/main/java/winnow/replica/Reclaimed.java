@@ -1,6 +1,7 @@
 package winnow.replica;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -22,4 +23,9 @@ public interface Reclaimed {
    * Its share of each, oldest first. A record may change the collection, so do not wait inside it.
    */
   Collection<OpenSet> openSets();
+
+  /**
+   * The executed sets that the partition's state has not yet been told of whole. The same holds.
+   */
+  List<OpenSet> unfolded();
 }

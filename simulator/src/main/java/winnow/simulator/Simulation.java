@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.database.backup.Courier;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.fault.Alarms;
@@ -47,6 +48,9 @@ public final class Simulation {
     }
   }
 
+  private static final int PREVIEWS = 6;
+  private static final int PREVIEW_CANDIDATES = 10_000;
+  private static final long PREVIEW_GAP_MS = 150;
   private static final double EXPORT_SHARE = 0.3;
 
   private Simulation() {}
@@ -89,6 +93,7 @@ public final class Simulation {
     }
     workload.stop();
     nemesis.stop();
+    Promise<Boolean> previews = client.loop().fork(() -> previewNowAndThen(client));
 
     rest.await("the operator's answers", nemesis::isOver);
     rest.await("the export", export::isDone);
@@ -96,6 +101,8 @@ public final class Simulation {
       rest.checkNothingIsLate();
     }
     rest.check();
+    rest.await("the previews", previews::isDone);
+    previews.await();
     if (recipe.mischief().faults().contains(Fault.DAMAGE) && fleet.dice().chance(0.3)) {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
@@ -113,6 +120,19 @@ public final class Simulation {
       rest.checkErasure();
     }
     return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
+  }
+
+  /** Just after the last commits, while their orphans wait and go. The client has each judged. */
+  private static boolean previewNowAndThen(Client client) {
+    for (int left = PREVIEWS; left > 0; left--) {
+      try {
+        client.preview(0, PREVIEW_CANDIDATES);
+      } catch (Unavailable _) {
+        // The cluster may still be recovering.
+      }
+      client.loop().sleep(PREVIEW_GAP_MS);
+    }
+    return true;
   }
 
   /** It begins while the faults go on. It may fail, but what it ends with must be right. */

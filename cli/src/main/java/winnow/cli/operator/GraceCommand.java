@@ -26,7 +26,12 @@ public final class GraceCommand extends ClusterCommand {
           screen.whileWaiting(
               "Looking for detached objects",
               () -> client.operator().preview(PreviewRequest.getDefaultInstance()));
-      if (waiting.getTotalObjects() > 0 || !waiting.getComplete()) {
+      if (waiting.getTotalObjects() == 0 && !waiting.getComplete()) {
+        return screen.refuse(
+            "it is not known whether anything is detached, and it would be reclaimed up to %s sooner. See 'winnow preview', then repeat with --yes"
+                .formatted(Figures.time(soonerMs)));
+      }
+      if (waiting.getTotalObjects() > 0) {
         return screen.refuse(
             "what is detached already (%s%s, %s) would be reclaimed up to %s sooner, perhaps at once. See 'winnow preview', then repeat with --yes"
                 .formatted(

@@ -45,7 +45,7 @@ public final class PreviewCommand extends ClusterCommand {
                 Figures.bytes(reply.getTotalBytes())));
     if (!reply.getComplete()) {
       screen.line(
-          "Not all candidates were examined, so larger subtrees may be missing. Narrow --last.");
+          "This list is INCOMPLETE: subtrees of any size may be missing. Narrow --last or, if the index is being built, wait for that.");
     }
     if (reply.getSubtreesCount() == 0) {
       return;

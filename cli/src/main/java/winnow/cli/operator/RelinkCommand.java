@@ -1,5 +1,6 @@
 package winnow.cli.operator;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,23 +28,36 @@ public final class RelinkCommand extends ClusterCommand {
     screen.result(
         CommitReply.newBuilder().setTid(tid).build(),
         () -> screen.line("Object " + parent + " refers to " + id + ", as of TID " + tid + "."));
-    return isStillDetached(client, screen, id, parent) ? 1 : 0;
+    return isReached(client, screen, id, parent) ? 0 : 1;
   }
 
-  /** A parent that is itself detached keeps nothing, and the operator must not think it does. */
-  static boolean isStillDetached(WinnowClient client, Screen screen, long id, long parent) {
-    ExplainReply now;
+  /**
+   * Whether the root is known to reach the object; if not, it says so. A parent that is itself
+   * detached keeps nothing, and the operator must not think it does.
+   */
+  static boolean isReached(WinnowClient client, Screen screen, long id, long parent) {
+    ExplainReply.Fate fate;
     try {
-      now = client.explain(id);
+      fate = client.explain(id).getFate();
     } catch (WinnowException e) {
-      screen.note("Could not check that the root reaches it: " + e.getMessage());
-      return false;
+      return notKnown(screen, id, parent, e.getMessage());
     }
-    if (now.getFate() == ExplainReply.Fate.DETACHED) {
-      screen.note(
-          "winnow: object %d is STILL DETACHED, because the root does not reach %d. Relink it under an object that the root reaches."
-              .formatted(id, parent));
-    }
-    return now.getFate() == ExplainReply.Fate.DETACHED;
+    return switch (fate) {
+      case REACHABLE -> true;
+      case UNDECIDED -> notKnown(screen, id, parent, "there was no time to look everywhere");
+      default -> {
+        screen.note(
+            "winnow: object %d is STILL DETACHED, because the root does not reach %d. Relink it under an object that the root reaches."
+                .formatted(id, parent));
+        yield false;
+      }
+    };
+  }
+
+  private static boolean notKnown(Screen screen, long id, long parent, @Nullable String why) {
+    screen.note(
+        "winnow: the link is made, but it is NOT KNOWN whether the root reaches object %d (%s). If %d is detached, both will be reclaimed. Ask 'winnow explain %d' again, or relink it nearer to the root."
+            .formatted(id, why, parent, id));
+    return false;
   }
 }

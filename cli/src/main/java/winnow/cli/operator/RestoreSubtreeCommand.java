@@ -84,9 +84,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     if (subtree.lost().length > 0) {
       screen.note("winnow: the backup has empty bodies for " + Arrays.toString(subtree.lost()));
     }
-    return RelinkCommand.isStillDetached(client, screen, top, parent) || subtree.lost().length > 0
-        ? 1
-        : 0;
+    return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().length == 0
+        ? 0
+        : 1;
   }
 
   private void writeMap(Iterable<String> lines, StandardOpenOption how) {

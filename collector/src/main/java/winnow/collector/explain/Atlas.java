@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.Limits;
@@ -32,6 +33,12 @@ final class Atlas {
     this.replica = replica;
     this.need = need;
     this.deadlineMs = deadlineMs;
+  }
+
+  /** The same view, with no more time than one explanation has. */
+  Atlas briefly() {
+    long soonMs = replica.loop().millis() + Explainer.PATIENCE_MS;
+    return new Atlas(replica, paging, need, Math.min(deadlineMs, soonMs));
   }
 
   long floor() {
@@ -101,10 +108,10 @@ final class Atlas {
         .toList();
   }
 
-  List<Questions.Candidates> queued(long since, int limitEach) {
+  <R> List<R> askAll(IntFunction<Request<R>> question) {
     return Promise.awaitAll(
         IntStream.range(0, replica.partitions())
-            .mapToObj(partition -> ask(new Questions.Queued(partition, need, since, limitEach)))
+            .mapToObj(partition -> ask(question.apply(partition)))
             .toList());
   }
 

@@ -2,7 +2,6 @@ package winnow.collector.explain;
 
 import java.util.ArrayList;
 import java.util.List;
-import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.LastDrop;
@@ -10,8 +9,6 @@ import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
-import winnow.gate.OpenSet;
-import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
@@ -47,7 +44,9 @@ public final class ExplainService {
         ask -> Previewer.preview(replica, service.paging, ask));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
-    network.serve(Questions.Queued.class, partition, service::queued);
+    PendingWork pending = new PendingWork(replica, index);
+    network.serve(Questions.Queued.class, partition, pending::queued);
+    network.serve(Questions.Unreleased.class, partition, pending::unreleased);
     network.serve(Questions.Recall.class, partition, service::recall);
   }
 
@@ -95,27 +94,6 @@ public final class ExplainService {
     Links links = question.up() ? row.referrers() : row.referents();
     return new Questions.Ids(
         chunks.list(row.id(), links, question.from(), paging.laterExplainIds()));
-  }
-
-  private Questions.Candidates queued(Questions.Queued question) {
-    replica.awaitPosition(question.need());
-    int enough = question.limit() + 1;
-    IdSet ids = index.queue().waitingAfter(question.since(), enough);
-    boolean all = ids.size() < enough;
-    long due = 0;
-    for (CandidateQueue.Due list : index.queue().dueAfter(question.since(), enough)) {
-      due += list.ids().size();
-      if (list.queuedAt() > question.since()) {
-        ids.addAll(list.ids());
-      }
-    }
-    // The gateway lists a set that a sweep has counted, so that nobody walks it again.
-    for (OpenSet set : replica.reclaimed().openSets()) {
-      if (set.close().isPresent() && set.horizon() > replica.time().floor()) {
-        ids.removeAll(set.membersAmong(ids));
-      }
-    }
-    return new Questions.Candidates(ids, all && due < enough);
   }
 
   private Questions.Recalled recall(Questions.Recall question) {

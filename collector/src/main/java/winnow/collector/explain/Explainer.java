@@ -12,7 +12,7 @@ import winnow.replica.Replica;
 /** Finds out why one object is kept, or when and why it went. */
 final class Explainer {
   /** Leaves the rest of a second for the last round trip and the reply. */
-  private static final long PATIENCE_MS = 700;
+  static final long PATIENCE_MS = 700;
 
   private Explainer() {}
 

@@ -1,28 +1,44 @@
 package winnow.collector.explain;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import winnow.collector.explain.Questions.Facts;
+import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.replica.Replica;
 
 /**
- * A dry run over the queued candidates, due or not. It takes no snapshot, so an object that moves
- * meanwhile may be miscounted. One that several subtrees share counts for the first of them.
+ * A dry run over the queued candidates, due or not. Each is found reachable, or is counted under
+ * the top that was last cut off above it, or makes the preview incomplete.
+ *
+ * <p>It takes no snapshot, so an object that moves meanwhile may be miscounted. One that several
+ * subtrees share counts for one of them.
  */
 final class Previewer {
   private static final int CANDIDATES_AT_ONCE = 512;
   private static final int ROWS_AT_ONCE = 8_192;
 
+  /**
+   * Where a subtree begins.
+   *
+   * @param lastUse of the top and of what lies above it; a use further down keeps only a part
+   */
+  private record Top(Detachment how, long lastUse) {}
+
   private final Replica replica;
   private final Atlas atlas;
+  private final IdSet candidates = new IdSet();
   private final IdSet reachable = IdSet.of(Ids.ROOT);
   private final IdSet detached = new IdSet();
 
@@ -36,6 +52,7 @@ final class Previewer {
   private final IdSet unfinished = new IdSet();
 
   private final List<Subtree> subtrees = new ArrayList<>();
+  private boolean complete = true;
 
   private Previewer(Replica replica, Atlas atlas) {
     this.replica = replica;
@@ -48,21 +65,49 @@ final class Previewer {
         new Atlas(
             replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
     Previewer previewer = new Previewer(replica, atlas);
-    int limitEach = Math.ceilDiv(question.limit(), replica.partitions());
-    IdSet candidates = new IdSet();
-    boolean complete = true;
-    for (Questions.Candidates share : atlas.queued(question.since(), limitEach)) {
-      candidates.addAll(share.ids());
-      complete &= share.all();
-    }
-    for (IdSet rest = candidates.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
+    previewer.gather(question);
+    for (IdSet rest = previewer.candidates.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
       previewer.examine(rest.take(CANDIDATES_AT_ONCE).without(previewer.listed));
     }
-    candidates.without(previewer.reachable).forEach(previewer::reconsider);
+    previewer.candidates.without(previewer.reachable).forEach(previewer::reconsider);
     previewer.subtrees.removeIf(
         subtree -> subtree.detachedBy() != 0 && subtree.detachedBy() <= question.since());
     previewer.checkParentsOfTheLargest();
-    return new ExplainCalls.Pending(previewer.subtrees, complete && !atlas.isOutOfTime());
+    return new ExplainCalls.Pending(previewer.subtrees, previewer.complete && !atlas.isOutOfTime());
+  }
+
+  /** The queues are read last, and late enough to hold whatever has been released meanwhile. */
+  private void gather(ExplainCalls.Preview question) {
+    int limit = Math.ceilDiv(question.limit(), replica.partitions());
+    long since = question.since();
+    List<Questions.Referents> unreleased =
+        atlas.askAll(at -> new Questions.Unreleased(at, question.need(), since, limit));
+    long need = unreleased.stream().mapToLong(Questions.Referents::position).max().orElseThrow();
+    List<Questions.Candidates> queued =
+        atlas.askAll(at -> new Questions.Queued(at, need, since, limit, question.sets()));
+    unreleased.forEach(share -> take(share.ids(), share.all()));
+    queued.forEach(share -> take(share.ids(), share.all()));
+    for (int at = 0; at < question.sets().size(); at++) {
+      ExplainCalls.CountedSet set = question.sets().get(at);
+      // A walk is exact. A sweep's count ages, and leaves out some of what sets share.
+      if (set.objects() > question.limit()) {
+        IdSet members = new IdSet();
+        for (Questions.Candidates share : queued) {
+          members.addAll(share.inSets().get(at));
+        }
+        CountedSets.asSubtree(set, members, atlas)
+            .ifPresent(
+                subtree -> {
+                  subtrees.add(subtree);
+                  listed.addAll(members);
+                });
+      }
+    }
+  }
+
+  private void take(IdSet ids, boolean all) {
+    candidates.addAll(ids);
+    complete &= all;
   }
 
   /** Sorts the subtrees, and finds out which of the largest could be linked where they were. */
@@ -72,79 +117,170 @@ final class Previewer {
         .subList(0, Math.min(subtrees.size(), ExplainCalls.MOST_SUBTREES))
         .replaceAll(
             subtree ->
-                subtree.counted()
-                    ? new Subtree(
+                unfinished.contains(subtree.top())
+                    ? subtree
+                    : new Subtree(
                         subtree.detachment().judgingParent(id -> classify(id, detached).fate()),
                         subtree.objects(),
                         subtree.bytes(),
                         subtree.lastUse(),
-                        true)
-                    : subtree);
+                        subtree.counted()));
   }
 
-  private void examine(IdSet candidates) {
+  private void examine(IdSet batch) {
     atlas.forgetPrefetched();
-    atlas.prefetch(candidates, row -> new long[] {row.lead()});
+    atlas.prefetch(batch, row -> new long[] {row.lead()});
     List<Ascent> orphans = new ArrayList<>();
     IdSet tops = new IdSet();
-    for (long candidate : candidates.toArray()) {
+    for (long candidate : batch.toArray()) {
       if (!detached.contains(candidate) && !doubtful.contains(candidate)) {
         Ascent ascent = classify(candidate, new IdSet());
-        if (ascent.fate() == Fate.DETACHED) {
+        if (ascent.fate() == Fate.DETACHED && !mayHaveMovedInside(ascent)) {
           orphans.add(ascent);
           tops.add(ascent.top());
         }
       }
     }
     atlas.prefetch(tops, Facts::referents);
-    orphans.forEach(this::count);
+    // What an older orphan shares with a newer one was detached by the newer.
+    orphans.sort(Comparator.comparingLong((Ascent each) -> each.detachment().commit()).reversed());
+    orphans.forEach(ascent -> countBelow(ascent, new IdSet()));
+  }
+
+  /** Such a candidate is left until the subtree that it may belong to has been counted. */
+  private boolean mayHaveMovedInside(Ascent ascent) {
+    Detachment how = ascent.detachment();
+    return how.cause() == Cause.DROPPED
+        && ascent.objects() > 1
+        && classify(how.parent(), detached).fate() == Fate.DETACHED;
   }
 
   /** For a candidate that was too far from an answer, or that lies below no top so far. */
   private void reconsider(long candidate) {
-    if (listed.contains(candidate) || unfinished.contains(candidate) || atlas.isOutOfTime()) {
+    if (listed.contains(candidate)) {
+      return;
+    }
+    if (unfinished.contains(candidate) || atlas.isOutOfTime()) {
+      complete = false;
       return;
     }
     Ascent ascent = classify(candidate, listed);
     if (ascent.fate() == Fate.DETACHED) {
-      count(ascent);
+      countBelow(ascent, listed);
     } else if (ascent.fate() == Fate.UNDECIDED) {
       unfinished.addAll(ascent.found());
-      subtrees.add(subtree(ascent, ascent.objects(), ascent.bytes(), false));
+      Top top = topOf(ascent, listed);
+      subtrees.add(new Subtree(top.how(), ascent.objects(), ascent.bytes(), top.lastUse(), false));
     }
   }
 
-  /** Walks down from the top, and takes each referent that the root does not reach. */
-  private void count(Ascent ascent) {
-    long objects = 0;
-    long bytes = 0;
-    IdSet edge = IdSet.of(ascent.top()).without(listed);
-    IdSet postponed = new IdSet();
-    while (!edge.isEmpty() && !atlas.isOutOfTime()) {
-      IdSet batch = edge.take(ROWS_AT_ONCE).without(listed);
-      for (Facts row : orphansAmong(batch)) {
-        listed.add(row.id());
-        objects++;
-        bytes += row.size();
-        for (long[] page = row.referents();
-            page.length > 0;
-            page = atlas.pageAfter(row.id(), false, page)) {
-          Arrays.stream(page).filter(id -> !reachable.contains(id)).forEach(edge::add);
-        }
-      }
-      postponed.addAll(batch.and(doubtful).without(listed));
-      if (edge.isEmpty()) {
-        // A hub is easier to judge now that its referrers here are known to be detached.
-        for (long id : postponed.toArray()) {
-          if (classify(id, detached).fate() == Fate.DETACHED) {
-            edge.add(id);
-          }
-        }
-        postponed = new IdSet();
+  private Top topOf(Ascent ascent, IdSet notToEnter) {
+    Ascent fromTop =
+        ascent.path().length == 1
+            ? ascent
+            : Ascent.from(ascent.top(), atlas, reachable, notToEnter);
+    return new Top(ascent.detachment(), fromTop.lastUse());
+  }
+
+  private void countBelow(Ascent ascent, IdSet notToEnter) {
+    if (!listed.contains(ascent.top())) {
+      Queue<Top> tops = new ArrayDeque<>(List.of(topOf(ascent, notToEnter)));
+      while (!tops.isEmpty()) {
+        tops.addAll(new Count(tops.remove()).run());
       }
     }
-    if (objects > 0) {
-      subtrees.add(subtree(ascent, objects, bytes, edge.isEmpty()));
+  }
+
+  /** A walk down from one top, which takes each referent that the root does not reach. */
+  private final class Count {
+    private final Top top;
+    private final IdSet edge;
+    private final IdSet members = new IdSet();
+    private long bytes;
+
+    /** Too many referrers to judge yet. */
+    private IdSet postponed = new IdSet();
+
+    private boolean undecided;
+
+    /** Cut off no earlier than the top. Each is a top too, unless it only moved inside. */
+    private final List<Facts> cutLater = new ArrayList<>();
+
+    private final IdSet setAside = new IdSet();
+
+    Count(Top top) {
+      this.top = top;
+      edge = IdSet.of(top.how().top()).without(listed);
+    }
+
+    /** Returns the other tops that it met. */
+    List<Top> run() {
+      while (!edge.isEmpty() && !atlas.isOutOfTime()) {
+        IdSet batch = edge.take(ROWS_AT_ONCE).without(listed).without(setAside);
+        orphansAmong(batch).forEach(this::meet);
+        postponed.addAll(batch.and(doubtful).without(detached));
+        if (edge.isEmpty()) {
+          takeThoseThatMovedInside();
+          judgeThePostponed();
+        }
+      }
+      if (!members.isEmpty()) {
+        boolean whole = edge.isEmpty() && !undecided;
+        subtrees.add(new Subtree(top.how(), members.size(), bytes, top.lastUse(), whole));
+      }
+      return cutLater.stream()
+          .map(
+              row ->
+                  new Top(
+                      new Detachment(
+                          Cause.DROPPED, row.id(), row.drop().parent(), row.drop().commit()),
+                      Math.max(top.lastUse(), row.used())))
+          .toList();
+    }
+
+    private void meet(Facts row) {
+      long cutAt = top.how().cause() == Cause.DROPPED ? top.how().commit() : 0;
+      if (row.id() != top.how().top()
+          && candidates.contains(row.id())
+          && row.drop().parent() != LastDrop.NO_PARENT
+          && row.drop().commit() >= cutAt) {
+        cutLater.add(row);
+        setAside.add(row.id());
+      } else {
+        add(row);
+      }
+    }
+
+    private void add(Facts row) {
+      listed.add(row.id());
+      members.add(row.id());
+      bytes += row.size();
+      for (long[] page = row.referents();
+          page.length > 0;
+          page = atlas.pageAfter(row.id(), false, page)) {
+        Arrays.stream(page).filter(id -> !reachable.contains(id)).forEach(edge::add);
+      }
+    }
+
+    private void takeThoseThatMovedInside() {
+      for (boolean more = true; more; ) {
+        List<Facts> moved =
+            cutLater.stream().filter(row -> members.contains(row.drop().parent())).toList();
+        moved.forEach(this::add);
+        more = cutLater.removeIf(row -> members.contains(row.id()));
+      }
+    }
+
+    /** A hub is easier to judge now that its referrers here are known to be detached. */
+    private void judgeThePostponed() {
+      for (long id : postponed.toArray()) {
+        Fate fate = classify(id, detached).fate();
+        undecided |= fate == Fate.UNDECIDED;
+        if (fate == Fate.DETACHED) {
+          edge.add(id);
+        }
+      }
+      postponed = new IdSet();
     }
   }
 
@@ -175,9 +311,5 @@ final class Previewer {
       doubtful.add(id);
     }
     return ascent;
-  }
-
-  private static Subtree subtree(Ascent ascent, long objects, long bytes, boolean counted) {
-    return new Subtree(ascent.detachment(), objects, bytes, ascent.lastUse(), counted);
   }
 }

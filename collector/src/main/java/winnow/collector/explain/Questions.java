@@ -3,6 +3,7 @@ package winnow.collector.explain;
 import java.util.List;
 import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
+import winnow.model.message.ExplainCalls.CountedSet;
 import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
 
@@ -37,9 +38,18 @@ final class Questions {
   record Ids(long[] ids) {}
 
   /** Up to about {@code limit} candidates that were queued after {@code since}. */
-  record Queued(int partition, long need, long since, int limit) implements Request<Candidates> {}
+  record Queued(int partition, long need, long since, int limit, List<CountedSet> sets)
+      implements Request<Candidates> {}
 
-  record Candidates(IdSet ids, boolean all) {}
+  /** {@code inSets} has those of the ids that are members, for each set of the question. */
+  record Candidates(IdSet ids, boolean all, List<IdSet> inSets) {}
+
+  /** Up to {@code limit} references that objects reclaimed after {@code since} still hold. */
+  record Unreleased(int partition, long need, long since, int limit)
+      implements Request<Referents> {}
+
+  /** What this leaves out was released by {@code position}. */
+  record Referents(IdSet ids, boolean all, long position) {}
 
   /** Asks for the way up from objects that may be reclaimed, and even purged. */
   record Recall(int partition, long need, IdSet ids) implements Request<Recalled> {}

@@ -7,6 +7,7 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Status;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -49,12 +50,26 @@ final class CollectorQuestions {
 
   /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
   ExplainCalls.Pending preview(long since, int candidates) {
-    long need = newestPosition.ask().position();
+    List<ExplainCalls.CountedSet> sets = countedSets(since);
+    Newest before = newestPosition.ask();
     int partition = loop.random().nextInt(cluster.topology().partitions());
     List<String> copies = copiesUp(partition);
-    var preview = new ExplainCalls.Preview(partition, need, since, candidates);
+    var preview = new ExplainCalls.Preview(partition, before.position(), since, candidates, sets);
     // The first copy is busy with the partition's sweeps.
-    return network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+    ExplainCalls.Pending pending =
+        network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+    // A new index has queued no old orphan until its build has ended.
+    return before.rebuilding() || newestPosition.ask().rebuilding()
+        ? new ExplainCalls.Pending(pending.subtrees(), false)
+        : pending;
+  }
+
+  private List<ExplainCalls.CountedSet> countedSets(long since) {
+    return cluster.askLedger(new Status.Get()).sweeps().stream()
+        .filter(set -> set.horizon() > since && set.dueInMs() > 0 && set.bytes() > 0)
+        .map(
+            set -> new ExplainCalls.CountedSet(set.id(), set.horizon(), set.objects(), set.bytes()))
+        .toList();
   }
 
   AuditCalls.Findings audit() {

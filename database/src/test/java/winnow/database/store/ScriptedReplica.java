@@ -277,6 +277,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public List<OpenSet> unfolded() {
+    return List.of();
+  }
+
+  @Override
   public Collection<OpenSet> openSets() {
     return sets.all();
   }

@@ -72,10 +72,13 @@ public final class ExplainCalls {
   }
 
   /** Looks at up to {@code limit} candidates that were queued after the TID {@code since}. */
-  public record Preview(int partition, long need, long since, int limit)
+  public record Preview(int partition, long need, long since, int limit, List<CountedSet> sets)
       implements Request<Pending> {}
 
-  /** Largest first. {@code complete} is false if candidates were left unexamined. */
+  /** A closed set that waits for its window to end, as the ledger has counted it. */
+  public record CountedSet(long sweep, long horizon, long objects, long bytes) {}
+
+  /** Largest first. {@code complete} is false unless every orphan is known to be in a subtree. */
   public record Pending(List<Subtree> subtrees, boolean complete) {}
 
   /**

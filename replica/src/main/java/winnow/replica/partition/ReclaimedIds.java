@@ -45,7 +45,8 @@ final class ReclaimedIds implements Reclaimed {
   }
 
   /** The executed sets that the rows of bits do not hold whole. The applier keeps the list. */
-  List<OpenSet> unfolded() {
+  @Override
+  public List<OpenSet> unfolded() {
     return unfolded;
   }
 

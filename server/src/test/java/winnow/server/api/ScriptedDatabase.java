@@ -37,8 +37,6 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final Semaphore stalledCalls = new Semaphore(0);
   volatile Refusal refusal;
   volatile boolean storesAreDown;
-  volatile List<ExplainCalls.Subtree> subtrees = List.of();
-  volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -175,19 +173,17 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ExplainCalls.Explanation explain(long id) {
-    return explanations.getOrDefault(
-        id,
-        new ExplainCalls.Explanation(
-            ExplainCalls.Fate.REACHABLE,
-            new long[] {Ids.ROOT, id},
-            ExplainCalls.Detachment.unknown(Ids.ROOT),
-            0,
-            0));
+    return new ExplainCalls.Explanation(
+        ExplainCalls.Fate.REACHABLE,
+        new long[] {Ids.ROOT, id},
+        ExplainCalls.Detachment.unknown(Ids.ROOT),
+        0,
+        0);
   }
 
   @Override
   public ExplainCalls.Pending preview(long since, int candidates) {
-    return new ExplainCalls.Pending(subtrees, true);
+    return new ExplainCalls.Pending(List.of(), true);
   }
 
   @Override

@@ -9,6 +9,7 @@ import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
 import winnow.model.Role;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -20,6 +21,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 import winnow.simulator.Trace;
 import winnow.simulator.oracle.Answers;
+import winnow.simulator.oracle.Previewed;
 
 /**
  * The public interface, through a random gateway for each call, with every answer put before the
@@ -108,6 +110,13 @@ public final class Client {
   public void explain(long id) {
     Answers.Asked asked = answers.ask();
     answers.explained(asked, id, call(TIMEOUT_MS, database -> database.explain(id)));
+  }
+
+  public ExplainCalls.Pending preview(long since, int candidates) {
+    Previewed judge = new Previewed(fleet.oracle());
+    var pending = call(AUDIT_TIMEOUT_MS, database -> database.preview(since, candidates));
+    judge.check(since, pending);
+    return pending;
   }
 
   public long windowLeftMs(long tid) {
