@@ -21,7 +21,7 @@ import winnow.v1.StoredObject;
  *
  * <p>Each read shows one snapshot, which is usually milliseconds old. If the feed has been silent
  * for 3 s, a read first catches up. The feed does not report reclaiming, so an orphan may still
- * read as present.
+ * read as present. If the database goes back to an earlier state, the cache empties itself.
  */
 public final class ObjectCache implements AutoCloseable {
   private static final long MOST_STALE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -35,12 +35,15 @@ public final class ObjectCache implements AutoCloseable {
     long bytes = ENTRY_BYTES;
   }
 
+  /** How far the cache has followed the feed, and how often it has started afresh. */
+  private record Cursor(long starts, long tid) {}
+
   private final WinnowClient client;
   private final long maxBytes;
   private final Thread follower = new Thread(this::follow, "winnow-cache");
   private final Map<Long, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
-  private long tid;
+  private Cursor cursor = new Cursor(0, 0);
   private long heardAtNanos;
 
   private ObjectCache(WinnowClient client, long maxBytes) {
@@ -50,7 +53,7 @@ public final class ObjectCache implements AutoCloseable {
 
   static ObjectCache start(WinnowClient client, long maxBytes) {
     ObjectCache cache = new ObjectCache(client, maxBytes);
-    cache.startAfresh();
+    cache.startAfresh(cache.cursor());
     cache.follower.setDaemon(true);
     cache.follower.start();
     return cache;
@@ -65,6 +68,16 @@ public final class ObjectCache implements AutoCloseable {
     if (isStale()) {
       sync();
     }
+    try {
+      return readSnapshot(ids);
+    } catch (WinnowException e) {
+      rethrowUnlessTooOld(e);
+      sync();
+      return readSnapshot(ids);
+    }
+  }
+
+  private ReadReply readSnapshot(List<Long> ids) {
     Map<Long, StoredObject> found = new HashMap<>();
     Map<Long, Entry> missing = new LinkedHashMap<>();
     long at = lookUp(ids, found, missing);
@@ -82,25 +95,49 @@ public final class ObjectCache implements AutoCloseable {
 
   /** Waits until reads show every commit that was acknowledged before this call. */
   public void sync() {
+    while (!trySync()) {
+      // Another thread has moved the cache meanwhile.
+    }
+  }
+
+  /** It asks the feed at least once, since only the feed knows whether the cache's TID was lost. */
+  private boolean trySync() {
+    Cursor from = cursor();
     long newest = newestTid();
+    if (newest < from.tid()) {
+      return startAfresh(from);
+    }
+    long starts = from.starts();
     try {
-      for (long after = tid(); after < newest; after = tid()) {
-        apply(
-            client.changes(
-                ChangesRequest.newBuilder().setAfter(after).setLimit(SYNC_LIMIT).build()));
-      }
-      apply(ChangesReply.getDefaultInstance());
+      do {
+        var request = ChangesRequest.newBuilder().setAfter(from.tid()).setLimit(SYNC_LIMIT);
+        ChangesReply reply = client.changes(request.build());
+        // With no news short of the newest commit, that commit has been lost.
+        if (!apply(starts, reply) || (reply.getCommitsCount() == 0 && from.tid() < newest)) {
+          return false;
+        }
+        from = cursor();
+      } while (from.tid() < newest);
+      return true;
     } catch (WinnowException e) {
-      if (e.error() != Failure.Error.SNAPSHOT_TOO_OLD) {
-        throw e;
-      }
-      startAfresh();
+      rethrowUnlessTooOld(e);
+      return startAfresh(from);
+    }
+  }
+
+  private static void rethrowUnlessTooOld(WinnowException e) {
+    if (e.error() != Failure.Error.SNAPSHOT_TOO_OLD) {
+      throw e;
     }
   }
 
   /** The snapshot that reads show now. */
-  public synchronized long tid() {
-    return tid;
+  public long tid() {
+    return cursor().tid();
+  }
+
+  private synchronized Cursor cursor() {
+    return cursor;
   }
 
   @Override
@@ -110,11 +147,15 @@ public final class ObjectCache implements AutoCloseable {
 
   private void follow() {
     while (!Thread.currentThread().isInterrupted() && !client.isClosed()) {
-      try (Subscription subscription = client.subscribe(tid())) {
-        while (true) {
-          apply(subscription.next());
+      Cursor from = cursor();
+      try (Subscription subscription = client.subscribe(from.tid())) {
+        while (apply(from.starts(), subscription.next())) {
+          // Until the cache starts afresh, and so needs the feed from another TID.
         }
       } catch (WinnowException e) {
+        if (e.error() == Failure.Error.SNAPSHOT_TOO_OLD) {
+          markStale();
+        }
         recover();
       }
     }
@@ -133,25 +174,41 @@ public final class ObjectCache implements AutoCloseable {
     return client.read(ReadRequest.getDefaultInstance()).getTid();
   }
 
-  private void startAfresh() {
+  /** The new TID may be lower than the old. False if the cache has moved since {@code from}. */
+  private boolean startAfresh(Cursor from) {
     long newest = newestTid();
     synchronized (this) {
+      if (!cursor.equals(from)) {
+        return false;
+      }
       entries.clear();
       bytes = 0;
-      tid = Math.max(tid, newest);
+      cursor = new Cursor(from.starts() + 1, newest);
       heardAtNanos = System.nanoTime();
+      return true;
     }
   }
 
-  /** The reply must follow a TID that this cache has reached. */
-  private synchronized void apply(ChangesReply reply) {
+  /**
+   * The reply must follow a TID that this cache has reached. It is ignored, and the result is
+   * false, if the cache has started afresh since it was asked for.
+   */
+  private synchronized boolean apply(long starts, ChangesReply reply) {
+    if (starts != cursor.starts()) {
+      return false;
+    }
     for (ChangesReply.Commit commit : reply.getCommitsList()) {
-      if (commit.getTid() > tid) {
+      if (commit.getTid() > cursor.tid()) {
         commit.getWrittenList().forEach(this::drop);
-        tid = commit.getTid();
+        cursor = new Cursor(starts, commit.getTid());
       }
     }
     heardAtNanos = System.nanoTime();
+    return true;
+  }
+
+  private synchronized void markStale() {
+    heardAtNanos = System.nanoTime() - 2 * MOST_STALE_NANOS;
   }
 
   private synchronized boolean isStale() {
@@ -174,7 +231,7 @@ public final class ObjectCache implements AutoCloseable {
       }
     }
     evict();
-    return tid;
+    return cursor.tid();
   }
 
   private synchronized void fill(Entry entry, StoredObject object) {

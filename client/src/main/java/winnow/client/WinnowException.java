@@ -13,7 +13,7 @@ import winnow.v1.Failure;
 public final class WinnowException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private static final Metadata.Key<Failure> TRAILER =
+  static final Metadata.Key<Failure> TRAILER =
       Metadata.Key.of(
           "winnow-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 

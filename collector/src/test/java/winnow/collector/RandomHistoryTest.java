@@ -10,6 +10,7 @@ import org.junit.jupiter.api.TestFactory;
 import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Lineage;
 import winnow.model.log.Notice;
 import winnow.world.Weather;
 
@@ -135,7 +136,7 @@ class RandomHistoryTest {
     private void fault() {
       String node = Scene.NODES.get(random.nextInt(Scene.NODES.size()));
       switch (random.nextInt(5)) {
-        case 0 -> scene.ledger.append(new Notice.NewLeader());
+        case 0 -> scene.ledger.append(new Notice.NewLeader(Lineage.Term.NONE));
         case 1 ->
             scene.ledger.append(
                 random.nextInt(4) == 0 ? new Notice.Pause("a test") : new Notice.Resume());

@@ -14,6 +14,7 @@ import winnow.gate.SweepGate;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -74,14 +75,15 @@ final class SmallLedger implements GateLog {
     sink = Feed.serve(host, membership, List.of(new IndexKind()), (tid, _, _) -> history(tid));
     loop.execute(
         () -> {
-          sink.restart(0);
+          sink.restart(Position.START);
           sink.leading(true);
           Network network = host.network(loop);
           network.serve(LedgerCalls.Heartbeats.class, this::hear);
           network.serve(
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
           network.serve(
-              LedgerCalls.GetNewest.class, _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0));
+              LedgerCalls.GetNewest.class,
+              _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0, 0));
           network.serve(InUseCalls.Report.class, _ -> new InUseCalls.Answer(false));
           network.serve(
               LimitCalls.GetTerms.class,

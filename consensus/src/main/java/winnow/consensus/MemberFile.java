@@ -48,7 +48,7 @@ final class MemberFile {
     }
     if (!fields.group(2).equals(clusterId)) {
       throw new IllegalStateException(
-          "%s belongs to cluster %s, not %s; give this node its own folder or an empty one"
+          "%s belongs to cluster %s, not %s; give this node its own folder or a new one, and keep this"
               .formatted(file.getParent(), fields.group(2), clusterId));
     }
     knowsItsSeat = fields.group(5) != null;

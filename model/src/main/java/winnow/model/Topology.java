@@ -15,6 +15,8 @@ import winnow.model.codec.Since;
  *     joined, and one longer than usual while a copy is being moved
  * @param collectors the same for the index. The first copy that is up runs the partition's sweeps
  * @param gaps oldest first: every forced recovery, and the latest long times without a leader
+ * @param lineage the log's latest terms, up to {@code version}
+ * @param ambiguousBelow a TID below this may have been given by a lost history too; usually 0
  */
 public record Topology(
     long founded,
@@ -23,7 +25,9 @@ public record Topology(
     List<Node> nodes,
     List<int[]> stores,
     List<int[]> collectors,
-    @Since(2) List<Gap> gaps) {
+    @Since(2) List<Gap> gaps,
+    @Since(3) Lineage lineage,
+    @Since(3) long ambiguousBelow) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -40,7 +44,7 @@ public record Topology(
       List<Node> nodes,
       List<int[]> stores,
       List<int[]> collectors) {
-    this(founded, version, partitions, nodes, stores, collectors, List.of());
+    this(founded, version, partitions, nodes, stores, collectors, List.of(), Lineage.NONE, 0);
   }
 
   /** A member and what the ledger last decided about it. */
@@ -70,7 +74,16 @@ public record Topology(
   }
 
   public Topology withVersion(long tid) {
-    return new Topology(founded, tid, partitions, nodes, stores, collectors, gaps);
+    return new Topology(
+        founded, tid, partitions, nodes, stores, collectors, gaps, lineage, ambiguousBelow);
+  }
+
+  public Topology withTerm(Lineage.Term term) {
+    return withHistory(gaps, lineage.with(term), ambiguousBelow);
+  }
+
+  public Topology withAmbiguityBelow(long tid) {
+    return withHistory(gaps, lineage, tid);
   }
 
   public Topology withGap(Gap gap) {
@@ -80,7 +93,43 @@ public record Topology(
     if (unforced.size() > MOST_UNFORCED_GAPS) {
       all.remove(unforced.getFirst());
     }
-    return new Topology(founded, version, partitions, nodes, stores, collectors, List.copyOf(all));
+    return withHistory(List.copyOf(all), lineage, ambiguousBelow);
+  }
+
+  private Topology withHistory(List<Gap> allGaps, Lineage terms, long ambiguity) {
+    return new Topology(
+        founded, version, partitions, nodes, stores, collectors, allGaps, terms, ambiguity);
+  }
+
+  /** The id of the newest term. */
+  public long term() {
+    return lineage.newest().id();
+  }
+
+  /** Where in the log this topology was set. */
+  public Position position() {
+    return new Position(version, term());
+  }
+
+  /** Whether the position is known to be of another history than this topology. */
+  public boolean contradicts(Position position) {
+    return contradicts(position, version);
+  }
+
+  /** The same, for one who knows that no other term has begun up to a TID. */
+  public boolean contradicts(Position position, long knownThrough) {
+    return skipped(position.tid())
+        || lineage.contradicts(position, Math.max(version, knownThrough));
+  }
+
+  /** Whether the position is of one of this history's terms, and not past that term's end. */
+  public boolean holds(Position position) {
+    return lineage.has(position.term()) && !contradicts(position);
+  }
+
+  /** Whether a TID that comes with no term, as a client's does, may be of a lost history. */
+  public boolean doubts(long tid) {
+    return skipped(tid) || tid < ambiguousBelow;
   }
 
   /** Whether this log is known never to have held the TID. */

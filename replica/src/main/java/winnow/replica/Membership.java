@@ -9,6 +9,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
+import winnow.model.Position;
+import winnow.model.PositionsSeen;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
@@ -41,7 +43,9 @@ public final class Membership {
   private final Host host;
   private final Peers peers;
   private final Loop loop;
+  private final boolean joins;
   private final Map<Integer, Heartbeat.Progress> progress = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Position> reached = new ConcurrentSkipListMap<>();
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final Announcement<Topology> announced = new Announcement<>();
   private volatile View view;
@@ -55,13 +59,14 @@ public final class Membership {
   private Membership(Host host, Peers peers, boolean joins) {
     this.host = host;
     this.peers = peers;
+    this.joins = joins;
     this.view = new View(null, peers.ledgers(), List.of());
     host.addressing().introduce(peers.self().name(), peers.ledgers().size());
     if (joins) {
       Origin.founded(host.disk()).forEach(host.addressing()::join);
     }
     this.loop = host.newLoop("membership");
-    loop.execute(() -> start(joins));
+    loop.execute(this::start);
   }
 
   /** For a tool that calls the cluster's nodes without becoming one: it sends no heartbeats. */
@@ -103,6 +108,9 @@ public final class Membership {
     Topology known = topology();
     if (known != null) {
       Origin.require(known.founded(), topology);
+    } else if (joins && peers.self().role() != Role.LEDGER) {
+      // A ledger member's log and state name its database.
+      Origin.claim(host.disk(), topology);
     }
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);
@@ -119,13 +127,29 @@ public final class Membership {
 
   public void stopReporting(int partition) {
     progress.remove(partition);
+    reached.remove(partition);
+  }
+
+  /** Puts a copy's position into the heartbeats, whether or not the copy serves. */
+  public void report(int partition, Position position) {
+    reached.put(partition, position);
+  }
+
+  List<Position> seen() {
+    PositionsSeen seen = new PositionsSeen();
+    reached.values().forEach(seen::add);
+    Topology known = topology();
+    if (known != null) {
+      seen.add(known.position());
+    }
+    return seen.bounds();
   }
 
   List<Heartbeat.Progress> progress() {
     return List.copyOf(progress.values());
   }
 
-  private void start(boolean joins) {
+  private void start() {
     Network network = host.network(loop);
     if (servesStream()) {
       network.serve(

@@ -31,7 +31,8 @@ public final class Origin {
     if (founded != topology.founded()) {
       throw new IllegalStateException(
           ("this node belongs to the database founded at TID %d, and the ledger has one founded at"
-                  + " %d. Give the node its own folder, or an empty one")
+                  + " %d. If the ledger's members were started with empty folders, put"
+                  + " their own folders back. Keep this node's folder")
               .formatted(founded, topology.founded()));
     }
   }

@@ -63,7 +63,8 @@ final class Pulse {
                     disk.space(),
                     disk.freeBytes(),
                     membership.progress(),
-                    host.counters().read())));
+                    host.counters().read(),
+                    membership.seen())));
     List<String> relays = membership.relays();
     for (int i = 0; i < Math.min(RELAYS_TO_TRY, relays.size()); i++) {
       int skipped = relaysSkipped;

@@ -2,6 +2,7 @@ package winnow.replica;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import winnow.model.Position;
 import winnow.model.log.Notice;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
@@ -51,6 +52,9 @@ public interface Replica {
 
   /** The TID through which the log is applied. */
   long position();
+
+  /** The same, with the history that it is in. */
+  Position place();
 
   /** The newest tick at or before {@link #position}. */
   Notice.Tick time();

@@ -11,7 +11,6 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.partition.Lane;
 import winnow.replica.partition.NodeMemory;
-import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -29,15 +28,12 @@ public final class Replicas {
   private final Map<Integer, Integer> laneOf = new TreeMap<>();
 
   private final List<Integer> foundOnDisk;
-  private final Disk disk;
-  private boolean claimed;
 
   private Replicas(Host host, Membership membership, ReplicaKind<?> kind) {
     this.membership = membership;
-    this.disk = host.disk();
     this.role = kind.role();
     this.partitionsByLane = new int[host.lanes()];
-    this.foundOnDisk = Lane.partitionsOn(disk);
+    this.foundOnDisk = Lane.partitionsOn(host.disk());
     NodeMemory memory = new NodeMemory(host);
     for (int i = 0; i < host.lanes(); i++) {
       Loop loop = host.newLoop(role.word() + "-" + i);
@@ -56,10 +52,6 @@ public final class Replicas {
     Topology topology = membership.topology();
     if (topology == null) {
       return;
-    }
-    if (!claimed) {
-      Origin.claim(disk, topology);
-      claimed = true;
     }
     placedHere(topology).forEach(this::assignLane);
     foundOnDisk.forEach(this::assignLane);

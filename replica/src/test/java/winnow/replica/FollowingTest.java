@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
+import winnow.model.Lineage;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.runtime.Unavailable;
@@ -65,7 +66,7 @@ class FollowingTest {
     world.runFor(2_000);
     assertThat(scene.replica("store-0", 0).reclaimed().openSet(sweep)).isPresent();
 
-    scene.ledger.append(new Notice.NewLeader());
+    scene.ledger.append(new Notice.NewLeader(Lineage.Term.NONE));
     scene.execute(sweep, new IdSet());
 
     scene.assertAllCopiesRight();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
@@ -123,7 +124,8 @@ class OriginTest {
     host.addressing().introduce(name, ScriptedLedger.MEMBERS.size());
     host.addressing().learn(topology);
     Loop loop = host.newLoop("impostor");
-    host.network(loop).serve(RoutingCalls.Locate.class, 0, _ -> new RoutingCalls.Location(1));
+    host.network(loop)
+        .serve(RoutingCalls.Locate.class, 0, _ -> new RoutingCalls.Location(Position.START));
     var network = scene.world.host("client").network(scene.client);
     scene.world.call(
         scene.client, () -> network.call("store-0", new RoutingCalls.Locate(0), 1_000).await());

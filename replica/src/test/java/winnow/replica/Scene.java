@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Lineage;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -88,7 +89,7 @@ final class Scene {
 
   /** Tells the nodes that an operator gave up the log after this TID. */
   void announceForcedRecovery(long keptTid) {
-    long first = ledger.append(new Notice.NewLeader());
+    long first = ledger.append(new Notice.NewLeader(Lineage.Term.NONE));
     topology = topology.withGap(new Topology.Gap(keptTid, first, true)).withVersion(first);
     ledger.setTopology(topology);
   }

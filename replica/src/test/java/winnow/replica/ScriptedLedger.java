@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -66,7 +67,7 @@ final class ScriptedLedger {
     long position = position();
     seat.loop.execute(
         () -> {
-          seat.sink.restart(position);
+          seat.sink.restart(new Position(position, 0));
           seat.sink.topology(topology);
           seat.sink.leading(name.equals(leader));
           Network network = host.network(seat.loop);

@@ -2,6 +2,10 @@ package winnow.runtime;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Lineage;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
@@ -19,13 +23,23 @@ public final class Addressing {
    * @param epoch the first TID after the newest forced recovery that the caller knows of
    * @param ledgerMembers how many members the caller was told that the ledger has
    * @param node the name that the caller's topology gives to the address
+   * @param term the newest in the caller's topology
+   * @param version of that topology
    */
-  public record Envelope(long database, long epoch, int ledgerMembers, String node) {}
+  public record Envelope(
+      long database, long epoch, int ledgerMembers, String node, Lineage.Term term, long version) {}
 
+  /** Throws {@link Unavailable} if caller and callee may be in different histories of the log. */
+  public interface Guard {
+    void check(Envelope envelope, Request<?> request);
+  }
+
+  private final Map<Integer, Guard> guardsByPartition = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Guard> guardsByType = new ConcurrentHashMap<>();
+  private volatile @Nullable Topology known;
   private volatile String name = "";
   private volatile int ledgerMembers;
   private volatile long database;
-  private volatile long epoch;
   private volatile Map<String, String> namesByAddress = Map.of();
 
   public void introduce(String ownName, int members) {
@@ -53,18 +67,49 @@ public final class Addressing {
       }
     }
     database = topology.founded();
-    epoch = topology.epoch();
+    known = topology;
     namesByAddress = names;
+  }
+
+  /** Guards every request for the partition. The guard runs on the loop that answers. */
+  public Network.Binding guard(int partition, Guard guard) {
+    guardsByPartition.put(partition, guard);
+    return () -> guardsByPartition.remove(partition, guard);
+  }
+
+  /** Guards every request of this type that is for the node as a whole. */
+  public void guard(Class<? extends Request<?>> type, Guard guard) {
+    guardsByType.put(type, guard);
   }
 
   public Envelope envelopeFor(String address, Request<?> request) {
     String node =
         request.partition() == Request.NODE ? "" : namesByAddress.getOrDefault(address, "");
-    return new Envelope(database, epoch, ledgerMembers, node);
+    Topology topology = known;
+    return topology == null
+        ? new Envelope(database, 0, ledgerMembers, node, Lineage.Term.NONE, 0)
+        : new Envelope(
+            database,
+            topology.epoch(),
+            ledgerMembers,
+            node,
+            topology.lineage().newest(),
+            topology.version());
+  }
+
+  /**
+   * Runs the handler if the request is for this node. A handler may wait, and the node may join a
+   * database or another history meanwhile, so the request is checked again when it is answered.
+   */
+  public <R> R answer(Envelope envelope, Request<?> request, Supplier<R> handler) {
+    check(envelope, request);
+    R reply = handler.get();
+    check(envelope, request);
+    return reply;
   }
 
   /** Throws {@link Unavailable} unless the request is for this node. */
-  public void check(Envelope envelope, Request<?> request) {
+  private void check(Envelope envelope, Request<?> request) {
     if (differ(envelope.database(), database)) {
       throw new Unavailable(
           ("%s belongs to the database founded at TID %d, and its caller to one founded at %d. If the"
@@ -80,8 +125,17 @@ public final class Addressing {
       throw new Unavailable("this is " + name + ", and not " + envelope.node());
     }
     // Until it hears of a forced recovery, a copy may hold commits that were given up.
-    if (envelope.epoch() > epoch && request.partition() != Request.NODE) {
+    Topology topology = known;
+    if (request.partition() != Request.NODE
+        && envelope.epoch() > (topology == null ? 0 : topology.epoch())) {
       throw new Unavailable(name + " has not yet heard of the ledger's forced recovery");
+    }
+    Guard guard =
+        request.partition() == Request.NODE
+            ? guardsByType.get(request.getClass())
+            : guardsByPartition.get(request.partition());
+    if (guard != null && envelope.version() != 0) {
+      guard.check(envelope, request);
     }
   }
 

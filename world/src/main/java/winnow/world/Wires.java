@@ -197,8 +197,8 @@ public final class Wires {
     @SuppressWarnings("unchecked") // A handler of this request returns an R.
     private void answer(Program program, Program.Handler handler, Request<?> copy) {
       try {
-        program.addressing().check(envelope, copy);
-        Object reply = handler.answer().apply(copy);
+        Object reply =
+            program.addressing().answer(envelope, copy, () -> handler.answer().apply(copy));
         byte[] bytes = encode(codecs.reply(), reply);
         reply(reply, bytes.length, () -> result.complete((R) codecs.reply().decode(bytes)));
       } catch (Unavailable e) {

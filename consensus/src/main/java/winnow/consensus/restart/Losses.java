@@ -2,6 +2,7 @@ package winnow.consensus.restart;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -34,7 +35,7 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     long kept =
         entry.length > 0
             ? Batch.decode(entry).last()
-            : network.call(source, new StreamCalls.GetHead(), TIMEOUT_MS).await().position();
+            : network.call(source, new StreamCalls.GetHead(), TIMEOUT_MS).await().position().tid();
     Topology topology = network.call(source, new RoutingCalls.AwaitTopology(0), TIMEOUT_MS).await();
     Copies stores = probe(network, source, topology, Role.STORE, kept);
     Copies index = probe(network, source, topology, Role.COLLECTOR, kept);
@@ -56,15 +57,15 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     long newest = kept;
     List<Integer> stranded = new ArrayList<>();
     for (int partition = 0; partition < probes.size(); partition++) {
-      long best = -1;
+      Position best = null;
       for (Promise<RoutingCalls.Location> probe : probes.get(partition)) {
         try {
-          long position = probe.await().position();
-          newest = Math.max(newest, position);
-          if (position > kept) {
+          Position position = probe.await().position();
+          newest = Math.max(newest, position.tid());
+          if (position.tid() > kept || topology.contradicts(position)) {
             ahead++;
-          } else {
-            best = Math.max(best, position);
+          } else if (best == null || position.tid() > best.tid()) {
+            best = position;
           }
         } catch (Unavailable e) {
           silent++;
@@ -72,7 +73,7 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
       }
       // A copy that does not answer may be ahead as well, so it is no reason to go on.
       if (!probes.get(partition).isEmpty()
-          && (best < 0 || !canFeed(network, source, role, best, kept))) {
+          && (best == null || !canFeed(network, source, role, best, kept))) {
         stranded.add(partition);
       }
     }
@@ -81,9 +82,9 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
 
   /** In a fiber: whether the kept log still reaches back to the position. */
   private static boolean canFeed(
-      Network network, String source, Role role, long position, long kept) {
-    StreamCalls.Pull pull = new StreamCalls.Pull(role, 0, true, new int[0], new long[] {position});
-    return position == kept
+      Network network, String source, Role role, Position position, long kept) {
+    StreamCalls.Pull pull = new StreamCalls.Pull(role, 0, true, new int[0], List.of(position));
+    return position.tid() == kept
         || network.call(source, pull, TIMEOUT_MS).await() instanceof StreamCalls.Records;
   }
 }

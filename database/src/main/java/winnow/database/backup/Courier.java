@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import winnow.model.PositionsSeen;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -20,6 +22,11 @@ public record Courier(Loop loop, Network network, Cluster cluster) {
 
   public <R> R askLedger(Request<R> request) {
     return cluster.askLedger(request, PATIENCE_MS);
+  }
+
+  /** Whether answers that were given at these positions are all of the database as it is now. */
+  public LedgerCalls.Continuity verify(PositionsSeen seen) {
+    return askLedger(new LedgerCalls.Verify(seen.bounds()));
   }
 
   public <R> R askAnyCopy(Request<R> request) {

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
+import winnow.model.PositionsSeen;
 import winnow.model.message.LedgerCalls;
+import winnow.runtime.Unavailable;
 
 /**
  * One reading of the objects that were written between two TIDs, as they were at the second. The
@@ -13,23 +15,57 @@ import winnow.model.message.LedgerCalls;
  *
  * @param after 0 in the first pass, which reads every object
  * @param nextId no id at {@code tid} is this high
+ * @param seen where the ledger and the stores stood when they answered. What was read counts only
+ *     once {@link Courier#verify} has found all of these kept
  */
-public record Pass(long after, long tid, long nextId) {
-  /** In a fiber: the pass from a TID up to the end of the log. */
-  public static Pass since(Courier courier, long after) {
+public record Pass(long after, long tid, long nextId, PositionsSeen seen) {
+  public Pass(long after, long tid, long nextId) {
+    this(after, tid, nextId, new PositionsSeen());
+  }
+
+  /** In a fiber: the pass over all objects. It waits a while for an import to end. */
+  static Pass first(Courier courier) {
+    long deadline = courier.loop().millis() + Courier.PATIENCE_MS;
+    while (true) {
+      Pass pass = upToTheEnd(courier, 0, new PositionsSeen());
+      if (courier.verify(pass.seen()) == LedgerCalls.Continuity.KEPT) {
+        return pass;
+      }
+      if (courier.loop().millis() > deadline) {
+        throw new Unavailable("an import is under way; if it has failed, run it again");
+      }
+      courier.loop().sleep(Courier.RETRY_MS);
+    }
+  }
+
+  /** In a fiber: the pass from this one's TID up to the end of the log. */
+  Pass next(Courier courier) {
+    return upToTheEnd(courier, tid, seen);
+  }
+
+  private static Pass upToTheEnd(Courier courier, long after, PositionsSeen seen) {
+    LedgerCalls.Newest newest = newest(courier, seen);
+    return new Pass(after, newest.position(), newest.nextId(), seen);
+  }
+
+  private static LedgerCalls.Newest newest(Courier courier, PositionsSeen seen) {
     LedgerCalls.Newest newest = courier.askLedger(new LedgerCalls.GetNewest());
-    return new Pass(after, newest.position(), newest.nextId());
+    seen.add(newest.end());
+    return newest;
   }
 
   /** In a fiber: whether its TID is still inside the window, so that it has missed no version. */
   public boolean isExact(Courier courier) {
-    return courier.askLedger(new LedgerCalls.GetNewest()).oldestSnapshot() <= tid;
+    return newest(courier, seen).oldestSnapshot() <= tid;
   }
 
   /** In a fiber: some of a partition's objects, ascending from an id, with checked bodies. */
   public BulkCalls.Objects read(Courier courier, int partition, long from) {
-    return courier.askAnyCopy(
-        new BulkCalls.GetObjects(partition, after, tid, BulkCalls.Stripe.ALL, from, true));
+    BulkCalls.Objects page =
+        courier.askAnyCopy(
+            new BulkCalls.GetObjects(partition, after, tid, BulkCalls.Stripe.ALL, from, true));
+    seen.add(page.position());
+    return page;
   }
 
   /**

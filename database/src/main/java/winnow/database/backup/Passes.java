@@ -41,7 +41,7 @@ public final class Passes {
     Loop loop = courier.loop();
     boolean held = false;
     long lastMs = Long.MAX_VALUE;
-    for (Pass pass = Pass.since(courier, 0); ; pass = Pass.since(courier, pass.tid())) {
+    for (Pass pass = Pass.first(courier); ; pass = pass.next(courier)) {
       long beganMs = loop.millis();
       long marker;
       try (Hold hold = new Hold(courier, pass.tid())) {
@@ -52,14 +52,27 @@ public final class Passes {
         marker = mark(courier);
         marker = pass.isExact(courier) ? marker : 0;
       }
+      requireOneHistory(courier, pass);
       if (marker != 0) {
         try (var _ = keep(courier, marker)) {
           reader.reclaimed(pass, marker);
         }
+        requireOneHistory(courier, pass);
         return pass;
       }
       held |= loop.millis() - beganMs > lastMs / 2;
       lastMs = loop.millis() - beganMs;
+    }
+  }
+
+  private static void requireOneHistory(Courier courier, Pass pass) {
+    switch (courier.verify(pass.seen())) {
+      case KEPT -> {}
+      case LOST ->
+          throw new TransferFailure(
+              "the database was recovered to an earlier state during the export; run it again");
+      case IMPORTED ->
+          throw new TransferFailure("data was imported during the export; run it again");
     }
   }
 

@@ -35,17 +35,18 @@ public final class Remains {
   private final long tid;
   private final long newestTid;
 
-  /** A copy that cannot be opened is reported and passed over. */
+  /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public Remains(List<Disk> stores, Consumer<Damaged> onDamage) {
     if (stores.stream().flatMap(Origin::founded).distinct().count() > 1) {
       throw new TransferFailure(
           "these stores belong to different databases; leave out any that was started empty after the ledger was lost");
     }
-    List<SavedCopy> all =
+    List<SavedCopy> opened =
         stores.stream()
             .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
             .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
             .toList();
+    List<SavedCopy> all = SavedHistories.chooseOne(opened, stores, onDamage);
     int partitions = 1 + all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
     found =
         IntStream.range(0, partitions).mapToObj(partition -> ofPartition(all, partition)).toList();

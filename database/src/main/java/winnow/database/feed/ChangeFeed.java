@@ -51,23 +51,30 @@ public final class ChangeFeed {
    */
   public ChangePage after(long tid, int limit, long waitMs) {
     long deadline = loop.millis() + waitMs;
-    if (cluster.topology().skipped(tid)) {
-      throw tooOld(tid, "is of a history that this database does not have");
-    }
+    requireKept(tid);
     long target = waitMs == 0 || tid > pages.newest() ? lastCommitFor(tid) : 0;
     while (true) {
       if (waitMs > 0) {
         awaitBeat();
       }
       ChangePage reply = collect(tid, limit, target, waitMs > 0);
+      requireKept(tid);
+      requireKept(reply.through());
       if (!reply.commits().isEmpty() || loop.millis() >= deadline) {
         return reply;
       }
     }
   }
 
+  private void requireKept(long tid) {
+    if (cluster.topology().doubts(tid)) {
+      throw Refusal.ofLostHistory(tid);
+    }
+  }
+
   private long lastCommitFor(long tid) {
     LedgerCalls.Newest end = newest.get();
+    requireKept(tid);
     if (tid > end.position()) {
       throw new Refusal(
           Refusal.Code.INVALID,
@@ -105,7 +112,12 @@ public final class ChangeFeed {
     if (pages.get(tid) instanceof FeedCalls.Found(ChangePage page)) {
       return page;
     }
-    throw tooOld(tid, "is older than the feed, which reaches back one grace window");
+    requireKept(tid);
+    throw new Refusal(
+        Refusal.Code.SNAPSHOT_TOO_OLD,
+        "TID "
+            + tid
+            + " is older than the feed, which reaches back one grace window. Drop what you have cached, and go on from the TID of a new read");
   }
 
   private void awaitBeat() {
@@ -123,12 +135,5 @@ public final class ChangeFeed {
     }
     sleepers++;
     beat.await();
-  }
-
-  private static Refusal tooOld(long tid, String why) {
-    return new Refusal(
-        Refusal.Code.SNAPSHOT_TOO_OLD,
-        "TID %d %s. Drop what you have cached, and go on from the TID of a new read"
-            .formatted(tid, why));
   }
 }

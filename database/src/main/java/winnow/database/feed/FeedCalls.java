@@ -16,7 +16,7 @@ public final class FeedCalls {
   @Tag(0)
   public record Found(ChangePage page) implements Answer {}
 
-  /** The feed no longer reaches back to the TID. */
+  /** The feed no longer reaches back to the TID, or the TID may be of a lost history. */
   @Tag(1)
   public record Expired() implements Answer {}
 }

@@ -27,6 +27,9 @@ final class PageCache {
   private final Map<Long, Promise<FeedCalls.Answer>> fetches = new HashMap<>();
   private long weight;
 
+  /** The pages were fetched in this term. The next may not have their commits. */
+  private long term;
+
   PageCache(Loop loop, Cluster cluster, long mostWeight) {
     this.loop = loop;
     this.cluster = cluster;
@@ -35,14 +38,16 @@ final class PageCache {
 
   /** The newest commit that it has seen, or 0. */
   long newest() {
+    dropOtherTerms();
     return byThrough.isEmpty() ? 0 : byThrough.lastKey();
   }
 
-  /** A page with the next commit after the TID. Commits that a recovery gave up do not count. */
+  /** A page with the next commit after the TID. */
   Optional<ChangePage> kept(long after) {
+    dropOtherTerms();
     return Optional.ofNullable(byThrough.higherEntry(after))
         .map(Map.Entry::getValue)
-        .filter(page -> page.after() <= after && !cluster.topology().skipped(page.through()));
+        .filter(page -> page.after() <= after);
   }
 
   /** In a fiber. The page is empty if nothing has been committed after the TID. */
@@ -61,13 +66,26 @@ final class PageCache {
 
   private FeedCalls.Answer fetch(long after) {
     try {
+      long askedIn = cluster.topology().term();
       FeedCalls.Answer answer = cluster.askLedger(new FeedCalls.GetPage(after));
-      if (answer instanceof FeedCalls.Found(ChangePage page) && !page.commits().isEmpty()) {
+      dropOtherTerms();
+      if (answer instanceof FeedCalls.Found(ChangePage page)
+          && !page.commits().isEmpty()
+          && askedIn == term) {
         keep(page);
       }
       return answer;
     } finally {
       fetches.remove(after);
+    }
+  }
+
+  private void dropOtherTerms() {
+    long newest = cluster.topology().term();
+    if (newest != term) {
+      term = newest;
+      byThrough.clear();
+      weight = 0;
     }
   }
 

@@ -1,5 +1,7 @@
 package winnow.database.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
@@ -55,6 +57,7 @@ final class Commits {
       Api.Transaction transaction, RequestKey key, long deadline, long maxRefs) {
     Newest fresh = null;
     while (loop.millis() < deadline) {
+      long term = cluster.topology().term();
       Validation validation =
           fresh == null
               ? firstValidation(transaction, maxRefs)
@@ -74,11 +77,12 @@ final class Commits {
       switch (cluster.askLedger(request)) {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
-          noteWritten(transaction.writes(), committed.tid());
+          noteWritten(transaction.writes(), committed.tid(), term);
           return OptionalLong.of(committed.tid());
         }
         case CommitCalls.NotCommitted answer -> {
-          if (refusal != null) {
+          // What the stores said may be of a history that the ledger has lost since.
+          if (refusal != null && !cluster.topology().contradicts(requireNonNull(fresh).end())) {
             throw refusal;
           }
           fresh = answer.newest();
@@ -116,7 +120,7 @@ final class Commits {
             sightings,
             maxRefs,
             version -> Math.min(version, newestPosition.known()),
-            id -> sightings.find(id, newestPosition.known()));
+            id -> sightings.find(id, newestPosition.known(), cluster.topology().term()));
     return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
   }
 
@@ -127,12 +131,12 @@ final class Commits {
   }
 
   /** A client often links or rewrites at once what it has written, before any store has it. */
-  private void noteWritten(List<Api.Put> puts, long tid) {
+  private void noteWritten(List<Api.Put> puts, long tid, long term) {
     if (puts.size() <= tuning.writesNoted()) {
       for (Api.Put put : puts) {
         var head =
             new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
-        sightings.note(new Sightings.Sighting(put.id(), tid, head, true));
+        sightings.note(new Sightings.Sighting(put.id(), tid, term, head, true));
       }
     }
   }

@@ -22,6 +22,7 @@ final class Inspector {
   private final long mostRefs;
   private final LongUnaryOperator need;
   private final LongFunction<@Nullable Sighting> recent;
+  private final long term;
   private long position = Long.MAX_VALUE;
 
   /**
@@ -41,6 +42,12 @@ final class Inspector {
     this.mostRefs = mostRefs;
     this.need = need;
     this.recent = recent;
+    term = cluster.topology().term();
+  }
+
+  /** The newest when it began. The leader of any other term does not trust what it finds. */
+  long term() {
+    return term;
   }
 
   long position() {
@@ -105,7 +112,8 @@ final class Inspector {
           position = Math.min(position, answer.position());
           // Those that are about to be written would be out of date at once.
           for (int i = split; i < own.length; i++) {
-            sightings.note(new Sighting(own[i], answer.position(), answer.heads().get(i), false));
+            sightings.note(
+                new Sighting(own[i], answer.position(), term, answer.heads().get(i), false));
           }
           return answer.heads();
         });

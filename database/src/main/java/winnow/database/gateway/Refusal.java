@@ -34,6 +34,15 @@ public final class Refusal extends RuntimeException {
                 maxBytes < Api.MAX_READ_BYTES ? ", or raise this gateway's memory-mib" : ""));
   }
 
+  /** For a TID that a forced recovery or a restore of the ledger may have undone. */
+  public static Refusal ofLostHistory(long tid) {
+    return new Refusal(
+        Code.SNAPSHOT_TOO_OLD,
+        "TID "
+            + tid
+            + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
+  }
+
   public Code code() {
     return code;
   }

@@ -15,8 +15,8 @@ import winnow.model.message.StoreCalls.Head;
  * the ledger checks what has changed since its position, as for any other.
  */
 public final class Sightings {
-  /** An object as it was at {@code position}. */
-  record Sighting(long id, long position, Head head, boolean withRefs) {}
+  /** An object as it was at {@code position}, asked for while {@code term} was the newest. */
+  record Sighting(long id, long position, long term, Head head, boolean withRefs) {}
 
   private final GatewayTuning.Cache size;
   private final AtomicReferenceArray<Sighting> slots;
@@ -43,10 +43,15 @@ public final class Sightings {
     }
   }
 
-  /** {@code newest} is the end of the log, as far as the caller knows. */
-  @Nullable Sighting find(long id, long newest) {
+  /**
+   * {@code newest} is the end of the log, as far as the caller knows, and {@code term} its term.
+   */
+  @Nullable Sighting find(long id, long newest, long term) {
     Sighting found = slots.getAcquire(slot(id));
-    return found != null && found.id() == id && found.position() > newest - size.maxAgeTids()
+    return found != null
+            && found.id() == id
+            && found.term() == term
+            && found.position() > newest - size.maxAgeTids()
         ? found
         : null;
   }

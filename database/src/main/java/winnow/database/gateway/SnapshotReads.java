@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import winnow.database.ledger.CommitCalls;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls;
@@ -51,6 +52,9 @@ final class SnapshotReads {
   private Api.Snapshot read(long[] ids, long at, long maxBytes, boolean whole) {
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
+    if (at != 0 && cluster.topology().doubts(at)) {
+      throw Refusal.ofLostHistory(at);
+    }
     if (at > newest.position()) {
       throw new Refusal(
           Refusal.Code.INVALID,
@@ -65,7 +69,7 @@ final class SnapshotReads {
     try {
       Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes, whole);
       if (whole) {
-        snapshot.objects().forEach(object -> note(object, newest.position()));
+        snapshot.objects().forEach(object -> note(object, newest.end()));
       }
       return snapshot;
     } catch (Refusal refusal) {
@@ -76,10 +80,11 @@ final class SnapshotReads {
     }
   }
 
-  private void note(Stored object, long position) {
+  private void note(Stored object, Position position) {
     var head =
         new StoreCalls.Head(object.state(), object.version(), object.body().length, object.refs());
-    sightings.note(new Sightings.Sighting(object.id(), position, head, true));
+    sightings.note(
+        new Sightings.Sighting(object.id(), position.tid(), position.term(), head, true));
   }
 
   /**
@@ -102,6 +107,9 @@ final class SnapshotReads {
       for (int i : since.which()) {
         objects.set(i, Stored.missing(ids[i], State.RECLAIMED));
       }
+    }
+    if (cluster.topology().contradicts(located.newest().end())) {
+      throw new Unavailable("the ledger went back to an earlier state during the read; try again");
     }
     return new Api.Snapshot(at, objects);
   }

@@ -102,6 +102,7 @@ final class Validation {
     return new CommitCalls.Propose(
         new Commit(key, writes),
         inspector.position(),
+        inspector.term(),
         expected,
         versions,
         linked,

@@ -13,6 +13,7 @@ public final class CommitCalls {
   /**
    * A commit that was valid at {@code validatedAt}.
    *
+   * @param term the newest that the gateway knew before it began to validate
    * @param expected the written and the checked ids
    * @param versions the version of each of those, 0 if it did not exist
    * @param linked the older objects that gain a referrer
@@ -22,6 +23,7 @@ public final class CommitCalls {
   public record Propose(
       Commit commit,
       long validatedAt,
+      long term,
       long[] expected,
       long[] versions,
       long[] linked,

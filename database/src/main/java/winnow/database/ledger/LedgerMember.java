@@ -60,7 +60,9 @@ public final class LedgerMember implements Consensus.Listener {
             () -> Mandate.othersAreProven(network, peers));
     LedgerMember member =
         new LedgerMember(host, loop, consensus, peers, founding, folder, feed.apply(folder));
-    Leader.serve(network, member::leader);
+    Leader.serve(network, host.addressing(), member::leader);
+    host.addressing()
+        .guard(FeedCalls.GetPage.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.GetPage.class, member::changesAfter);
     Mandate.serve(network, peers, consensus);
     member.restartStream();
@@ -158,12 +160,14 @@ public final class LedgerMember implements Consensus.Listener {
     leader();
     host.counters().get("change_pages").increment();
     LedgerTable table = folder.table();
-    return table.damage().guard(() -> table.changes().after(request.after(), loop));
+    FeedCalls.Answer answer =
+        table.damage().guard(() -> table.changes().after(request.after(), loop));
+    return table.state().topology().doubts(request.after()) ? new FeedCalls.Expired() : answer;
   }
 
   private void restartStream() {
     LedgerState state = folder.table().state();
-    stream.restart(state.position());
+    stream.restart(state.newest().end());
     if (state.position() > 0) {
       stream.topology(state.topology());
     }

@@ -123,7 +123,9 @@ public final class Planner {
             kept,
             positions(stores, positions),
             positions(collectors, positions),
-            last.gaps());
+            last.gaps(),
+            last.lineage(),
+            last.ambiguousBelow());
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
       return next;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Position;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 
@@ -73,7 +74,7 @@ public final class BulkCalls {
    * @param position where in the log the copy was
    * @param lost those whose body is damaged in every copy. If repaired, it is given as empty
    */
-  public record Objects(List<Version> versions, long next, long position, IdSet lost) {}
+  public record Objects(List<Version> versions, long next, Position position, IdSet lost) {}
 
   /** Asks for the version that each commit gave an object. The TIDs ascend. */
   public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}
@@ -83,7 +84,7 @@ public final class BulkCalls {
    *
    * @param lost as in {@link Objects}
    */
-  public record Written(List<Version> versions, int answered, IdSet lost) {}
+  public record Written(List<Version> versions, int answered, Position position, IdSet lost) {}
 
   /**
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
@@ -100,7 +101,7 @@ public final class BulkCalls {
       long id, long version, long replacedAt, Write.Splice refs, int checksum, byte[] body) {}
 
   /** {@code next} is empty at the end. */
-  public record OldVersions(List<OldVersion> versions, byte[] next, long position) {}
+  public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}
 
   /** The lowest of the ids that were reclaimed by a marker, from a block's start on. */
   public record GetReclaimed(int partition, long marker, long from) implements Request<Gone> {}

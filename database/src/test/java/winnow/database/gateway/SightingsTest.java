@@ -16,11 +16,11 @@ class SightingsTest {
   void readingManyWideObjectsLeavesLittleBehind() {
     long[] refs = new long[1_024];
     for (long id = 0; id < OBJECTS; id++) {
-      sightings.note(new Sightings.Sighting(id, 1, new Head(State.PRESENT, 1, 0, refs), true));
+      sightings.note(new Sightings.Sighting(id, 1, 1, new Head(State.PRESENT, 1, 0, refs), true));
     }
 
-    long kept = LongStream.range(0, OBJECTS).filter(id -> sightings.find(id, 1) != null).count();
+    long kept = LongStream.range(0, OBJECTS).filter(id -> sightings.find(id, 1, 1) != null).count();
     assertThat(kept * refs.length * Long.BYTES).isBetween(8L << 20, 16L << 20);
-    assertThat(sightings.find(OBJECTS - 1, 1)).isNotNull();
+    assertThat(sightings.find(OBJECTS - 1, 1, 1)).isNotNull();
   }
 }

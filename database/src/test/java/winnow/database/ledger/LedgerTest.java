@@ -339,7 +339,14 @@ class LedgerTest {
   private Propose propose(Write write) {
     Commit commit = new Commit(new RequestKey(++requests, requests, 0), List.of(write));
     long[] ids = {write.id()};
-    return new Propose(commit, ledger.newest().position(), ids, new long[] {0}, write.refs(), true);
+    return new Propose(
+        commit,
+        ledger.newest().position(),
+        ledger.newest().term(),
+        ids,
+        new long[] {0},
+        write.refs(),
+        true);
   }
 
   private long commit(long id) {

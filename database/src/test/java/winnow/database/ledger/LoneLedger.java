@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -173,7 +174,7 @@ final class LoneLedger {
 
   private static final class NoStream implements StreamSink {
     @Override
-    public void restart(long position) {}
+    public void restart(Position position) {}
 
     @Override
     public void append(Batch batch) {}

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.model.IdSet;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Notice;
@@ -364,6 +365,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @Override
   public Reclaimed reclaimed() {
     return this;
+  }
+
+  @Override
+  public Position place() {
+    return new Position(position(), 0);
   }
 
   @Override

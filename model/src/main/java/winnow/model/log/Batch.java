@@ -1,6 +1,7 @@
 package winnow.model.log;
 
 import java.util.List;
+import winnow.model.Position;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Encoder;
 
@@ -17,6 +18,17 @@ public record Batch(long previous, List<Entry> entries) {
   /** The log's position after this batch. */
   public long last() {
     return entries.isEmpty() ? previous : entries.getLast().tid();
+  }
+
+  /** The same, with its term. {@code before} is the position that the batch follows. */
+  public Position end(Position before) {
+    long term = before.term();
+    for (Entry entry : entries) {
+      if (entry.record() instanceof Notice.NewLeader leader && leader.term().id() != 0) {
+        term = leader.term().id();
+      }
+    }
+    return new Position(last(), term);
   }
 
   public byte[] encode() {

@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import winnow.model.Lineage;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
@@ -47,7 +48,7 @@ public sealed interface Notice extends LogRecord {
 
   /** A leader's first record. It lifts every seal, and ends the sets that have no horizon. */
   @Tag(12)
-  record NewLeader() implements Notice {}
+  record NewLeader(@Since(3) Lineage.Term term) implements Notice {}
 
   /**
    * Ends every open sweep. None may start until every pause has ended. Its TID is its id.

@@ -2,6 +2,7 @@ package winnow.model.message;
 
 import java.util.List;
 import winnow.model.Member;
+import winnow.model.Position;
 
 /**
  * A node's report to the ledger. Each replaces all that the node said before.
@@ -12,6 +13,8 @@ import winnow.model.Member;
  * @param space how near the disk is to its reserve
  * @param replicas the partitions that the node holds or is copying. A ledger member reports its
  *     copy of the log, as partition {@link Request#NODE}, serving once it is proven
+ * @param seen how far the node's topology and copies have got, from which the leader learns of a
+ *     history that it has lost
  */
 public record Heartbeat(
     Member member,
@@ -21,8 +24,8 @@ public record Heartbeat(
     Space space,
     long freeBytes,
     List<Progress> replicas,
-    List<Counter> counters) {
-
+    List<Counter> counters,
+    List<Position> seen) {
   public static final long INTERVAL_MS = 250;
 
   /** The counter of how long the node's disk lately takes to make a small write durable. */
@@ -33,6 +36,19 @@ public record Heartbeat(
 
   /** The counter of the node's copies that hold commits which the ledger does not have. */
   public static final String COPIES_AHEAD = "replicas_ahead";
+
+  /** From a node that has seen nothing of the log. */
+  public Heartbeat(
+      Member member,
+      long incarnation,
+      long sequence,
+      boolean draining,
+      Space space,
+      long freeBytes,
+      List<Progress> replicas,
+      List<Counter> counters) {
+    this(member, incarnation, sequence, draining, space, freeBytes, replicas, counters, List.of());
+  }
 
   /** The counter with this name, or 0. */
   public long counter(String name) {

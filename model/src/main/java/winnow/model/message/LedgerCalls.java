@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import java.util.List;
+import winnow.model.Position;
 import winnow.model.log.LogRecord;
 
 /** What any node may ask the ledger's leader. Other members answer "unavailable". */
@@ -29,6 +30,7 @@ public final class LedgerCalls {
    * @param sinceAuditMs how long ago, on the log's clock, the last audit ended
    * @param rebuilding whether the index has yet to be built from the stores
    * @param rebuildMarker where the present attempt at that began, or 0
+   * @param term the id of the term that {@code position} is in
    */
   public record Newest(
       long position,
@@ -38,7 +40,28 @@ public final class LedgerCalls {
       long analysed,
       long sinceAuditMs,
       boolean rebuilding,
-      long rebuildMarker) {}
+      long rebuildMarker,
+      long term) {
+    public Position end() {
+      return new Position(position, term);
+    }
+  }
+
+  /**
+   * Asks whether all that was read at these positions belongs to the database as it is now. Whoever
+   * puts several answers together asks this after the last of them.
+   */
+  public record Verify(List<Position> positions) implements Request<Continuity> {}
+
+  /** The answer to a {@link Verify}. */
+  public enum Continuity {
+    /** The log has passed through every one. */
+    KEPT,
+    /** One is of a history that a forced recovery or a restore of the ledger has left behind. */
+    LOST,
+    /** An import is under way, or ended after one of them. It makes objects without commits. */
+    IMPORTED
+  }
 
   /** Asks where the log ended when its clock showed this, or where it ends now if that is later. */
   public record GetMoment(long clockMs) implements Request<Moment> {

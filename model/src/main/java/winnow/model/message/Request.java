@@ -20,6 +20,14 @@ public interface Request<R> {
     return false;
   }
 
+  /**
+   * Whether its caller checks the answer against its own topology, which must therefore know the
+   * term that the copy has reached.
+   */
+  default boolean needsSameTerm() {
+    return false;
+  }
+
   /** The reply that says nothing but "received". */
   record Done() {}
 }

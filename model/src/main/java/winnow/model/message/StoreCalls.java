@@ -38,6 +38,11 @@ public final class StoreCalls {
     public boolean brief() {
       return ids.length <= BRIEF_IDS;
     }
+
+    @Override
+    public boolean needsSameTerm() {
+      return true;
+    }
   }
 
   /** The answer to a {@link Read}. */

@@ -175,10 +175,13 @@ final class LoopNetwork implements Network {
     private Message answer(Message request) {
       try {
         Addressed decoded = (Addressed) decode(type.request(), request);
-        addressing.check(decoded.envelope(), decoded.request());
-        return closed
-            ? Message.refusal(request.call(), "the node no longer serves " + type.name())
-            : request.reply(encode(type.reply(), handler.apply(decoded.request())));
+        if (closed) {
+          return Message.refusal(request.call(), "the node no longer serves " + type.name());
+        }
+        Object reply =
+            addressing.answer(
+                decoded.envelope(), decoded.request(), () -> handler.apply(decoded.request()));
+        return request.reply(encode(type.reply(), reply));
       } catch (Unavailable e) {
         return Message.refusal(request.call(), e.getMessage());
       }

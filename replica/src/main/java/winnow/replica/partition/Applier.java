@@ -6,6 +6,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
+import winnow.model.Lineage;
+import winnow.model.Position;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Upkeep;
@@ -26,6 +28,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private final Predicate<Notice> outdates;
   private @Nullable PartitionState<S> state;
   private long position;
+  private Lineage lineage;
   private Notice.Tick time;
   private boolean paused;
   private boolean outdated;
@@ -46,6 +49,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
     this.onMarker = onMarker;
     this.position = bookmark.position();
+    this.lineage = bookmark.lineage();
     this.time = bookmark.time();
     this.paused = bookmark.paused();
   }
@@ -56,6 +60,10 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   long position() {
     return position;
+  }
+
+  Position place() {
+    return new Position(position, lineage.newest().id());
   }
 
   Notice.Tick time() {
@@ -133,8 +141,8 @@ final class Applier<S> implements Pieces.Receiver<S> {
       case Notice.Tick tick -> time = tick;
       case Notice.Pause _ -> paused = true;
       case Notice.Resume _ -> paused = false;
-      case Notice.NewLeader _,
-          Notice.Rebuild _,
+      case Notice.NewLeader leader -> lineage = lineage.with(leader.term());
+      case Notice.Rebuild _,
           Notice.Genesis _,
           Notice.Marker _,
           Notice.Loading _,
@@ -161,7 +169,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
             rows.put(change.key(), change.value());
           }
         });
-    rows.put(Bookmark.key(), new Bookmark(position, time, paused, placedAt).encode());
+    rows.put(Bookmark.key(), new Bookmark(position, time, paused, placedAt, lineage).encode());
     return files;
   }
 

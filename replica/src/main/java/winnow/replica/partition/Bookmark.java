@@ -1,6 +1,9 @@
 package winnow.replica.partition;
 
+import winnow.model.Lineage;
+import winnow.model.Position;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.Notice;
 import winnow.runtime.Keys;
 
@@ -9,9 +12,10 @@ import winnow.runtime.Keys;
  * table without one is an unfinished copy.
  *
  * @param placedAt the version of the newest topology known to give this node the partition
+ * @param lineage the terms through which the rows came to {@code position}
  */
-record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) {
-
+record Bookmark(
+    long position, Notice.Tick time, boolean paused, long placedAt, @Since(3) Lineage lineage) {
   private static final Codec<Bookmark> CODEC = Codec.of(Bookmark.class);
 
   static byte[] key() {
@@ -19,7 +23,11 @@ record Bookmark(long position, Notice.Tick time, boolean paused, long placedAt) 
   }
 
   static Bookmark start(long placedAt) {
-    return new Bookmark(0, Notice.Tick.START, false, placedAt);
+    return new Bookmark(0, Notice.Tick.START, false, placedAt, Lineage.NONE);
+  }
+
+  Position place() {
+    return new Position(position, lineage.newest().id());
   }
 
   static Bookmark decode(byte[] row) {

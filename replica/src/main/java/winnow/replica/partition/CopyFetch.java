@@ -56,7 +56,10 @@ final class CopyFetch {
       CopyCalls.Offer offer = ask(new CopyCalls.Begin(partition, copy));
       Bookmark theirs = Bookmark.decode(offer.bookmark());
       pinLog.accept(theirs.position());
-      return fill(offer, new Bookmark(theirs.position(), theirs.time(), theirs.paused(), placedAt));
+      return fill(
+          offer,
+          new Bookmark(
+              theirs.position(), theirs.time(), theirs.paused(), placedAt, theirs.lineage()));
     } finally {
       lane.network().call(peer, new CopyCalls.End(partition, copy), CALL_TIMEOUT_MS);
     }

@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.replica.stream.StreamCalls;
 import winnow.replica.stream.StreamCalls.Records;
@@ -118,16 +119,16 @@ final class Follower<S> {
 
   private void pull(List<LocalReplica<S>> group) {
     int[] partitions = new int[group.size()];
-    long[] positions = new long[group.size()];
+    List<Position> positions = new ArrayList<>(group.size());
     for (int i = 0; i < partitions.length; i++) {
       partitions[i] = group.get(i).partition();
-      positions[i] = group.get(i).position();
+      positions.add(group.get(i).place());
     }
     boolean eager = isEager();
     eagerPulls = Math.max(0, eagerPulls - 1);
     switch (upstream.pull(role, eager, partitions, positions)) {
       case Records records -> {
-        recent = positions[0];
+        recent = positions.getFirst().tid();
         apply(records, group);
       }
       case StreamCalls.Gone(long position) ->

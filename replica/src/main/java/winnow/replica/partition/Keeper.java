@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
@@ -49,6 +50,7 @@ final class Keeper<S> {
   private @Nullable Refill refill;
   private long placedAt;
   private long position;
+  private long term;
   private boolean damaged;
 
   /** Whether the generation that stopped last was the only one, and had nothing in it. */
@@ -86,7 +88,7 @@ final class Keeper<S> {
   void review() {
     if (!belongsHere() && replica != null) {
       replica.stop(Stop.TAKEN_AWAY);
-    } else if (replica != null && lane.topology().skipped(replica.position())) {
+    } else if (replica != null && lane.topology().contradicts(replica.place())) {
       replica.stop(Stop.DIVERGED);
     }
   }
@@ -96,7 +98,7 @@ final class Keeper<S> {
     if (whole == null && position == 0) {
       throw new Unavailable("this copy of partition " + partition + " is not open");
     }
-    return new RoutingCalls.Location(whole == null ? position : whole.position());
+    return new RoutingCalls.Location(whole == null ? place() : whole.place());
   }
 
   Siblings siblings() {
@@ -141,12 +143,13 @@ final class Keeper<S> {
         loop.sleep(RETRY_MS);
         return;
       }
-      if (reason == Stop.DIVERGED) {
-        keepUntilGivenUp();
+      if (reason == Stop.DIVERGED && !keepUntilGivenUp()) {
+        loop.sleep(RETRY_MS);
+        return;
       }
       opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
     }
-    if (lane.topology().skipped(position)) {
+    if (lane.topology().contradicts(place())) {
       keepUntilGivenUp();
     }
   }
@@ -154,21 +157,41 @@ final class Keeper<S> {
   /**
    * In a fiber. A store that followed another history may hold the last copy of its commits, so it
    * does nothing more unless a forced recovery has given them up. An index can be built again.
+   *
+   * @return false if the ledger's history holds the copy's position after all
    */
-  private void keepUntilGivenUp() {
-    if (lane.role() != Role.STORE || lane.topology().gaveUp(position)) {
-      return;
+  private boolean keepUntilGivenUp() {
+    if (lane.role() == Role.STORE && isAhead()) {
+      waitWhileAhead();
     }
+    return lane.role() != Role.STORE || lane.topology().gaveUp(position);
+  }
+
+  private boolean isAhead() {
+    return !lane.topology().gaveUp(position) && !lane.topology().holds(place());
+  }
+
+  private Position place() {
+    return new Position(position, term);
+  }
+
+  private void reach(Position reached) {
+    position = reached.tid();
+    term = reached.term();
+    lane.membership().report(partition, reached);
+  }
+
+  private void waitWhileAhead() {
     LOG.error(
         "Partition {} is at TID {}, which the ledger's log never held, and no forced recovery is"
             + " known to explain that. It stops, and keeps its data. If the ledger was restored from"
-            + " an older copy, put its newest folders back, or salvage the stores. To give up this"
-            + " store's newer commits, empty its folder",
+            + " an older copy, put its newest folders back, or salvage the stores. Keep this"
+            + " folder: it may be the last copy of the partition, in any state",
         partition,
         position);
     LongAdder ahead = lane.host().counters().get(Heartbeat.COPIES_AHEAD);
     ahead.increment();
-    while (!lane.topology().gaveUp(position)) {
+    while (isAhead()) {
       loop.sleep(RETRY_MS);
     }
     ahead.decrement();
@@ -194,7 +217,9 @@ final class Keeper<S> {
     }
     if (found.isPresent()) {
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
-      position = found.get().whole() ? found.get().bookmark().position() : position;
+      if (found.get().whole()) {
+        reach(found.get().bookmark().place());
+      }
     }
     if (!belongsHere()) {
       found.ifPresent(opened -> loop.awaitOffloaded(opened.table()::close));
@@ -233,7 +258,7 @@ final class Keeper<S> {
       LOG.warn("The new copy of partition {} is given up ({})", partition, reason);
       return Stop.GIVEN_UP;
     }
-    position = running.position();
+    reach(running.place());
     wasEmpty = position == 0 && running.isOnlyGeneration();
     return reason;
   }

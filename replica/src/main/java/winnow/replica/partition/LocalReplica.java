@@ -2,8 +2,11 @@ package winnow.replica.partition;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import winnow.model.Position;
+import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Request;
 import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
 import winnow.replica.MemoryUse;
@@ -13,6 +16,7 @@ import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
@@ -96,6 +100,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   /** In a fiber of the lane: follows the log until stopped, and then closes everything. */
   Stop run() {
+    Network.Binding guard =
+        lane.host().addressing().guard(partition(), this::requireCallersHistory);
     scope.run(
         () -> {
           applier.attach(lane.kind().open(this));
@@ -107,6 +113,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         });
     Stop reason = stopped.await();
     scope.awaitQuiet();
+    guard.close();
     applier.close();
     lane.loop().awaitOffloaded(table::close);
     return reason;
@@ -194,6 +201,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     waiters.expire();
     checkpoints.expire();
     copies.expire();
+    lane.membership().report(partition(), place());
     lane.membership()
         .report(
             new Heartbeat.Progress(
@@ -204,6 +212,21 @@ final class LocalReplica<S> implements Replica, Saver.Source {
                 time().clockMs(),
                 applier.settledMs(),
                 upkeep()));
+  }
+
+  /** A copy that has not reached its caller's term is only behind. Past that, they must agree. */
+  private void requireCallersHistory(Addressing.Envelope caller, Request<?> request) {
+    Position own = place();
+    if (own.term() == caller.term().id() || own.tid() <= caller.term().after()) {
+      return;
+    }
+    Topology topology = lane.topology();
+    boolean knowsCallersTerm =
+        caller.term().id() == 0 || topology.lineage().has(caller.term().id());
+    if (request.needsSameTerm() || !knowsCallersTerm || topology.contradicts(own)) {
+      throw new Unavailable(
+          "this copy of partition " + partition() + " and its caller follow different leaders");
+    }
   }
 
   private RoutingCalls.Standing standing() {
@@ -314,6 +337,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   @Override
   public long position() {
     return applier.position();
+  }
+
+  @Override
+  public Position place() {
+    return applier.place();
   }
 
   @Override

@@ -136,8 +136,9 @@ final class Refill {
         }
       }
       whole.await();
+      Bookmark stores = start.await();
       Bookmark bookmark =
-          new Bookmark(marker, start.await().time(), start.await().paused(), placedAt);
+          new Bookmark(marker, stores.time(), stores.paused(), placedAt, stores.lineage());
       loop.awaitOffloaded(
           () -> {
             scratch.close();

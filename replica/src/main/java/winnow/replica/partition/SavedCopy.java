@@ -2,6 +2,8 @@ package winnow.replica.partition;
 
 import java.util.List;
 import java.util.function.Consumer;
+import winnow.model.Lineage;
+import winnow.model.Position;
 import winnow.replica.Reclaimed;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
@@ -11,12 +13,14 @@ import winnow.runtime.KeyValueReader;
  * A copy of a partition as a stopped node last saved it. It can be read until the disk is closed.
  *
  * @param oldestSnapshot with {@code position}, the range of snapshots that it holds
+ * @param lineage the terms through which it came to {@code position}
  * @param files the folder of the state's own files
  */
 public record SavedCopy(
     int partition,
     long oldestSnapshot,
     long position,
+    Lineage lineage,
     KeyValueReader rows,
     Reclaimed reclaimed,
     Disk disk,
@@ -30,12 +34,21 @@ public record SavedCopy(
         .toList();
   }
 
+  /** Whether the log that this copy followed passed through the other's position. */
+  public boolean continues(SavedCopy other) {
+    Position theirs = new Position(other.position, other.lineage.newest().id());
+    return theirs.tid() <= position
+        && (theirs.term() == 0 || lineage.has(theirs.term()))
+        && !lineage.contradicts(theirs, position);
+  }
+
   static SavedCopy of(Folder.Opened opened) {
     Folder folder = opened.folder();
     return new SavedCopy(
         folder.partition(),
         opened.bookmark().time().oldestSnapshot(),
         opened.bookmark().position(),
+        opened.bookmark().lineage(),
         opened.table(),
         new ReclaimedIds(opened.table()),
         folder.disk(),

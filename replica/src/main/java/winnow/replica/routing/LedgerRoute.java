@@ -2,6 +2,7 @@ package winnow.replica.routing;
 
 import java.util.HashSet;
 import java.util.Set;
+import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.replica.Membership;
 import winnow.runtime.Loop;
@@ -14,6 +15,9 @@ import winnow.runtime.Promise;
  * <p>A slow call proves nothing: the commit may be large, or waiting on a seal. So it only makes
  * the route listen to the other members, and the request goes out again once one of them says it
  * leads.
+ *
+ * <p>A leader answers only those who know its term, so a member that refuses is asked for its
+ * topology. Whoever has an answer from the leader can therefore judge positions as the leader does.
  */
 public final class LedgerRoute {
   private static final long SLOW_MS = 150;
@@ -25,6 +29,7 @@ public final class LedgerRoute {
   private final Network network;
   private final Membership membership;
   private final Set<String> listeningTo = new HashSet<>();
+  private final Set<String> askedForTopology = new HashSet<>();
   private String leader;
 
   public LedgerRoute(Loop loop, Network network, Membership membership) {
@@ -61,11 +66,17 @@ public final class LedgerRoute {
     Race<R> race = new Race<>();
     Race.Finished<R> failed = null;
     long resendAt = 0;
+    long sentWith = 0;
     long pause = 1;
     long wait = SLOW_MS;
     for (long now = loop.millis(); now < deadline; now = loop.millis()) {
-      boolean justFailed = failed != null && failed.address().equals(leader) && now < resendAt;
+      boolean justFailed =
+          failed != null
+              && failed.address().equals(leader)
+              && now < resendAt
+              && sentWith == knownVersion();
       if (!justFailed && !race.isRunning(leader)) {
+        sentWith = knownVersion();
         race.add(leader, network.call(leader, request, deadline - now));
       }
       Race.Finished<R> finished = race.next(Math.min(wait, deadline - now));
@@ -75,6 +86,7 @@ public final class LedgerRoute {
         return finished.outcome().await();
       } else {
         failed = finished;
+        askForTopology(finished.address());
         pause = Math.min(4 * pause, LONGEST_RESEND_PAUSE_MS);
         resendAt = loop.millis() + pause;
         wait = 1;
@@ -82,5 +94,25 @@ public final class LedgerRoute {
       lookForLeader();
     }
     throw Routes.unanswered("the ledger's leader", timeoutMillis, failed);
+  }
+
+  private void askForTopology(String member) {
+    if (member.equals(leader) && askedForTopology.add(member)) {
+      Promise<Topology> newer =
+          network.call(
+              member, new RoutingCalls.AwaitTopology(knownVersion()), RoutingCalls.HOLD_MS * 3 / 2);
+      newer.whenDone(
+          () -> {
+            if (newer.succeeded()) {
+              membership.learn(newer.await());
+            }
+            askedForTopology.remove(member);
+          });
+    }
+  }
+
+  private long knownVersion() {
+    Topology topology = membership.topology();
+    return topology == null ? -1 : topology.version();
   }
 }

@@ -1,6 +1,7 @@
 package winnow.replica.routing;
 
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.message.Request;
 
@@ -23,7 +24,7 @@ public final class RoutingCalls {
   /** Asks a node how far its copy got, whether or not it serves. */
   public record Locate(int partition) implements Request<Location> {}
 
-  public record Location(long position) {}
+  public record Location(Position position) {}
 
   /** Asks a copy how it is doing. Only one that is serving answers. */
   public record Probe(int partition) implements Request<Standing> {}

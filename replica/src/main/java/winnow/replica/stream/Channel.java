@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
@@ -11,9 +12,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Position;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.message.Request;
+import winnow.replica.Membership;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.stream.StreamCalls.Answer;
 import winnow.replica.stream.StreamCalls.Piece;
@@ -51,6 +55,7 @@ final class Channel {
     }
   }
 
+  private final Membership membership;
   private final Heap heap;
   private final ReplicaTuning.Following tuning;
   private final Loop loop;
@@ -61,9 +66,16 @@ final class Channel {
   private final Queue<Runnable> mail = new ConcurrentLinkedQueue<>();
   private volatile boolean awaited;
   private @Nullable Tail tail;
+  private Position head = Position.START;
   private boolean leading;
 
-  Channel(Host host, Role audience, Function<Batch, List<Piece>> splitter, History history) {
+  Channel(
+      Host host,
+      Membership membership,
+      Role audience,
+      Function<Batch, List<Piece>> splitter,
+      History history) {
+    this.membership = membership;
     this.heap = host.heap();
     this.tuning = host.tuning(ReplicaTuning.STANDARD).following();
     this.loop = host.newLoop("feed-" + audience.word());
@@ -90,10 +102,11 @@ final class Channel {
   }
 
   /** For any thread. */
-  void restart(long position) {
+  void restart(Position position) {
     post(
         () -> {
-          tail = new Tail(heap, position);
+          tail = new Tail(heap, position.tid());
+          head = position;
           held.forEach(each -> each.woken.complete(true));
         });
   }
@@ -108,9 +121,9 @@ final class Channel {
     post(() -> extend(batch));
   }
 
-  long head() {
+  Position head() {
     readMail();
-    return tail().head();
+    return new Position(tail().head(), head.term());
   }
 
   /** Waking a thread costs more than all else done for a batch, so only a held pull is worth it. */
@@ -130,6 +143,7 @@ final class Channel {
   private void extend(Batch batch) {
     SplitBatch split = new SplitBatch(batch, splitter);
     tail().append(split);
+    head = batch.end(head);
     for (Held each : held) {
       if (!each.woken.isDone() && each.wants(split)) {
         each.woken.complete(true);
@@ -150,7 +164,22 @@ final class Channel {
     return oldStretches
         .after(waiter.after)
         .map(batches -> answer(pull, batches))
+        .or(() -> findDiverged(pull))
         .orElse(new StreamCalls.Gone(waiter.after));
+  }
+
+  /** A feed knows every term up to its head, since a topology comes before its batch. */
+  private Optional<Answer> findDiverged(Pull pull) {
+    Topology topology = membership.topology();
+    if (topology == null || topology.contradicts(head)) {
+      throw new Unavailable("this feed does not follow the ledger's history");
+    }
+    for (Position position : pull.positions()) {
+      if (topology.contradicts(position, head.tid())) {
+        return Optional.of(new StreamCalls.Diverged(position.tid()));
+      }
+    }
+    return Optional.empty();
   }
 
   private void hold(Held waiter) {
@@ -176,7 +205,7 @@ final class Channel {
     for (Held each : held) {
       if (each.pull.id() == hurry.id()) {
         each.eager = true;
-        if (head() > each.after) {
+        if (head().tid() > each.after) {
           each.woken.complete(true);
         }
         return new Request.Done();
@@ -186,6 +215,10 @@ final class Channel {
   }
 
   private Answer answer(Pull pull, Collection<SplitBatch> batches) {
+    return findDiverged(pull).orElseGet(() -> gather(pull, batches));
+  }
+
+  private Answer gather(Pull pull, Collection<SplitBatch> batches) {
     List<Piece> pieces = new ArrayList<>();
     long through = pull.after();
     long bytes = 0;
@@ -197,7 +230,7 @@ final class Channel {
       }
       bytes += take(batch.piece(Piece.NOTICES), pieces);
       for (int i = 0; i < pull.partitions().length; i++) {
-        long position = pull.positions()[i];
+        long position = pull.positions().get(i).tid();
         if (position >= batch.last()) {
           continue;
         }
@@ -210,7 +243,7 @@ final class Channel {
       clockMs = batch.clockMs().isPresent() ? batch.clockMs() : clockMs;
     }
     return new StreamCalls.Records(
-        through, head(), tail().lagMs(through, clockMs), leading, pieces);
+        through, head().tid(), tail().lagMs(through, clockMs), leading, pieces);
   }
 
   private static int take(@Nullable Piece piece, List<Piece> pieces) {

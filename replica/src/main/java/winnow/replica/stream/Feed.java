@@ -2,6 +2,7 @@ package winnow.replica.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
@@ -34,10 +35,16 @@ public final class Feed implements StreamSink {
     for (ReplicaKind<?> kind : kinds) {
       Pieces<?> pieces = new Pieces<>(kind);
       channels.add(
-          new Channel(host, kind.role(), batch -> pieces.split(batch, partitions()), history));
+          new Channel(
+              host, membership, kind.role(), batch -> pieces.split(batch, partitions()), history));
     }
     relays =
-        new Channel(host, Role.RELAY, batch -> List.of(new Piece(WHOLE, batch.encode())), history);
+        new Channel(
+            host,
+            membership,
+            Role.RELAY,
+            batch -> List.of(new Piece(WHOLE, batch.encode())),
+            history);
     channels.add(relays);
   }
 
@@ -51,7 +58,7 @@ public final class Feed implements StreamSink {
   }
 
   @Override
-  public void restart(long position) {
+  public void restart(Position position) {
     channels.forEach(channel -> channel.restart(position));
   }
 

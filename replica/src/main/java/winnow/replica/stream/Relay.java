@@ -3,14 +3,20 @@ package winnow.replica.stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.model.Position;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.Batch;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
 import winnow.replica.routing.Routes;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -28,6 +34,9 @@ public final class Relay {
   private static final long FORWARD_TIMEOUT_MS = 700;
   private static final long GIVE_UP_LAG_MS = 10_000;
 
+  /** The log ticks ten times a second, so after this long the ledger is down or cut off. */
+  private static final long SILENCE_MS = 2_000;
+
   private final Loop loop;
   private final Network network;
   private final Routes routes;
@@ -35,6 +44,7 @@ public final class Relay {
   private final StreamSink feed;
   private final Map<String, Heartbeat> gathered = new LinkedHashMap<>();
   private boolean cutOff;
+  private Loop.@Nullable Timer silence;
 
   private Relay(Host host, Membership membership, List<ReplicaKind<?>> kinds) {
     this.loop = host.newLoop("relay");
@@ -58,18 +68,47 @@ public final class Relay {
   /** Returns when the relay is so far behind that it is better to start again. */
   private void followFromHead() {
     routes.topology();
-    long position = routes.askLedger(new StreamCalls.GetHead()).position();
+    Position position = routes.askLedger(new StreamCalls.GetHead()).position();
+    // The feed must know every term up to its head.
+    Topology topology = routes.askLedger(new RoutingCalls.AwaitTopology(-1));
+    if (position.term() != 0 && !topology.holds(position)) {
+      return;
+    }
+    feed.topology(topology);
     feed.restart(position);
-    while (upstream.pull(Role.RELAY, true, new int[] {Feed.WHOLE}, new long[] {position})
+    dropTailUnlessMoreComes(position);
+    while (upstream.pull(Role.RELAY, true, new int[] {Feed.WHOLE}, List.of(position))
         instanceof StreamCalls.Records records) {
       for (StreamCalls.Piece piece : records.pieces()) {
-        feed.append(Batch.decode(piece.bytes()));
+        Batch batch = Batch.decode(piece.bytes());
+        passOn(batch);
+        position = batch.end(position);
+        dropTailUnlessMoreComes(position);
       }
-      position = records.through();
       if (records.lagMs() > GIVE_UP_LAG_MS) {
         return;
       }
     }
+  }
+
+  /**
+   * A silent ledger may come back without its newest records. A store that starts meanwhile must
+   * not get them from here, since it may be the only one that can go on with that ledger.
+   */
+  private void dropTailUnlessMoreComes(Position head) {
+    if (silence != null) {
+      silence.cancel();
+    }
+    silence = loop.after(SILENCE_MS, () -> feed.restart(head));
+  }
+
+  private void passOn(Batch batch) {
+    for (Entry entry : batch.entries()) {
+      if (entry.record() instanceof LedgerRecord.Placement(Topology topology)) {
+        feed.topology(topology);
+      }
+    }
+    feed.append(batch);
   }
 
   private Request.Done gather(LedgerCalls.Heartbeats request) {

@@ -1,6 +1,7 @@
 package winnow.replica.stream;
 
 import java.util.List;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.codec.Tag;
 import winnow.model.message.Request;
@@ -29,7 +30,8 @@ public final class StreamCalls {
    * @param eager whether to answer as soon as the log moves, even with nothing for these partitions
    * @param positions for each of {@code partitions}
    */
-  public record Pull(Role audience, long id, boolean eager, int[] partitions, long[] positions)
+  public record Pull(
+      Role audience, long id, boolean eager, int[] partitions, List<Position> positions)
       implements Request<Answer> {
     @Override
     public int partition() {
@@ -38,8 +40,8 @@ public final class StreamCalls {
 
     long after() {
       long lowest = Long.MAX_VALUE;
-      for (long position : positions) {
-        lowest = Math.min(lowest, position);
+      for (Position position : positions) {
+        lowest = Math.min(lowest, position.tid());
       }
       return lowest;
     }
@@ -56,7 +58,7 @@ public final class StreamCalls {
   /** Asks a ledger member where its log ends. */
   public record GetHead() implements Request<Head> {}
 
-  public record Head(long position) {}
+  public record Head(Position position) {}
 
   /** The answer to a {@link Pull}. */
   public sealed interface Answer {}
@@ -84,7 +86,7 @@ public final class StreamCalls {
   @Tag(1)
   public record Gone(long position) implements Answer {}
 
-  /** The log has passed this position and holds no such TID: it came from another history. */
+  /** The position with this TID is of another history than the feed's. */
   @Tag(2)
   public record Diverged(long position) implements Answer {}
 

@@ -1,12 +1,13 @@
 package winnow.replica.stream;
 
+import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
 
 /** Takes the committed log from a ledger member. Called in order, on the ledger's loop. */
 public interface StreamSink {
   /** The next batch follows {@code position}. Called at start, and after copying a peer's state. */
-  void restart(long position);
+  void restart(Position position);
 
   /** A batch with at least one entry. */
   void append(Batch batch);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
@@ -86,7 +87,7 @@ public final class Upstream {
    * In a fiber: waits for as long as it takes some feed to answer. The answer is Gone only if no
    * ledger member that can be reached has the records.
    */
-  public Answer pull(Role audience, boolean eager, int[] partitions, long[] positions) {
+  public Answer pull(Role audience, boolean eager, int[] partitions, List<Position> positions) {
     hurried = eager;
     Race<Answer> race = new Race<>();
     List<String> tried = new ArrayList<>();
@@ -137,15 +138,16 @@ public final class Upstream {
         && topology.skipped(records.head());
   }
 
-  private boolean isFinal(String source, Answer answer, long[] positions, boolean onlyHope) {
+  private boolean isFinal(
+      String source, Answer answer, List<Position> positions, boolean onlyHope) {
     if (!(answer instanceof Records records)) {
       return answer instanceof StreamCalls.Diverged;
     }
     if (!records.leading() && membership.relays().isEmpty()) {
       ledger.lookForLeader();
     }
-    for (long position : positions) {
-      if (records.through() > position) {
+    for (Position position : positions) {
+      if (records.through() > position.tid()) {
         avoidedUntil.remove(source);
         behind = records.lagMs() > BEHIND_MS;
         return true;

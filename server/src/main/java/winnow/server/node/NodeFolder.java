@@ -119,6 +119,7 @@ public final class NodeFolder implements AutoCloseable {
 
   private static SetupFailure refusal(Path dir, String problem, String remedy) {
     return new SetupFailure(
-        "the folder %s %s. %s, or give this node an empty folder.".formatted(dir, problem, remedy));
+        "the folder %s %s. %s, or give this node a new folder and keep this one."
+            .formatted(dir, problem, remedy));
   }
 }

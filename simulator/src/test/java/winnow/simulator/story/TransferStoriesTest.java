@@ -53,6 +53,36 @@ class TransferStoriesTest {
   }
 
   @Test
+  void anExportThatBeginsDuringAnImportWaitsForAllOfIt() {
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    Promise<Exported> export =
+        call(() -> courier.loop().fork(() -> Exporter.take(courier, _ -> {})));
+    story.world.runFor(500);
+    send(loading, items.subList(20, 40));
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+
+    assertThat(call(export::await).objects()).hasSize(40);
+  }
+
+  @Test
+  void anExportFailsIfAnImportComesBetweenItsReads() {
+    Promise<Exported> export =
+        call(
+            () ->
+                courier
+                    .loop()
+                    .fork(() -> Exporter.take(courier, _ -> courier.loop().sleep(2_000))));
+    story.world.runFor(500);
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+
+    assertThatThrownBy(() -> call(export::await))
+        .hasMessageContaining("imported during the export");
+  }
+
+  @Test
   void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
     long[] folder = story.folder(12, 3_000);
     story.world.runFor(30_000);

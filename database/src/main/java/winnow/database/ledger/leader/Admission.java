@@ -137,7 +137,9 @@ final class Admission {
       }
     }
 
-    return proposal.validatedAt() > staleThrough && recent.stillValid(proposal);
+    return proposal.term() == state.topology().term()
+        && proposal.validatedAt() > staleThrough
+        && recent.stillValid(proposal);
   }
 
   private Verdict admit(Commit commit) {

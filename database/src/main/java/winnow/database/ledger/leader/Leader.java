@@ -11,6 +11,7 @@ import winnow.database.ledger.ImportCalls;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
 import winnow.model.Ids;
+import winnow.model.Lineage;
 import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
@@ -28,6 +29,7 @@ import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.replica.Peers;
+import winnow.runtime.Addressing;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -57,11 +59,12 @@ public final class Leader {
   private final Orders orders;
   private final Imports imports;
   private final Backups backups;
+  private final Histories histories;
   private final Sequencer.Appended firstRecord;
 
   /** Passes each request to whichever leader the member has at the time. */
-  public static void serve(Network network, Supplier<Leader> current) {
-    Router router = new Router(network, current);
+  public static void serve(Network network, Addressing addressing, Supplier<Leader> current) {
+    Router router = new Router(network, addressing, current);
     router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
     router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
@@ -73,7 +76,8 @@ public final class Leader {
     router.serve(LedgerCalls.GetMoment.class, Leader::moment);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
-    router.serve(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.hear(request));
     router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
@@ -87,8 +91,13 @@ public final class Leader {
   }
 
   /** No request is answered before the term's first record has committed. */
-  private record Router(Network network, Supplier<Leader> current) {
+  private record Router(Network network, Addressing addressing, Supplier<Leader> current) {
     <Q extends Request<R>, R> void serve(Class<Q> type, BiFunction<Leader, Q, R> handler) {
+      addressing.guard(type, (caller, _) -> current.get().requireInformed(caller));
+      serveAnyone(type, handler);
+    }
+
+    <Q extends Request<R>, R> void serveAnyone(Class<Q> type, BiFunction<Leader, Q, R> handler) {
       network.serve(
           type,
           request -> {
@@ -111,18 +120,12 @@ public final class Leader {
     this.state = state;
     this.peers = peers;
     boolean forced = sequencer.epochAbove() > state.epochAbove();
-    if (state.position() == 0) {
-      found(sequencer, founding);
-    } else if (forced) {
-      startEpoch(sequencer, state);
-    }
-    RecentChanges recent = new RecentChanges(sequencer.newest());
-    firstRecord = sequencer.append(new Notice.NewLeader());
-    if (!forced
-        && state.position() > 0
-        && firstRecord.tid() - state.position() > NOTEWORTHY_GAP_MICROS) {
-      recordGap(sequencer, state, firstRecord.tid(), false);
-    }
+    var term = new Lineage.Term(loop.random().nextLong(1, Long.MAX_VALUE), state.position());
+    firstRecord =
+        state.position() == 0
+            ? found(sequencer, founding, term)
+            : beginTerm(sequencer, state, term, forced);
+    RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new Roster(loop);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
@@ -153,6 +156,7 @@ public final class Leader {
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);
     steward = new Steward(sequencer, state, roster, founding);
+    histories = new Histories(sequencer, state, steward, term);
     lags = new Lags(state, roster);
     approvals = new AwaitedApprovals(loop, state);
     setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
@@ -179,35 +183,52 @@ public final class Leader {
     return sequencer;
   }
 
+  /** Throws Unavailable unless the caller knows this leader's history. */
+  public void requireInformed(Addressing.Envelope caller) {
+    histories.requireInformed(caller);
+  }
+
   public void stop() {
     sequencer.stop();
     sweeps.gate().forgetAll();
   }
 
   /** A new database's first records. They are small, so they commit as one batch. */
-  private static void found(Sequencer sequencer, Founding founding) {
+  private static Sequencer.Appended found(
+      Sequencer sequencer, Founding founding, Lineage.Term term) {
     sequencer.append(new Notice.Genesis(founding.partitions(), founding.graceMs()));
     sequencer.append(
-        tid -> new LedgerRecord.Placement(Topology.unplaced(tid, founding.partitions())));
+        tid ->
+            new LedgerRecord.Placement(
+                Topology.unplaced(tid, founding.partitions()).withTerm(term)));
     sequencer.append(
         new Commit(
             new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
+    return sequencer.append(new Notice.NewLeader(term));
+  }
+
+  /**
+   * A term's first records, which commit as one batch. Their topology also replaces any that nodes
+   * took from a part of the log that is lost.
+   */
+  private static Sequencer.Appended beginTerm(
+      Sequencer sequencer, LedgerState state, Lineage.Term term, boolean forced) {
+    long epoch = forced ? startEpoch(sequencer, state) : 0;
+    Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
+    var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
+    Topology inTerm = state.topology().withTerm(term);
+    Topology next =
+        forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
+    sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
+    return notice;
   }
 
   /** The first record after a forced recovery. It commits in one batch with the pause. */
-  private static void startEpoch(Sequencer sequencer, LedgerState state) {
+  private static long startEpoch(Sequencer sequencer, LedgerState state) {
     long above = sequencer.epochAbove();
     // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
     long nextId = Math.max(state.nextId() + Ids.LOST, above);
-    long first = sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
-    recordGap(sequencer, state, first, true);
-  }
-
-  /** The new topology also replaces any that nodes took from a part of the log that is lost. */
-  private static void recordGap(
-      Sequencer sequencer, LedgerState state, long first, boolean forced) {
-    Topology next = state.topology().withGap(new Topology.Gap(state.position(), first, forced));
-    sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
+    return sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
   }
 
   private void every(long pauseMs, Runnable duty) {
@@ -260,6 +281,7 @@ public final class Leader {
     request.heartbeats().stream()
         .filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
         .forEach(roster::hear);
+    request.heartbeats().forEach(beat -> beat.seen().forEach(histories::hear));
     return new Request.Done();
   }
 

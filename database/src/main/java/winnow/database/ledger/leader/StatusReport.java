@@ -184,9 +184,7 @@ final class StatusReport {
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
     note("nodes whose disk is slow", nodesWith(Heartbeat.DISK_SYNC_MS, SLOW_SYNC_MS));
-    note(
-        "stores that hold commits which the ledger lacks, and have stopped to keep them",
-        nodesWith(Heartbeat.COPIES_AHEAD, 1));
+    findStoresAhead();
     note(
         "nodes whose disk is full",
         roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
@@ -231,6 +229,23 @@ final class StatusReport {
                     > NOTEWORTHY_LAG_MS));
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
+    }
+  }
+
+  private void findStoresAhead() {
+    List<String> ahead = nodesWith(Heartbeat.COPIES_AHEAD, 1).sorted().toList();
+    note(
+        "stores that hold commits which the ledger lacks, and have stopped to keep them",
+        ahead.stream());
+    if (!ahead.isEmpty()) {
+      note(
+          "keep those stores' folders, and salvage them or restore a backup, since no other store can serve these partitions",
+          partitions(
+              partition ->
+                  topology.copies(Role.STORE, partition).stream()
+                      .noneMatch(
+                          copy ->
+                              roster.caughtUp(copy.member().name(), partition, state.clockMs()))));
     }
   }
 

@@ -92,8 +92,12 @@ final class Steward {
   private void propose(Set<String> drain) {
     Topology next = planner.next(state.topology(), state.clockMs(), drain);
     if (next != null) {
-      placing =
-          sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid))).durable();
+      append(next);
     }
+  }
+
+  /** No other topology may be on its way. */
+  void append(Topology next) {
+    placing = sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid))).durable();
   }
 }

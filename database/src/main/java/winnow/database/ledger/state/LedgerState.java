@@ -39,8 +39,12 @@ public final class LedgerState {
   /** The last audit's end, and its findings if it had any. */
   public record LastAudit(long clockMs, String findings, @Since(2) long tid) {}
 
-  /** The import that began at {@code tid}, which is 0 if none ever did. */
-  public record Import(long load, long tid, boolean open) {}
+  /** The import that began at {@code tid}, which is 0 if none ever did, and where it ended. */
+  public record Import(long load, long tid, boolean open, @Since(3) long end) {
+    public Import(long load, long tid, boolean open) {
+      this(load, tid, open, 0);
+    }
+  }
 
   /**
    * Why the index must be built from the stores, or nothing; and the marker of the last attempt.
@@ -187,7 +191,7 @@ public final class LedgerState {
               + position
               + " and the next batch follows "
               + batch.previous()
-              + "; empty this member's folder and start it again");
+              + "; once the other members are proven, move this one's folder aside and start it again");
     }
     for (Entry entry : batch.entries()) {
       position = entry.tid();
@@ -244,7 +248,7 @@ public final class LedgerState {
                   position);
       case Notice.Base base -> {
         rebuild = new Rebuild("data was imported", 0);
-        lastImport = new Import(lastImport.load(), lastImport.tid(), false);
+        lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
         lastCommit = position;
         nextId = Math.max(nextId, base.nextId());
       }
@@ -322,7 +326,8 @@ public final class LedgerState {
         analysed.position(),
         clockMs() - lastAudit.clockMs(),
         rebuild.wanted(),
-        rebuild.attempt());
+        rebuild.attempt(),
+        topology.term());
   }
 
   public long position() {

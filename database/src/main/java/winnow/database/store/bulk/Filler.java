@@ -10,6 +10,7 @@ import winnow.database.store.Metering;
 import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.OldVersions;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.message.Request;
 import winnow.replica.MemoryUse;
@@ -135,9 +136,9 @@ public final class Filler {
     return replica.cluster().askCopy(Role.STORE, request, CALL_TIMEOUT_MS);
   }
 
-  private void catchUpWith(long position) {
-    replica.awaitPosition(position);
-    if (replica.cluster().topology().skipped(position)) {
+  private void catchUpWith(Position position) {
+    replica.awaitPosition(position.tid());
+    if (replica.cluster().topology().contradicts(position)) {
       throw new Unavailable("that answer came from a history that was given up");
     }
   }

@@ -18,6 +18,7 @@ import winnow.database.store.objects.OldRow;
 import winnow.database.store.objects.OldVersions;
 import winnow.database.store.repair.Bodies;
 import winnow.model.IdSet;
+import winnow.model.Position;
 import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
@@ -71,7 +72,7 @@ public final class Outlet {
 
   private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request) {
     contents.headers().flush();
-    long position = replica.position();
+    Position position = replica.place();
     Answer<Header> answer = new Answer<>(request.onlySmall());
     long after =
         HeaderPage.walk(
@@ -116,17 +117,19 @@ public final class Outlet {
       }
     }
     int answered = taken;
+    Position position = replica.place();
     return new Job<>(
         answer.bytes,
         () -> {
           List<Header> headers = withRefs(answer.items);
           IdSet lost = lostAmong(headers);
-          return new BulkCalls.Written(versions(headers, soundOrEmpty(headers)), answered, lost);
+          return new BulkCalls.Written(
+              versions(headers, soundOrEmpty(headers)), answered, position, lost);
         });
   }
 
   private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request) {
-    long position = replica.position();
+    Position position = replica.place();
     OldVersions.Page page =
         contents
             .oldVersions()

@@ -30,7 +30,7 @@ class BackpressureTest {
         };
     long[] none = {};
     var proposal =
-        new Propose(new Commit(new RequestKey(1, 1, 1), writes), 1, none, none, none, true);
+        new Propose(new Commit(new RequestKey(1, 1, 1), writes), 1, 1, none, none, none, true);
 
     assertThat(new Backpressure(null, null, null, null).excess(proposal)).isEmpty();
     assertThat(looks).isZero();

@@ -1,0 +1,111 @@
+package winnow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import winnow.v1.ChangesReply;
+import winnow.v1.ChangesRequest;
+import winnow.v1.Failure;
+import winnow.v1.ReadReply;
+import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.WinnowGrpc;
+
+/** A cache whose database loses its newest commit, which wrote two objects. */
+class ObjectCacheTest {
+  private static final long KEPT = 10;
+  private static final long LOST = 20;
+
+  /** Calls that may take this long go by themselves, and the stand-in needs no pipe. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final StandIn gateway = new StandIn();
+  private Server server;
+  private WinnowClient client;
+  private ObjectCache cache;
+
+  @BeforeEach
+  void cacheOneObjectOfTheCommitAndLoseIt() throws IOException {
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .addService(gateway)
+            .build()
+            .start();
+    client =
+        WinnowClient.builder(List.of("http://localhost:" + server.getPort()), "token")
+            .timeout(TIMEOUT)
+            .attemptTimeout(TIMEOUT)
+            .connect();
+    cache = client.cache(1 << 20);
+    assertThat(cache.read(1).getVersion()).isEqualTo(LOST);
+    gateway.newest = KEPT;
+  }
+
+  @AfterEach
+  void stop() {
+    cache.close();
+    client.close();
+    server.shutdownNow();
+  }
+
+  @Test
+  void syncGoesBackWithTheDatabase() {
+    cache.sync();
+
+    assertThat(cache.tid()).isEqualTo(KEPT);
+    assertThat(cache.read(1).getVersion()).isEqualTo(KEPT);
+  }
+
+  @Test
+  void aReadThatMeetsTheLossShowsOnlyWhatWasKept() {
+    assertThat(cache.read(List.of(1L, 2L)).getObjectsList())
+        .extracting(StoredObject::getVersion)
+        .containsExactly(KEPT, KEPT);
+  }
+
+  /** Every object has the newest commit's version, and the stream of changes stays silent. */
+  private static final class StandIn extends WinnowGrpc.WinnowImplBase {
+    volatile long newest = LOST;
+
+    @Override
+    public void read(ReadRequest request, StreamObserver<ReadReply> caller) {
+      ReadReply.Builder reply = ReadReply.newBuilder().setTid(newest);
+      request.getIdsList().forEach(id -> reply.addObjectsBuilder().setId(id).setVersion(newest));
+      answer(request.getAt(), reply.build(), caller);
+    }
+
+    @Override
+    public void changes(ChangesRequest request, StreamObserver<ChangesReply> caller) {
+      answer(
+          request.getAfter(), ChangesReply.newBuilder().setTid(request.getAfter()).build(), caller);
+    }
+
+    @Override
+    public void followChanges(ChangesRequest request, StreamObserver<ChangesReply> caller) {}
+
+    private <R> void answer(long tid, R reply, StreamObserver<R> caller) {
+      if (tid > newest) {
+        Metadata trailers = new Metadata();
+        trailers.put(
+            WinnowException.TRAILER,
+            Failure.newBuilder().setError(Failure.Error.SNAPSHOT_TOO_OLD).build());
+        caller.onError(Status.OUT_OF_RANGE.asException(trailers));
+      } else {
+        caller.onNext(reply);
+        caller.onCompleted();
+      }
+    }
+  }
+}

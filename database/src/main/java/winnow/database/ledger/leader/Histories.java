@@ -1,0 +1,80 @@
+package winnow.database.ledger.leader;
+
+import java.util.List;
+import winnow.database.ledger.state.LedgerState;
+import winnow.model.Lineage;
+import winnow.model.Position;
+import winnow.model.Topology;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.LedgerCalls.Continuity;
+import winnow.runtime.Addressing;
+import winnow.runtime.Unavailable;
+
+/**
+ * Tells the leader's history from any other. The leader knows every term that has committed, so a
+ * position that is in none of them is of a history that the ledger has lost.
+ */
+final class Histories {
+  /** Other nodes of a lost history have got about as far as the first that is heard. */
+  private static final long MARGIN_TIDS = 1_000_000;
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Steward steward;
+  private final Lineage.Term term;
+
+  Histories(Sequencer sequencer, LedgerState state, Steward steward, Lineage.Term term) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.steward = steward;
+    this.term = term;
+  }
+
+  /** Refuses a caller whose topology would not let it judge positions as the leader does. */
+  void requireInformed(Addressing.Envelope caller) {
+    if (caller.term().id() != term.id() || caller.version() < state.topology().ambiguousBelow()) {
+      hear(new Position(caller.version(), caller.term().id()));
+      throw new Unavailable("the caller has not yet heard of this leader's term");
+    }
+  }
+
+  /**
+   * Some node has been at this position. A lost history's TIDs usually lie in a gap of the log. If
+   * a clock was wrong they may not, and the log then jumps past them: nodes take only a topology
+   * that is newer than their own, and clients have only TIDs to go by.
+   */
+  void hear(Position position) {
+    Topology topology = state.topology();
+    if (topology.term() == term.id()
+        && isLost(position)
+        && !topology.doubts(position.tid())
+        && !steward.isPlacing()) {
+      // A commit that writes nothing gives readers a TID that is not in doubt.
+      long first =
+          sequencer
+              .appendAbove(
+                  position.tid() + MARGIN_TIDS,
+                  tid -> new Commit(new RequestKey(0, tid, 0), List.of()))
+              .tid();
+      steward.append(topology.withAmbiguityBelow(first));
+    }
+  }
+
+  /** In a fiber. */
+  Continuity verify(LedgerCalls.Verify request) {
+    sequencer.confirm();
+    if (request.positions().stream().anyMatch(this::isLost)) {
+      return Continuity.LOST;
+    }
+    LedgerState.Import last = state.lastImport();
+    return last.open() || request.positions().stream().anyMatch(each -> each.tid() < last.end())
+        ? Continuity.IMPORTED
+        : Continuity.KEPT;
+  }
+
+  private boolean isLost(Position position) {
+    return state.topology().contradicts(position, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,303 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.collector.index.Limits;
+import winnow.database.backup.Courier;
+import winnow.database.backup.Remains;
+import winnow.database.backup.TransferFailure;
+import winnow.database.feed.ChangePage;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.StoreCalls;
+import winnow.runtime.Disk;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Exported;
+import winnow.simulator.workload.Exporter;
+import winnow.world.MemoryDisk;
+
+/** The ledger starts another history, and nobody takes it for the one that they knew. */
+class HistoryStoriesTest {
+  private static final long LONG_GRACE_MS = 600_000;
+
+  private Story story;
+  private Rewind rewind;
+  private long[] folder;
+  private int requests;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 16);
+  }
+
+  @Test
+  void storesStopAheadOfARestoredLedgerThatGivesTheirTidsAgain() {
+    begin(1, 0);
+    rewind.putTidsADayAhead();
+    rewind.copyLedger();
+    rewriteOften();
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    Promise<Long> commit = rewind.begin(this::increment);
+    story.world.runFor(10_000);
+
+    assertThat(commit.isDone()).as("a commit was answered").isFalse();
+    assertThat(blockers()).anyMatch(line -> line.endsWith("them: store-1, store-2, store-3"));
+  }
+
+  /** The seed picks the way back, whether TIDs repeat, and whether there is a relay. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCommitOfTheNewHistoryIsLostAndNoTidOfTheOldIsHonoured(long seed) {
+    begin(seed, (int) (seed & 1));
+    if ((seed & 2) != 0) {
+      rewind.putTidsADayAhead();
+    }
+    rewind.copyLedger("store-3");
+    long lost = rewriteOften();
+    rewind.loseLedger();
+    story.world.runFor(3_000);
+    if ((seed & 12) == 12) {
+      rewind.forceRecovery();
+    } else {
+      rewind.startEveryNode();
+    }
+    for (int i = 0; i < 300; i++) {
+      rewind.ask(this::increment);
+    }
+
+    assertThat(rewind.ask(this::counter).body()).hasSize(100 + 300);
+    assertTooOld(() -> rewind.ask(gateway -> gateway.read(folder, lost)));
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(lost, 10, 0)));
+    long now = rewind.ask(gateway -> gateway.read(folder, 0)).tid();
+    assertThat(rewind.ask(gateway -> gateway.changes(now, 10, 0)).commits()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatWasValidatedInTheLostHistoryStoresNoDanglingReference(boolean tidsRepeat) {
+    begin(1, 0);
+    if (tidsRepeat) {
+      rewind.putTidsADayAhead();
+    }
+    rewind.copyLedger("store-3");
+    long lost = story.newId();
+    story.commit(draft -> draft.create(lost));
+    Api.Transaction link = story.transaction(16, draft -> draft.link(folder[0], lost));
+    story.world.runFor(200);
+    rewind.loseLedger();
+    Promise<Long> commit = rewind.begin(gateway -> gateway.commit(link));
+    story.world.runFor(200);
+    rewind.startEveryNode();
+
+    assertRefused(Refusal.Code.DANGLING_REFERENCE, () -> rewind.finish(commit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStatusSaysWhetherOnlyTheStoresThatAreAheadHoldAPartition(boolean oneIsNotAhead) {
+    begin(1, 0);
+    rewind.copyLedger(oneIsNotAhead ? new String[] {"store-3"} : new String[0]);
+    rewriteOften();
+    story.world.runFor(6_000);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+
+    assertThat(blockers()).anyMatch(line -> line.contains("which the ledger lacks"));
+    assertThat(blockers().stream().filter(line -> line.startsWith("keep those stores' folders")))
+        .hasSize(oneIsNotAhead ? 0 : 1)
+        .allMatch(line -> line.endsWith("#0, #1, #2, #3"));
+  }
+
+  @Test
+  void aGatewayThatRestartsDoesNotJoinALedgerThatWasFoundedAgain() {
+    begin(1, 1);
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    emptyTheLedger();
+    Promise<Long> ids = rewind.begin(gateway -> gateway.allocate(100));
+    story.world.runFor(20_000);
+
+    assertThat(story.fleet.quorum().leader()).isPresent();
+    assertThat(ids.isDone()).as("ids were given").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRequestThatAnEmptyMemberHoldsIsNotAnsweredFromItsNewDatabase(int relays) {
+    for (long seed = 0; seed < 4; seed++) {
+      begin(seed, relays);
+      emptyTheLedger();
+      story.world.runFor(10_000);
+
+      assertThat(story.counted(Heartbeat.COPIES_AHEAD)).isZero();
+      assertThat(story.fleet.nodes()).allMatch(node -> node.machine().isUp());
+    }
+  }
+
+  @Test
+  void aFeedCallThatIsUnderWayFailsWhenARecoveryLosesItsTid() {
+    begin(1, 0);
+    rewind.copyLedger("store-3");
+    long lost = rewriteOften();
+    Promise<ChangePage> poll = rewind.begin(gateway -> gateway.changes(lost, 10, 60_000));
+    story.world.runFor(200);
+    rewind.loseLedger();
+    rewind.forceRecovery();
+    rewind.ask(this::increment);
+
+    assertTooOld(() -> rewind.finish(poll));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportFailsIfWhatItHasReadIsLost(boolean forced) {
+    begin(1, 0);
+    rewind.copyLedger("store-3");
+    rewriteOften();
+    Promise<Exported> export = beginSlowExport();
+    rewind.loseLedger();
+    if (forced) {
+      rewind.forceRecovery();
+    } else {
+      rewind.startEveryNode();
+    }
+
+    assertThatThrownBy(() -> rewind.finish(export))
+        .isInstanceOf(TransferFailure.class)
+        .hasMessageContaining("recovered to an earlier state");
+  }
+
+  @Test
+  void anExportOutlastsAnOutageOfTheLedgerThatLosesNothing() {
+    begin(1, 0);
+    Promise<Exported> export = beginSlowExport();
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    story.world.runFor(8_000);
+    rewind.startEveryNode();
+
+    rewind.finish(export).check(story.oracle);
+  }
+
+  @Test
+  void salvageTakesOneHistoryOrSaysWhichFoldersHoldWhich() {
+    begin(1, 0);
+    story.world.runFor(6_000);
+    rewind.copyLedger("store-3");
+    rewriteOften();
+    story.world.runFor(6_000);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(15_000);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    stores.forEach(Node::retire);
+    List<String> passedOver = new ArrayList<>();
+
+    assertThatThrownBy(() -> salvage(stores, passedOver))
+        .hasMessageContainingAll("different histories", "folders [3] lead", "folders [1, 2] lead");
+
+    closed(stores.getLast()).delete("partitions/2");
+    List<Integer> sizes = new ArrayList<>();
+    salvage(stores, passedOver)
+        .readObjects(
+            items ->
+                items.stream()
+                    .filter(item -> item.id() != ROOT)
+                    .forEach(item -> sizes.add(item.body().length)));
+    assertThat(sizes).hasSize(folder.length).containsOnly(7);
+    assertThat(passedOver).singleElement().asString().contains("folders [3] lead");
+  }
+
+  private void begin(long seed, int relays) {
+    story =
+        new Story(
+            seed, new Layout(3, relays, 3, 3, 2, Story.PARTITIONS, LONG_GRACE_MS, Limits.STANDARD));
+    rewind = new Rewind(story);
+    folder = story.folder(10, 100);
+  }
+
+  /** Gives every object of the folder a body of 7 bytes. Returns the last commit's TID. */
+  private long rewriteOften() {
+    long tid = 0;
+    for (int i = 0; i < 100; i++) {
+      tid = story.commit(7, draft -> Arrays.stream(folder).forEach(draft::write));
+    }
+    story.world.runFor(200);
+    return tid;
+  }
+
+  private StoreCalls.Stored counter(Database gateway) {
+    return gateway.read(new long[] {folder[1]}, 0).objects().getFirst();
+  }
+
+  /** Makes a body one byte longer. */
+  private long increment(Database gateway) {
+    StoreCalls.Stored old = counter(gateway);
+    var put = new Api.Put(old.id(), old.version(), old.refs(), new byte[old.body().length + 1]);
+    return gateway.commit(new Api.Transaction("more-" + ++requests, List.of(put), List.of()));
+  }
+
+  private void emptyTheLedger() {
+    story.fleet.dismissOracle();
+    story.fleet.nodes(Role.LEDGER).forEach(Node::wipe);
+    story.fleet.quorum().loseWhatNoMemberHolds();
+    rewind.startEveryNode();
+  }
+
+  /** Returns once it has read its first batch. */
+  private Promise<Exported> beginSlowExport() {
+    Courier courier = Exporter.visitor(story.fleet);
+    Promise<Exported> export =
+        story.world.call(
+            courier.loop(),
+            () ->
+                courier
+                    .loop()
+                    .fork(() -> Exporter.take(courier, _ -> courier.loop().sleep(5_000))));
+    story.world.runFor(1_000);
+    return export;
+  }
+
+  private List<String> blockers() {
+    return rewind.ask(Database::status).blockers();
+  }
+
+  private static Remains salvage(List<Node> stores, List<String> passedOver) {
+    List<Disk> disks = stores.stream().<Disk>map(HistoryStoriesTest::closed).toList();
+    return new Remains(disks, copy -> passedOver.add(copy.getMessage()));
+  }
+
+  /** Closes whatever an earlier attempt left open. */
+  private static MemoryDisk closed(Node store) {
+    MemoryDisk disk = store.machine().disk();
+    disk.rollBack(disk.backUp());
+    return disk;
+  }
+
+  private static void assertTooOld(ThrowingCallable call) {
+    assertRefused(Refusal.Code.SNAPSHOT_TOO_OLD, call);
+  }
+
+  private static void assertRefused(Refusal.Code code, ThrowingCallable call) {
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(call)
+        .extracting(Refusal::code)
+        .isEqualTo(code);
+  }
+}
