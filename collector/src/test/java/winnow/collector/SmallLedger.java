@@ -85,9 +85,7 @@ final class SmallLedger implements GateLog {
               LedgerCalls.GetNewest.class,
               _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0, 0));
           network.serve(InUseCalls.Report.class, _ -> new InUseCalls.Answer(false));
-          network.serve(
-              LimitCalls.GetTerms.class,
-              _ -> new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0]));
+          network.serve(LimitCalls.GetTerms.class, _ -> terms());
           network.serve(
               LedgerCalls.GetWindows.class,
               call -> new LedgerCalls.Windows(new long[] {dueMs(call.tids()[0]) - world.millis()}));
@@ -124,7 +122,8 @@ final class SmallLedger implements GateLog {
     return true;
   }
 
-  long append(LogRecord record) {
+  @Override
+  public long append(LogRecord record) {
     switch (record) {
       case Notice.NewLeader _ -> lapseSeals();
       case Notice.Pause _ -> {
@@ -183,11 +182,6 @@ final class SmallLedger implements GateLog {
   }
 
   @Override
-  public long append(SweepRecord record) {
-    return append((LogRecord) record);
-  }
-
-  @Override
   public void awaitCommitted() {}
 
   @Override
@@ -216,8 +210,8 @@ final class SmallLedger implements GateLog {
   }
 
   @Override
-  public boolean allows(long approval, long objects) {
-    return true;
+  public LimitCalls.Terms terms() {
+    return new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0], 0, List.of());
   }
 
   @Override

@@ -1,12 +1,13 @@
 package winnow.gate;
 
 import winnow.model.IdSet;
-import winnow.model.log.SweepRecord;
+import winnow.model.log.LogRecord;
+import winnow.model.message.LimitCalls;
 
 /** What a {@link SweepGate} needs from the leader that embeds it. Only one method may wait. */
 public interface GateLog {
   /** Orders the record, and returns its TID. All that follows is decided as if it will commit. */
-  long append(SweepRecord record);
+  long append(LogRecord record);
 
   /** In a fiber: waits until all that has been appended has committed. */
   void awaitCommitted();
@@ -25,8 +26,8 @@ public interface GateLog {
   /** False under a pause or a hold, or while the index cannot be trusted. */
   boolean mayReclaim();
 
-  /** Whether the sweep limit, or an approval of this commit, lets so many objects go. */
-  boolean allows(long approval, long objects);
+  /** The sweep limit, with the questions and approvals that have committed. */
+  LimitCalls.Terms terms();
 
   /** How much memory the sets that are not yet due may take together. */
   long earlyBytes();

@@ -1,5 +1,6 @@
 package winnow.gate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
 import winnow.model.message.Outcome.Reason;
@@ -31,6 +33,9 @@ import winnow.runtime.Promise;
  *
  * A set may be condemned inside its window. It is sealed only once the floor has reached its
  * horizon, and that is what keeps every object through its window.
+ *
+ * <p>No open set holds a top of a question to the operator that stands. Every referrer of a member
+ * must be a member, so that also keeps all that those tops reach.
  */
 public final class SweepGate {
   /**
@@ -69,6 +74,9 @@ public final class SweepGate {
   /** Their sets are not merged: one of 50M ids would hold up every commit while it was copied. */
   private final Set<Sweep> sealed = new LinkedHashSet<>();
 
+  /** Questions that are appended, and that the log's terms may not show yet. */
+  private final List<LedgerRecord.AskApproval> asking = new ArrayList<>();
+
   private Promise<Boolean> sealChange = new Promise<>();
 
   /** Takes over the committed sets that outlive the term's first record. */
@@ -95,6 +103,17 @@ public final class SweepGate {
       log.awaitCommitted();
     }
     return outcome;
+  }
+
+  /** In a fiber: ends the sets that hold any of its tops, and commits the question. */
+  public void ask(LedgerRecord.AskApproval question) {
+    if (!log.terms().approves(question.commit())) {
+      holdersOf(question.tops()).forEach(this::end);
+    }
+    asking.add(question);
+    log.append(question);
+    log.awaitCommitted();
+    asking.remove(question);
   }
 
   /** Whether a commit that writes, links or unlinks it must wait for {@link #sealChange}. */
@@ -189,6 +208,9 @@ public final class SweepGate {
     if (asked.contains(Ids.ROOT)) {
       return refuse(Reason.ROOT);
     }
+    if (awaitsApproval(asked)) {
+      return refuse(Reason.AWAITS_APPROVAL);
+    }
     if (!isDue(sweep) && earlyBytes() + asked.bytes() > log.earlyBytes()) {
       return refuse(Reason.NO_ROOM);
     }
@@ -202,6 +224,11 @@ public final class SweepGate {
     open.put(set.sweep(), sweep);
     notePartitions(sweep, ids);
     return append(sweep, new SweepRecord.Condemn(set.sweep(), ids, set.horizon()));
+  }
+
+  private boolean awaitsApproval(IdSet ids) {
+    return asking.stream().anyMatch(question -> question.tops().intersects(ids))
+        || !log.terms().awaitedAmong(ids).isEmpty();
   }
 
   /** Ends those whose coordinator seems to have died before the Close, and returns the others. */
@@ -238,6 +265,9 @@ public final class SweepGate {
     if (set.close().isPresent()) {
       return new Outcome.Accepted(set.closedAt());
     }
+    if (close.limit() > log.terms().limit()) {
+      return refuse(Reason.AWAITS_APPROVAL);
+    }
     sweep.partitions.set(close.handover().owner());
     return append(
         sweep,
@@ -261,7 +291,7 @@ public final class SweepGate {
     if (sweep.set.horizon() > log.floor()) {
       return refuse(Reason.HORIZON_ABOVE_FLOOR);
     }
-    if (!log.allows(close.get().handover().approval(), sweep.set.members())) {
+    if (!log.terms().allows(close.get().handover().approval(), sweep.set.members())) {
       return refuse(Reason.AWAITS_APPROVAL);
     }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;

@@ -196,6 +196,11 @@ public final class CandidateQueue {
     return found;
   }
 
+  /** The commits through a TID that have any of the ids in a due list after the cursor. */
+  public IdSet dueCommitsOf(IdSet ids, long through) {
+    return groups.commitsOf(ids, through, cursor);
+  }
+
   /** Queues one record's candidates, each under its own due TID. */
   void addAll(long tid, NavigableMap<Long, IdSet> byDue) {
     long floor = replica.time().floor();

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
 import winnow.replica.Rows;
@@ -55,14 +56,28 @@ public final class DueGroups {
         (position, range) -> {
           long first = commits.next(range.getMin());
           if (first >= 0 && first <= range.getMax()) {
-            CODEC
-                .decode(Objects.requireNonNull(stored.get(Keys.of(KIND, position))))
-                .groups()
-                .stream()
-                .filter(group -> commits.contains(group.commit()))
-                .forEach(visitor);
+            groupsAt(position).filter(group -> commits.contains(group.commit())).forEach(visitor);
           }
         });
+  }
+
+  /** The commits through a TID whose groups after the cursor hold any of the ids. */
+  IdSet commitsOf(IdSet ids, long through, long cursor) {
+    indexNewLists(cursor);
+    IdSet commits = new IdSet();
+    commitsAt.entrySet().stream()
+        .filter(list -> list.getValue().getMin() <= through)
+        .flatMap(list -> groupsAt(list.getKey()))
+        .filter(group -> group.commit() <= through && group.ids().intersects(ids))
+        .forEach(group -> commits.add(group.commit()));
+    return commits;
+  }
+
+  private Stream<Group> groupsAt(long position) {
+    return CODEC
+        .decode(Objects.requireNonNull(stored.get(Keys.of(KIND, position))))
+        .groups()
+        .stream();
   }
 
   private void indexNewLists(long cursor) {

@@ -5,23 +5,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 
 /**
- * One partition's knowledge of the sweep limit, and its jobs that wait for an approval. Those hold
- * no slot and no condemned set. They are counted again now and then, since a re-link may have made
- * the approval needless.
+ * One partition's knowledge of the sweep limit, and its jobs that wait for a question's answer.
+ * Those hold no slot and no condemned set. They are swept again now and then, which keeps the
+ * question's count up to date.
  */
 public final class Approvals {
   /** Counting again takes about one part in so many of a slot's time. */
-  private static final int RECOUNT_RATIO = 10;
+  static final int RECOUNT_RATIO = 10;
 
-  /** A commit whose orphans were last counted as too many. */
+  /** The jobs that wait for one question. */
   private static final class Awaited {
     final List<Runnable> parked = new ArrayList<>();
-    long objects;
-    long recountAtMs;
+    long recountAtMs = Long.MIN_VALUE;
     int jobs;
   }
 
@@ -40,22 +41,42 @@ public final class Approvals {
   public LimitCalls.Terms terms(long horizon) {
     boolean recent =
         replica.loop().millis() - askedAtMs < LimitCalls.POLL_MS && askedAtPosition >= horizon;
-    return terms != null && recent ? terms : ask();
+    return terms != null && recent ? terms : fetch();
   }
 
-  /** Notes that the commit's orphans are too many, and how long it took to count them. */
-  public void require(long commit, long objects, long countingMs) {
+  /** In a fiber: commits the questions, and returns terms that have them. */
+  public LimitCalls.Terms ask(List<LedgerRecord.AskApproval> questions, int pieceIds) {
+    for (LedgerRecord.AskApproval question : questions) {
+      IdSet rest = question.tops().copy();
+      do {
+        var piece =
+            new LedgerRecord.AskApproval(
+                question.commit(), question.objects(), rest.take(pieceIds));
+        replica.cluster().askLedger(new LimitCalls.Ask(piece));
+      } while (!rest.isEmpty());
+    }
+    return fetch();
+  }
+
+  /** Notes that a job must wait for this question, and how long it took to find that out. */
+  public void require(long commit, long countingMs) {
     Awaited entry = awaited.computeIfAbsent(commit, _ -> new Awaited());
-    entry.objects = objects;
     entry.recountAtMs = replica.loop().millis() + LimitCalls.POLL_MS + RECOUNT_RATIO * countingMs;
   }
 
-  /** Whether the commit's orphans were too many at a count that is not yet due to be repeated. */
+  /** Whether the commit's question stands, and its count is not yet due to be repeated. */
   public boolean isAwaited(long commit) {
     Awaited entry = awaited.get(commit);
     return entry != null
         && replica.loop().millis() < entry.recountAtMs
-        && !(terms != null && terms.allows(commit, entry.objects));
+        && terms != null
+        && terms.standing(commit).isPresent();
+  }
+
+  /** In a fiber: recent terms, or up to {@code idleMs} old if they have no question. */
+  LimitCalls.Terms termsForReview(long idleMs) {
+    boolean recent = replica.loop().millis() - askedAtMs < idleMs;
+    return terms != null && terms.questions().isEmpty() && recent ? terms : terms(0);
   }
 
   /** Starts a job that has waited for this commit, at once or when that is worth while. */
@@ -78,7 +99,7 @@ public final class Approvals {
     if (awaited.isEmpty() || !replica.leads()) {
       return;
     }
-    ask();
+    fetch();
     List<Runnable> ready = new ArrayList<>();
     awaited.forEach(
         (commit, entry) -> {
@@ -90,12 +111,15 @@ public final class Approvals {
     ready.forEach(Runnable::run);
   }
 
-  private LimitCalls.Terms ask() {
+  private LimitCalls.Terms fetch() {
     long nowMs = replica.loop().millis();
     long position = replica.position();
-    List<LimitCalls.Waiting> waiting = new ArrayList<>();
-    awaited.forEach((commit, entry) -> waiting.add(new LimitCalls.Waiting(commit, entry.objects)));
-    LimitCalls.Terms answer = replica.cluster().askLedger(new LimitCalls.GetTerms(waiting));
+    LimitCalls.Terms known = terms;
+    LimitCalls.Terms answer =
+        replica.cluster().askLedger(new LimitCalls.GetTerms(known == null ? 0 : known.version()));
+    if (known != null && known.version() == answer.version()) {
+      answer = answer.withQuestions(known.questions());
+    }
     terms = answer;
     askedAtMs = nowMs;
     askedAtPosition = position;

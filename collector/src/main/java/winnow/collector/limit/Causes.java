@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import winnow.collector.index.DueGroups;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -21,7 +23,7 @@ import winnow.runtime.Promise;
 /**
  * The commits that made some objects into candidates.
  *
- * @param byCommit those of the objects that are due candidates of a commit
+ * @param byCommit those of the objects that are due candidates of a commit. One may be of several
  * @param partitions where each of those commits may have candidates, as far as that is known
  * @param lastUse the newest use of any of the objects
  */
@@ -37,7 +39,7 @@ public record Causes(
   record GetCandidates(int partition, long position, IdSet commits)
       implements Request<Candidates> {}
 
-  record Candidates(IdSet ids) {}
+  record Candidates(List<DueGroups.Group> groups) {}
 
   public static void serve(Replica replica, Index index, CommitPartitions commits) {
     replica
@@ -53,10 +55,18 @@ public record Causes(
             replica.partition(),
             request -> {
               replica.awaitPosition(request.position());
-              IdSet ids = new IdSet();
-              index.queue().dueFor(request.commits()).values().forEach(ids::addAll);
-              return new Candidates(ids.without(replica.reclaimed().among(ids)));
+              List<DueGroups.Group> groups = new ArrayList<>();
+              index
+                  .queue()
+                  .dueFor(request.commits())
+                  .forEach(
+                      (commit, ids) ->
+                          groups.add(
+                              new DueGroups.Group(
+                                  commit, ids.without(replica.reclaimed().among(ids)))));
+              return new Candidates(groups);
             });
+    Neighbours.serve(replica, index);
   }
 
   /** In a fiber. */
@@ -83,7 +93,7 @@ public record Causes(
   }
 
   /** In a fiber: the due candidates of some of the commits, wherever they are. */
-  public IdSet candidatesOf(IdSet commits, Scout scout) {
+  NavigableMap<Long, IdSet> candidatesOf(IdSet commits, Scout scout) {
     Map<Integer, IdSet> questions = new TreeMap<>();
     IdSet unplaced = commits.copy();
     partitions.forEach(
@@ -103,16 +113,25 @@ public record Causes(
     questions.forEach(
         (to, asked) ->
             replies.add(scout.copies().ask(new GetCandidates(to, view.position(), asked), view)));
-    IdSet ids = new IdSet();
-    Promise.awaitAll(replies).forEach(reply -> ids.addAll(reply.ids()));
-    return ids;
+    NavigableMap<Long, IdSet> found = new TreeMap<>();
+    for (Candidates reply : Promise.awaitAll(replies)) {
+      reply
+          .groups()
+          .forEach(
+              group -> found.computeIfAbsent(group.commit(), _ -> new IdSet()).addAll(group.ids()));
+    }
+    return found;
   }
 
   /** The objects in groups: one for each commit, and one for each object that has none. */
   public List<IdSet> divide(IdSet ids) {
-    List<IdSet> groups = new ArrayList<>(byCommit.values());
+    List<IdSet> groups = new ArrayList<>();
     IdSet rest = ids.copy();
-    groups.forEach(rest::removeAll);
+    for (IdSet group : byCommit.values()) {
+      groups.add(group.and(rest));
+      rest.removeAll(group);
+    }
+    groups.removeIf(IdSet::isEmpty);
     rest.forEach(id -> groups.add(IdSet.of(id)));
     return groups;
   }
@@ -137,30 +156,29 @@ public record Causes(
   private static Classified classify(
       Replica replica, Index index, CommitPartitions known, Classify request) {
     Reading reading = new Reading(replica, index, request.view());
-    Map<Long, IdSet> byLost = new TreeMap<>();
+    IdSet present = new IdSet();
+    long forgottenThrough = 0;
     IdSet commits = new IdSet();
     long lastUse = 0;
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);
       if (row != null) {
+        present.add(id);
         lastUse = Math.max(lastUse, row.used());
-        if (row.lost() != 0 && row.lost() <= request.view().horizon()) {
-          commits.add(row.lost());
-          byLost.computeIfAbsent(row.lost(), _ -> new IdSet()).add(id);
-        }
+        LongStream.of(row.lost(), row.drop().commit(), row.drop().forgottenThrough())
+            .filter(commit -> commit != 0 && commit <= request.view().horizon())
+            .forEach(commits::add);
+        forgottenThrough = Math.max(forgottenThrough, row.drop().forgottenThrough());
       }
     }
+    // A row remembers only its last drops, and may be a candidate of any commit before those.
+    commits.addAll(index.queue().dueCommitsOf(present, forgottenThrough));
     List<Cause> groups = new ArrayList<>();
     index
         .queue()
         .dueFor(commits)
         .forEach(
-            (commit, due) ->
-                groups.add(
-                    new Cause(
-                        commit,
-                        due.and(byLost.getOrDefault(commit, new IdSet())),
-                        known.of(commit))));
+            (commit, due) -> groups.add(new Cause(commit, due.and(present), known.of(commit))));
     groups.removeIf(group -> group.ids().isEmpty());
     return new Classified(groups, lastUse);
   }

@@ -1,37 +1,211 @@
 package winnow.collector.limit;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import winnow.collector.index.LastDrop;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord.AskApproval;
+import winnow.model.message.LimitCalls.Question;
+import winnow.model.message.LimitCalls.Terms;
 
 /**
- * Widens a search until it holds all the orphans of every commit that it has any of. The candidates
- * of one commit lie in many partitions and jobs, and each of those alone may be under the limit.
+ * Counts the orphans of every commit that a sweep is about to take any of, or to settle a detached
+ * candidate of. Every call waits, and throws {@link Unfinished} if a quick sweep would take too
+ * long or a thorough one must wait.
+ *
+ * <p>The candidates of one commit lie in many partitions and jobs, so the search is widened to all
+ * of them. What the search must keep, for a use or for another commit's orphan, counts too.
  */
 public final class OrphanCount {
-  private OrphanCount() {}
+  /** The count was given up. */
+  public static final class Unfinished extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unfinished() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Scout scout;
+  private final Search search;
+  private final Terms terms;
+  private final Neighbours neighbours;
+
+  /** All the candidates of each commit that is counted. An approved commit is not. */
+  private final NavigableMap<Long, IdSet> candidatesByCommit = new TreeMap<>();
+
+  private final IdSet commitsMet = new IdSet();
+
+  /** The search's members, and what is detached beside and below them. */
+  private IdSet orphans = new IdSet();
+
+  private long rowsRead;
+  private long roundTrips;
+
+  public OrphanCount(Scout scout, Search search, Terms terms) {
+    this.scout = scout;
+    this.search = search;
+    this.terms = terms;
+    neighbours = new Neighbours(scout, this::spend);
+  }
 
   /**
-   * In a fiber: searches from the candidates, then from all others of the commits whose candidates
-   * it found dead, and so on. Returns the causes of the search's members, or nothing if a quick
-   * search would take too long or a thorough one must wait.
+   * Searches from the candidates, then from all others of the commits whose candidates are
+   * detached, and so on. Returns how many orphans these commits have together.
    */
-  public static Optional<Causes> run(Scout scout, Search search, IdSet candidates, long limit) {
+  public long run(IdSet candidates) {
     search.beginCounting();
-    IdSet commits = new IdSet();
-    IdSet next = candidates;
-    while (search.decide(next)) {
-      Causes found = Causes.of(search.queuedMembers(), scout);
-      IdSet more = found.commits().without(commits);
-      commits.addAll(more);
-      next = found.candidatesOf(more, scout).without(search.members()).without(candidates);
-      if (next.isEmpty()) {
-        // A set that needs an approval and has no commit goes by the last use of any member.
-        boolean nameless = found.byCommit().isEmpty() && search.members().size() > limit;
-        return Optional.of(nameless ? Causes.of(search.members(), scout) : found);
+    decide(candidates);
+    Reachability graph = new Reachability(neighbours, scout.view().horizon(), _ -> true);
+    graph.assumeDetached(search.members());
+    IdSet detached = graph.detachedAmong(candidates);
+    IdSet searched = candidates.copy();
+    for (IdSet next = widen(detached, searched);
+        !next.isEmpty();
+        next = widen(detached, searched)) {
+      decide(next);
+      searched.addAll(next);
+    }
+    IdSet members = search.members();
+    graph.assumeDetached(members);
+    searched.addAll(search.survivors());
+    orphans = neighbours.descend(searched, ids -> graph.detachedAmong(ids.without(members)));
+    orphans.addAll(members);
+    return orphans.size();
+  }
+
+  /** What the log lacks about the commits that are past the limit, or have been asked about. */
+  public List<AskApproval> questions() {
+    List<AskApproval> asks = new ArrayList<>();
+    NavigableMap<Long, IdSet> asked = new TreeMap<>();
+    terms.questions().forEach(question -> asked.put(question.commit(), question.tops()));
+    for (Map.Entry<Long, IdSet> entry : candidatesByCommit.entrySet()) {
+      long commit = entry.getKey();
+      Optional<Question> standing = terms.standing(commit);
+      if (orphans.size() <= terms.limit() && standing.isEmpty()) {
+        continue;
+      }
+      IdSet own = orphansOf(commit, entry.getValue().and(orphans), asked);
+      IdSet tops = entry.getValue().and(own);
+      IdSet newTops = tops.without(standing.map(Question::tops).orElseGet(IdSet::new));
+      boolean isNews =
+          standing
+              .map(old -> !own.isEmpty() && (!newTops.isEmpty() || old.objects() != own.size()))
+              .orElse(own.size() > terms.limit());
+      if (isNews) {
+        asks.add(new AskApproval(commit, own.size(), newTops));
+        asked.putIfAbsent(commit, tops);
       }
     }
-    return Optional.empty();
+    return asks;
+  }
+
+  /** The search's members that these of them reach. */
+  public IdSet membersBelow(IdSet tops) {
+    return neighbours.descend(tops, ids -> ids.and(search.members()));
+  }
+
+  /**
+   * The commit under which an operator approves a set that is past the limit, though no commit in
+   * it waits: one that is approved already, if there is any.
+   */
+  public long commitFor(IdSet members) {
+    IdSet commits = commitsMet.copy();
+    terms.questions().stream()
+        .filter(question -> question.tops().intersects(members))
+        .forEach(question -> commits.add(question.commit()));
+    for (long commit : commits.toArray()) {
+      if (terms.approves(commit)) {
+        return commit;
+      }
+    }
+    Causes queued = Causes.of(search.queuedMembers().and(members), scout);
+    return (queued.byCommit().isEmpty() ? Causes.of(members, scout) : queued).main();
+  }
+
+  /** Returns the candidates that are still to be searched, of the commits that are newly met. */
+  private IdSet widen(IdSet detachedCandidates, IdSet searched) {
+    IdSet queued = search.queuedMembers();
+    queued.addAll(detachedCandidates);
+    Causes causes = Causes.of(queued, scout);
+    IdSet fresh = causes.commits().without(commitsMet);
+    commitsMet.addAll(fresh);
+    IdSet next = new IdSet();
+    causes
+        .candidatesOf(fresh.without(IdSet.of(terms.approved())), scout)
+        .forEach(
+            (commit, ids) -> {
+              candidatesByCommit.put(commit, ids);
+              next.addAll(ids);
+            });
+    return next.without(search.members()).without(searched);
+  }
+
+  /**
+   * Leaves out what a later commit has cut off. A commit that has only edited inside a detached set
+   * is not asked about what an earlier question covers.
+   */
+  private IdSet orphansOf(long commit, IdSet tops, NavigableMap<Long, IdSet> asked) {
+    boolean isAlone =
+        commitsMet.size() == 1
+            && orphans.size() == search.members().size()
+            && asked.entrySet().stream()
+                .allMatch(
+                    other -> other.getKey() == commit || !other.getValue().intersects(orphans));
+    if (isAlone) {
+      return orphans;
+    }
+    Reachability graph = asOf(commit);
+    if (!asked.headMap(commit).isEmpty() && !mayHaveCutOff(commit, tops)) {
+      asked.headMap(commit).values().forEach(graph::assumeReachable);
+    }
+    return neighbours.descend(tops, ids -> graph.detachedAmong(ids.and(orphans)));
+  }
+
+  /** Whether the commit dropped a top from a parent that was reachable, or that is not known. */
+  private boolean mayHaveCutOff(long commit, IdSet tops) {
+    Reachability before = asOf(commit - 1);
+    for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
+      IdSet parents = new IdSet();
+      for (Neighbours.Above top : neighbours.above(rest.take(neighbours.batchSize()))) {
+        LastDrop drop = top.drop();
+        if (drop.commit() > commit && drop.forgottenThrough() >= commit) {
+          return true;
+        }
+        if (drop.commit() == commit && drop.parent() != LastDrop.NO_PARENT) {
+          parents.add(drop.parent());
+        }
+      }
+      if (before.detachedAmong(parents).size() < parents.size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Reachability asOf(long commit) {
+    return new Reachability(neighbours, commit, id -> !orphans.contains(id));
+  }
+
+  private void decide(IdSet candidates) {
+    if (!search.decide(candidates)) {
+      throw new Unfinished();
+    }
+  }
+
+  private void spend(long rows) {
+    scout.checkStillWanted();
+    rowsRead += rows;
+    int mostRoundTrips = 2 * Reachability.HINT_STEPS + scout.limits().searching().quickRoundTrips();
+    if (!scout.view().background()
+        && (rowsRead > scout.limits().quickRows() || ++roundTrips > mostRoundTrips)) {
+      throw new Unfinished();
+    }
   }
 }

@@ -80,6 +80,9 @@ final class Extend {
       throw new Unavailable("another sweep has reclaimed and released part of this set");
     }
     findings.members.addAll(reply.visited());
+    for (int i = 0; findings.counted && i < reply.pairs().length; i += 2) {
+      findings.notTaken.add(reply.pairs()[i]);
+    }
     if (shared.size() < 2 * scout.limits().mostShared()) {
       shared.addElements(shared.size(), reply.pairs());
     }

@@ -27,6 +27,9 @@ final class Findings {
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
 
+  /** While it counts: the members' referents that a descent did not take by itself. */
+  final IdSet notTaken = new IdSet();
+
   /** Whether the members are counted against the sweep limit, so that none should be missed. */
   boolean counted;
 

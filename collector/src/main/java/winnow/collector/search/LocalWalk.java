@@ -64,7 +64,8 @@ final class LocalWalk {
     }
     for (Row row : shared.values()) {
       pairs.add(row.id());
-      pairs.add(row.lead());
+      // An object in use is its own lead, so that nobody tries to confirm it.
+      pairs.add(isInUse(row) ? row.id() : row.lead());
     }
     IdBits known = trail.visited();
     IdSet onward = next.without(known);
@@ -179,9 +180,11 @@ final class LocalWalk {
     if (row == null && id != Ids.ROOT) {
       row = reading.findIfAnalysed(id);
     }
-    if (row == null
-        || row.lead() == Ids.ROOT
-        || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+    if (row == null || row.lead() == Ids.ROOT) {
+      return;
+    }
+    if (isInUse(row)) {
+      shared.put(id, row);
       return;
     }
     Links referrers = row.referrers();
@@ -194,6 +197,10 @@ final class LocalWalk {
     shared.remove(id);
     markAsDead(row);
     reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+  }
+
+  private boolean isInUse(Row row) {
+    return Anchor.of(row, request.view().horizon()) != Anchor.NONE;
   }
 
   /** The first object may be reclaimed, and still hold its references. */

@@ -56,6 +56,18 @@ public final class Search {
     findings.counted = true;
   }
 
+  /**
+   * After a count: the members' referents that are not members, less some that the root refers to.
+   * Workers report only so many, so the members of a spread search are read again.
+   */
+  public IdSet survivors() {
+    IdSet referents =
+        findings.spread.isEmpty()
+            ? findings.notTaken
+            : new Descent(scout).referentsOf(findings.members);
+    return referents.without(findings.members);
+  }
+
   /** Candidates that were kept because they were used lately. Each must be named in a Suspect. */
   public IdSet suspects() {
     return findings.suspects;

@@ -140,8 +140,9 @@ public final class SearchCalls {
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
    *     referrers that the partition took to be dead without knowing it
-   * @param pairs along orphans: an object with several referrers, and its lead. Along paths: a
-   *     referent and its parent, or twice an object whose referents are too many to list
+   * @param pairs along orphans: an object with several referrers and its lead, or twice one in use.
+   *     Along paths: a referent and its parent, or twice an object whose referents are too many to
+   *     list
    */
   public record Followed(
       long trail,

@@ -44,16 +44,18 @@ final class Reclamations {
    * In a fiber: condemns the members and, if they are due, reclaims what it can. Returns false,
    * having condemned nothing, if another sweep holds some of them.
    *
+   * @param limit the sweep limit under which they were found
    * @param searchMs how long it took to find them
    */
-  boolean run(Scout scout, IdSet members, IdSet candidates, long approval, long searchMs) {
+  boolean run(
+      Scout scout, IdSet members, IdSet candidates, long limit, long approval, long searchMs) {
     var handover =
         new SweepRecord.Handover(
             replica.partition(), approval, candidates.and(members), scout.copies().asked());
     running.add(scout.sweep());
     try {
       long beganMs = replica.loop().millis();
-      OptionalLong closedAt = Condemnation.run(scout, members, handover);
+      OptionalLong closedAt = Condemnation.run(scout, members, limit, handover);
       if (closedAt.isEmpty()) {
         return false;
       }

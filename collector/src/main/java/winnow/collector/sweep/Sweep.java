@@ -3,7 +3,6 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.limit.Approvals;
@@ -12,6 +11,7 @@ import winnow.collector.limit.OrphanCount;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord.AskApproval;
 import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
@@ -29,6 +29,9 @@ final class Sweep {
 
   /** The commit that this sweep names if it is past the limit, or 0. */
   private long approval;
+
+  /** The sweep limit as it was when this sweep began. */
+  private long limit;
 
   private boolean closed;
   private boolean interrupted;
@@ -53,6 +56,7 @@ final class Sweep {
   List<Job> run() {
     try {
       Terms terms = approvals.terms(scout.view().horizon());
+      limit = terms.limit();
       List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
       // A candidate that was spared, or whose set is still open, is swept again.
       IdSet unsettled = condemned.without(scout.replica().reclaimed().among(condemned));
@@ -89,26 +93,22 @@ final class Sweep {
     return job.thorough() ? thoroughly() : quickly();
   }
 
-  /**
-   * Commits that are approved, or known to wait, get jobs of their own and are not counted again.
-   */
+  /** Commits that are approved, or known to wait, get jobs of their own. */
   private List<Job> withinTheLimit(Terms terms) {
     Causes causes = Causes.of(candidates, scout);
     IdSet rest = candidates.copy();
     List<Job> apart = new ArrayList<>();
-    for (Map.Entry<Long, IdSet> group : causes.byCommit().entrySet()) {
-      long commit = group.getKey();
-      if (terms.approves(commit) && group.getValue().equals(candidates)) {
-        approval = commit;
-        return uncounted();
-      }
-      if (terms.approves(commit) || approvals.isAwaited(commit)) {
-        apart.add(job.awaiting(commit, group.getValue()));
-        rest.removeAll(group.getValue());
+    for (Map.Entry<Long, IdSet> entry : causes.byCommit().entrySet()) {
+      long commit = entry.getKey();
+      IdSet group = entry.getValue().and(rest);
+      boolean approved = terms.approves(commit) && !group.equals(candidates);
+      if (!group.isEmpty() && (approved || approvals.isAwaited(commit))) {
+        apart.add(job.awaiting(commit, group));
+        rest.removeAll(group);
       }
     }
     if (apart.isEmpty()) {
-      return counted(terms, causes);
+      return counted(terms, causes.divide(candidates));
     }
     if (!rest.isEmpty()) {
       apart.add(job.only(rest));
@@ -117,26 +117,69 @@ final class Sweep {
   }
 
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
-  private List<Job> counted(Terms terms, Causes causes) {
-    Optional<Causes> found = OrphanCount.run(scout, search, candidates, terms.limit());
-    long objects = search.members().size();
-    List<IdSet> groups = causes.divide(candidates);
-    if (groups.size() > 1 && (found.isEmpty() || objects > terms.limit())) {
-      return job.split(groups);
-    }
-    if (found.isEmpty()) {
+  private List<Job> counted(Terms terms, List<IdSet> groups) {
+    try {
+      OrphanCount count = new OrphanCount(scout, search, terms);
+      if (count.run(candidates) > terms.limit() && groups.size() > 1) {
+        return job.split(groups);
+      }
+      List<AskApproval> questions = count.questions();
+      return settleWhatIsFree(count, questions.isEmpty() ? terms : ask(questions), groups);
+    } catch (OrphanCount.Unfinished e) {
+      if (groups.size() > 1) {
+        return job.split(groups);
+      }
       return List.of(job.thorough() ? job.later(candidates) : job.thoroughly(candidates));
     }
-    approval = found.get().main();
-    if (!terms.allows(approval, objects)) {
-      count("sweeps_past_the_limit", 1);
-      approvals.require(approval, objects, elapsedMs());
-      return List.of(job.awaiting(approval, candidates));
+  }
+
+  /** What the tops of a question reach stays, and the candidates among it wait for the answer. */
+  private List<Job> settleWhatIsFree(OrphanCount count, Terms terms, List<IdSet> groups) {
+    IdSet waiting = terms.awaitedAmong(candidates);
+    if (waiting.equals(candidates)) {
+      return awaiting(terms, waiting, waiting);
     }
-    if (settle(new IdSet())) {
-      return List.of();
+    IdSet tops = terms.awaitedAmong(search.members());
+    IdSet held = count.membersBelow(tops);
+    IdSet free = search.members().without(held);
+    waiting.addAll(candidates.and(held));
+    tops.addAll(waiting);
+    if (free.size() > terms.limit()) {
+      approval = count.commitFor(free);
+      // An early set may hold earlier commits' orphans, which will have gone when it is sealed.
+      if (!terms.approves(approval) && !job.isEarly()) {
+        IdSet starts = search.queuedMembers();
+        starts.addAll(candidates);
+        ask(List.of(new AskApproval(approval, free.size(), starts.and(free))));
+        approvals.require(approval, elapsedMs());
+        return List.of(job.awaiting(approval, candidates));
+      }
     }
-    return groups.size() > 1 ? job.split(groups) : List.of(job.later(candidates));
+    if (!settle(free, waiting)) {
+      return groups.size() > 1 ? job.split(groups) : List.of(job.later(candidates));
+    }
+    return waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting);
+  }
+
+  /** The job of candidates that wait for the question which has some of these tops. */
+  private List<Job> awaiting(Terms terms, IdSet tops, IdSet waiting) {
+    long commit =
+        terms.standing().stream()
+            .filter(question -> question.tops().intersects(tops))
+            .findFirst()
+            .orElseThrow()
+            .commit();
+    approvals.require(commit, elapsedMs());
+    return List.of(job.awaiting(commit, waiting));
+  }
+
+  private Terms ask(List<AskApproval> questions) {
+    count("sweeps_past_the_limit", questions.size());
+    Terms terms = approvals.ask(questions, scout.limits().condemnIds());
+    if (!questions.stream().allMatch(terms::answersOrHas)) {
+      throw new Unavailable("the terms of the sweep limit changed while a question was put");
+    }
+    return terms;
   }
 
   private List<Job> quickly() {
@@ -174,10 +217,14 @@ final class Sweep {
 
   /** Returns false if another sweep is in the way. */
   private boolean settle(IdSet unsettled) {
-    IdSet members = search.members();
+    return settle(search.members(), unsettled);
+  }
+
+  private boolean settle(IdSet members, IdSet unsettled) {
     scout.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
-      if (!reclamations.run(search.scoutForMembers(), members, candidates, approval, elapsedMs())) {
+      if (!reclamations.run(
+          search.scoutForMembers(), members, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;

@@ -8,11 +8,13 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.RankEra;
 import winnow.collector.limit.Approvals;
+import winnow.collector.limit.QuestionReview;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
 import winnow.collector.search.Scout;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
+import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -66,6 +68,13 @@ public final class Sweeper {
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
+    QuestionReview review =
+        new QuestionReview(
+            replica,
+            approvals,
+            () -> era.hasStarted() && replica.leads(),
+            () -> scouts.ignoringUses(true));
+    replica.loop().repeat(LimitCalls.POLL_MS, review::run);
     replica.loop().repeat(2 * gatherMs, () -> inspector.run(scouts));
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }

@@ -210,7 +210,7 @@ class LedgerTest {
   @Test
   void aSetThatLacksAPieceIsNotClosedAndAClosedOneTakesNoMore() {
     condemn(1, 1, x);
-    assertRefused(1, new SweepStep.Close(2, handover(0)), Reason.ENDED);
+    assertRefused(1, new SweepStep.Close(2, 1, handover(0)), Reason.ENDED);
     closeCondemned(1, 1, 0);
     assertRefused(1, new SweepStep.Condemn(1, 1, IdSet.of(x + 1)), Reason.ENDED);
   }
@@ -241,11 +241,36 @@ class LedgerTest {
   }
 
   @Test
+  void aQuestionKeepsItsTopsOutOfEverySetUntilTheyAreWithdrawn() {
+    order(new Order.SetSweepLimit(5));
+    condemn(1, 1, x);
+    long closedAt = closeCondemned(1, 1, 0);
+
+    ask(7, 6, x, x + 1);
+    assertRefused(1, new SweepStep.Seal(closedAt), Reason.ENDED);
+    ledger.crashAndRestart();
+    assertRefused(2, new SweepStep.Condemn(1, 1, IdSet.of(x)), Reason.AWAITS_APPROVAL);
+
+    ledger.ask(new LimitCalls.Withdraw(new LedgerRecord.WithdrawQuestion(7, IdSet.of(x))));
+    condemn(2, 1, x);
+    assertRefused(3, new SweepStep.Condemn(1, 1, IdSet.of(x + 1)), Reason.AWAITS_APPROVAL);
+  }
+
+  @Test
+  void aSetThatWasFoundUnderAHigherLimitIsNotClosed() {
+    order(new Order.SetSweepLimit(5));
+    condemn(1, 1, x);
+
+    assertRefused(1, new SweepStep.Close(1, 6, handover(0)), Reason.AWAITS_APPROVAL);
+    accepted(1, new SweepStep.Close(1, 5, handover(0)));
+  }
+
+  @Test
   void aSetPastTheLimitNeedsAnApprovalWhichOutlivesARestart() {
     order(new Order.SetSweepLimit(1));
     condemn(1, 1, x, x + 1);
     assertRefused(1, new SweepStep.Seal(closeCondemned(1, 2, 7)), Reason.AWAITS_APPROVAL);
-    ledger.ask(new LimitCalls.GetTerms(List.of(new LimitCalls.Waiting(7, 2))));
+    ask(7, 2, x + 9);
     assertThat(ledger.ask(new Status.Get()).blockers())
         .anyMatch(blocker -> blocker.contains("waits for approval"));
 
@@ -362,11 +387,15 @@ class LedgerTest {
   /** Closes a set that is due. */
   private long close(long sweep, long... ids) {
     condemn(sweep, 1, ids);
-    return accepted(sweep, new SweepStep.Close(ids.length, handover(0)));
+    return accepted(sweep, new SweepStep.Close(ids.length, 1, handover(0)));
   }
 
   private long closeCondemned(long sweep, long objects, long approval) {
-    return accepted(sweep, new SweepStep.Close(objects, handover(approval)));
+    return accepted(sweep, new SweepStep.Close(objects, 1, handover(approval)));
+  }
+
+  private void ask(long commit, long objects, long... tops) {
+    ledger.ask(new LimitCalls.Ask(new LedgerRecord.AskApproval(commit, objects, IdSet.of(tops))));
   }
 
   private static SweepRecord.Handover handover(long approval) {

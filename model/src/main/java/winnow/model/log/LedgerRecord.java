@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
@@ -58,6 +59,17 @@ public sealed interface LedgerRecord extends LogRecord {
 
   @Tag(76)
   record ApproveOrphans(long commit) implements LedgerRecord {}
+
+  /**
+   * Asks the operator about a commit's orphans, or adds to that question. Until the commit is
+   * approved, none of {@code tops} is reclaimed, and so nothing that they reach.
+   */
+  @Tag(77)
+  record AskApproval(long commit, long objects, IdSet tops) implements LedgerRecord {}
+
+  /** These tops of a question are reachable again, or reclaimed. It ends with its last top. */
+  @Tag(78)
+  record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}
 
   /**
    * How far the slowest index partition has come, so that a new leader knows it with every

@@ -28,7 +28,7 @@ public sealed interface Outcome {
     NOT_SEALED,
     HORIZON_ABOVE_FLOOR,
     PAUSED,
-    /** The set is past the sweep limit: end, and count it again. */
+    /** The sweep limit holds the set or some of it, or has been lowered: end, and count again. */
     AWAITS_APPROVAL,
     /** A Rebuild was submitted, and none is wanted. */
     NOT_WANTED,

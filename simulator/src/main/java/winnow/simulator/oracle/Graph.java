@@ -27,6 +27,7 @@ public final class Graph {
   private final NavigableMap<Long, Life> all = new TreeMap<>();
   private final NavigableMap<Long, Life> present = new TreeMap<>();
   private Set<Long> reachable = Set.of();
+  private Set<Long> lastOrphaned = Set.of();
 
   public @Nullable Life find(long id) {
     return all.get(id);
@@ -83,7 +84,10 @@ public final class Graph {
 
     Set<Long> needed = reach(used);
     needed.addAll(reachable);
+    lastOrphaned = new HashSet<>(reachable);
+    lastOrphaned.addAll(created);
     reachable = reach(List.of(Ids.ROOT));
+    lastOrphaned.removeAll(reachable);
     needed.addAll(reachable);
     needed.forEach(id -> get(id).neededAt = tid);
     used.forEach(id -> get(id).usedAt = tid);
@@ -147,6 +151,24 @@ public final class Graph {
   /** The objects that these lead to now, with themselves. Reclaimed ones lead nowhere. */
   Set<Long> reach(Collection<Long> from) {
     return walk(from, id -> present.containsKey(id) ? get(id).newest().refs() : List.of());
+  }
+
+  /** The same, over every reference that has existed at or since a TID. */
+  Set<Long> reachIgnoringUnlinksAfter(long tid, Collection<Long> from) {
+    return walk(
+        from,
+        id -> {
+          long oldest = get(id).at(tid).map(Life.Version::tid).orElse(tid);
+          return get(id).versions().stream()
+              .filter(version -> version.tid() >= oldest)
+              .flatMap(version -> version.refs().stream())
+              .toList();
+        });
+  }
+
+  /** What the last commit cut off from the root, or created unreachable. */
+  Set<Long> lastOrphaned() {
+    return lastOrphaned;
   }
 
   Set<Long> reachableAt(long tid) {

@@ -36,6 +36,7 @@ public final class Oracle {
 
   private final Graph graph = new Graph();
   private final Ranks ranks = new Ranks(graph);
+  private final LargeDetaches detaches = new LargeDetaches(graph);
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Changes changes = new Changes();
@@ -152,6 +153,9 @@ public final class Oracle {
   }
 
   private void judge(LogRecord record) {
+    if (record instanceof LedgerRecord order) {
+      detaches.apply(order, window.time().floor());
+    }
     switch (record) {
       case Commit commit -> judgeCommit(commit);
       case Notice notice -> judgeNotice(notice);
@@ -173,7 +177,9 @@ public final class Oracle {
     }
     changes.committed(position, commit);
     window.commit(position);
-    graph.commit(position, commit.writes()).forEach(id -> coverage.queue(id, position, position));
+    Set<Long> candidates = graph.commit(position, commit.writes());
+    candidates.forEach(id -> coverage.queue(id, position, position));
+    detaches.committed(position, candidates);
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());
     coverage.check(position);
   }
@@ -201,6 +207,7 @@ public final class Oracle {
       case Notice.Rebuild _ -> {
         openSweeps.clear();
         coverage.rebuild(position);
+        detaches.rebuild();
       }
       default -> {}
     }
@@ -226,6 +233,7 @@ public final class Oracle {
     }
     openSweeps.remove(execute.sweep());
     lag.progressAbove(members);
+    detaches.checkExecute(members);
     graph.reclaim(position, members, window.time().floor());
     coverage.reclaimed(members);
     long bytes = members.stream().mapToLong(id -> graph.get(id).newest().body().length).sum();

@@ -30,6 +30,8 @@ final class ToldMutants {
   private static final String RANK_STORIES = "RankStoriesTest";
   private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
+  private static final String SWEEP_QUESTION = "SweepQuestionStoriesTest";
+  private static final String ORPHAN_COUNT = "collector/limit/OrphanCount";
   private static final String ERA = "collector/index/RankEra";
 
   static final List<Told> ALL =
@@ -37,9 +39,23 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "count_hubs",
-                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);")),
+                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);"),
+                  drop(ORPHAN_COUNT, "searched.addAll(search.survivors());")),
               SWEEP_LIMIT,
               "whatHangsFromAHubThatDiesWithTheRestIsCountedToo",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_past_uses", drop(ORPHAN_COUNT, "searched.addAll(search.survivors());")),
+              SWEEP_QUESTION,
+              "aSaveInsideTheWindowDoesNotSplitTheCount",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_under_the_limit",
+                  never("gate/SweepGate", "close.limit() > log.terms().limit()")),
+              SWEEP_QUESTION,
+              "aLimitThatIsLoweredInsideTheWindowStopsSetsThatWereFoundBefore",
               "reclaimed unasked"),
           new Told(
               new Mutant("count_together", never(CAUSES, "!unplaced.isEmpty()")),
@@ -50,11 +66,11 @@ final class ToldMutants {
               new Mutant(
                   "count_met_commits",
                   swap(
-                      "collector/limit/OrphanCount",
-                      "found.commits().without(commits)",
-                      "Causes.of(candidates, scout).commits().without(commits)")),
-              SWEEP_LIMIT,
-              "anotherCommitsCandidateTakesNoPartOfWhatWaits",
+                      ORPHAN_COUNT,
+                      "IdSet queued = search.queuedMembers();",
+                      "IdSet queued = new IdSet();")),
+              SWEEP_QUESTION,
+              "nothingGoesWhileTheQuestionCannotBeLogged",
               "reclaimed unasked"),
           new Told(
               new Mutant(
@@ -70,7 +86,9 @@ final class ToldMutants {
               new Mutant(
                   "count_queued_only",
                   swap(
-                      "collector/limit/OrphanCount", "search.queuedMembers()", "search.members()")),
+                      ORPHAN_COUNT,
+                      "queued = search.queuedMembers();",
+                      "queued = search.members().copy();")),
               SWEEP_LIMIT,
               "countingReadsNoMemberAgain",
               "less than"),

@@ -97,7 +97,7 @@ class AuditStoriesTest {
                 message.request() instanceof SweepStep && message.from().startsWith("collector"));
     step(new SweepStep.Condemn(0, 1, IdSet.of(child)));
     long closed =
-        step(new SweepStep.Close(1, new SweepRecord.Handover(0, 0, new IdSet(), List.of())));
+        step(new SweepStep.Close(1, 1, new SweepRecord.Handover(0, 0, new IdSet(), List.of())));
     step(new SweepStep.Execute(1, 0, step(new SweepStep.Seal(closed))));
 
     assertThat(audit().danglingReferences()).isEqualTo(1);

@@ -61,10 +61,10 @@ class HoldStoriesTest {
     story.world.runFor(60_000);
 
     assertThat(story.present(x)).containsExactly(x);
-    long lagMs = worstLagInASecond();
+    long lagMs = worstLagInTenSeconds();
     assertThat(lagMs).as("the wait before the hold").isLessThan(500);
     story.world.runFor(60_000);
-    assertThat(worstLagInASecond()).as("the lag, a minute later").isCloseTo(lagMs, within(5L));
+    assertThat(worstLagInTenSeconds()).as("the lag, a minute later").isCloseTo(lagMs, within(5L));
     story.order(new Order.ReleaseHold("legal"));
     story.settle();
     assertThat(story.present(x)).isEmpty();
@@ -170,10 +170,10 @@ class HoldStoriesTest {
     return story.world.nanos() - start;
   }
 
-  /** The lag swings by a tick with the age of the collectors' last report. */
-  private long worstLagInASecond() {
+  /** The lag swings by two ticks as reports and ticks drift past each other. */
+  private long worstLagInTenSeconds() {
     long worst = 0;
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 200; i++) {
       worst = Math.max(worst, story.status().reclaimLagMs());
       story.world.runFor(50);
     }

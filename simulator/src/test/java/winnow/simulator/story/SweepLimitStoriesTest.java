@@ -75,12 +75,14 @@ class SweepLimitStoriesTest {
     long[] folder = story.folder(8, 1);
     long shared = story.child(ROOT);
     story.link(folder[1], shared);
-    empty(folder);
+    long emptied = empty(folder);
     story.unlink(ROOT, shared);
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
-    assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(9L);
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(emptied, 8L));
   }
 
   @Test

@@ -78,7 +78,9 @@ public final class Leader {
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
-    router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.hear(request));
+    router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
+    router.serve(LimitCalls.Ask.class, (it, request) -> it.approvals.ask(request));
+    router.serve(LimitCalls.Withdraw.class, (it, request) -> it.approvals.withdraw(request));
     router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
@@ -158,7 +160,7 @@ public final class Leader {
     steward = new Steward(sequencer, state, roster, founding);
     histories = new Histories(sequencer, state, steward, term);
     lags = new Lags(state, roster);
-    approvals = new AwaitedApprovals(loop, state);
+    approvals = new AwaitedApprovals(sequencer, state, sweeps);
     setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 

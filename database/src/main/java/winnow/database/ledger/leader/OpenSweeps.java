@@ -10,9 +10,10 @@ import winnow.gate.OpenSet;
 import winnow.gate.SweepGate;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
-import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Status;
 import winnow.runtime.Loop;
 
@@ -137,7 +138,7 @@ final class OpenSweeps implements GateLog {
   }
 
   @Override
-  public long append(SweepRecord record) {
+  public long append(LogRecord record) {
     return sequencer.append(record).tid();
   }
 
@@ -177,8 +178,8 @@ final class OpenSweeps implements GateLog {
   }
 
   @Override
-  public boolean allows(long approval, long objects) {
-    return state.sweepTerms().allows(approval, objects);
+  public LimitCalls.Terms terms() {
+    return state.sweepTerms();
   }
 
   @Override

@@ -148,7 +148,7 @@ public final class LedgerState {
     if (!saved.reasonOfOldPause().isEmpty()) {
       pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
     }
-    sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId);
+    sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId, position);
     totals = saved.totals();
     lastImport = saved.lastImport();
     rebuild = saved.rebuild();
@@ -195,7 +195,7 @@ public final class LedgerState {
     }
     for (Entry entry : batch.entries()) {
       position = entry.tid();
-      sweepLimit.apply(entry.record());
+      sweepLimit.apply(entry, clockMs());
       switch (entry.record()) {
         case Commit commit -> {
           lastCommit = position;
@@ -273,7 +273,10 @@ public final class LedgerState {
       case Hold hold -> holds.put(hold.name(), hold);
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
-      case LedgerRecord.SetSweepLimit _, LedgerRecord.ApproveOrphans _ -> {}
+      case LedgerRecord.SetSweepLimit _,
+          LedgerRecord.ApproveOrphans _,
+          LedgerRecord.AskApproval _,
+          LedgerRecord.WithdrawQuestion _ -> {}
       case Analysed next ->
           analysed =
               new Analysed(

@@ -1,0 +1,168 @@
+package winnow.collector.limit;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import winnow.collector.index.LastDrop;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+
+/**
+ * Finds out which objects are detached. A sweep's search keeps whatever has a lower referrer, a
+ * reclaimed one or a recent use, which is safe for deleting and too little for counting. This walks
+ * on, until it comes to the root or has nowhere left to go. Every call waits.
+ */
+final class Reachability {
+  /** Hints are followed so far at a time. */
+  static final int HINT_STEPS = 64;
+
+  /** How many of a level's referrers have their hints followed, in case it is a wide one. */
+  private static final int SAMPLE = 8;
+
+  private final Neighbours neighbours;
+  private final long commit;
+  private final LongPredicate mayBeTrusted;
+  private final IdSet reachable = IdSet.of(Ids.ROOT);
+  private final IdSet detached = new IdSet();
+  private final IdSet reclaimed = new IdSet();
+
+  /** Their hints have been followed. */
+  private final IdSet followed = new IdSet();
+
+  /**
+   * @param commit a reference that was dropped after it still counts, so what a later commit has
+   *     cut off is reachable. Rows remember only their last such reference
+   * @param mayBeTrusted whether an object that lies {@link #HINT_STEPS} up is taken as reachable,
+   *     which spares a walk along the whole of a live list
+   */
+  Reachability(Neighbours neighbours, long commit, LongPredicate mayBeTrusted) {
+    this.neighbours = neighbours;
+    this.commit = commit;
+    this.mayBeTrusted = mayBeTrusted;
+  }
+
+  void assumeDetached(IdSet ids) {
+    detached.addAll(ids);
+  }
+
+  void assumeReachable(IdSet ids) {
+    reachable.addAll(ids);
+  }
+
+  /** Those of the ids that are neither reachable nor reclaimed. */
+  IdSet detachedAmong(IdSet ids) {
+    for (IdSet rest = undecided(ids); !rest.isEmpty(); ) {
+      IdSet batch = undecided(rest.take(neighbours.batchSize()));
+      followHints(batch);
+      decide(undecided(batch));
+    }
+    return ids.and(detached).without(reclaimed);
+  }
+
+  private IdSet undecided(IdSet ids) {
+    return ids.without(reachable).without(detached);
+  }
+
+  /** Usually all are detached. If not, they are halved until each that is reachable is alone. */
+  private void decide(IdSet ids) {
+    if (ids.isEmpty() || climbRunsOut(ids)) {
+      return;
+    }
+    if (ids.size() == 1) {
+      reachable.addAll(ids);
+      return;
+    }
+    IdSet rest = ids.copy();
+    decide(undecided(rest.take((int) ids.size() / 2)));
+    decide(undecided(rest));
+  }
+
+  /** Goes over all referrers. If none is reachable, all that it has visited are detached. */
+  private boolean climbRunsOut(IdSet from) {
+    IdSet visited = from.copy();
+    for (IdSet front = from.copy(); !front.isEmpty(); ) {
+      IdSet batch = front.take(neighbours.batchSize());
+      IdSet up = new IdSet();
+      IdSet wide = new IdSet();
+      for (Neighbours.Above row : read(batch)) {
+        waysUp(row).forEach(up::add);
+        if (!row.whole()) {
+          wide.add(row.id());
+        }
+      }
+      if (leadsToRoot(up)) {
+        return false;
+      }
+      IdSet more = neighbours.referrers(wide).without(up);
+      if (leadsToRoot(more)) {
+        return false;
+      }
+      up.addAll(more);
+      IdSet fresh = up.without(detached).without(visited);
+      visited.addAll(fresh);
+      front.addAll(fresh);
+    }
+    detached.addAll(visited);
+    return true;
+  }
+
+  private boolean leadsToRoot(IdSet ids) {
+    if (!ids.intersects(reachable)) {
+      followHints(undecided(ids).without(followed).take(SAMPLE));
+    }
+    return ids.intersects(reachable);
+  }
+
+  /** Follows one referrer of each object, which decides most of them. */
+  private void followHints(IdSet from) {
+    ListMultimap<Long, Long> below = ArrayListMultimap.create();
+    IdSet front = from.without(followed);
+    for (int step = 0; step < HINT_STEPS && !front.isEmpty(); step++) {
+      followed.addAll(front);
+      IdSet next = new IdSet();
+      for (Neighbours.Above row : read(front)) {
+        long[] open = waysUp(row).filter(id -> !detached.contains(id)).toArray();
+        if (Arrays.stream(open).anyMatch(reachable::contains)) {
+          markReachable(row.id(), below);
+        } else if (open.length > 0) {
+          below.put(open[0], row.id());
+          next.add(open[0]);
+        } else if (row.whole()) {
+          detached.add(row.id());
+        }
+      }
+      front = undecided(next).without(followed);
+    }
+    Arrays.stream(front.toArray()).filter(mayBeTrusted).forEach(id -> markReachable(id, below));
+  }
+
+  private void markReachable(long top, ListMultimap<Long, Long> below) {
+    ArrayDeque<Long> front = new ArrayDeque<>(List.of(top));
+    while (!front.isEmpty()) {
+      long id = front.remove();
+      reachable.add(id);
+      front.addAll(below.removeAll(id));
+    }
+  }
+
+  private List<Neighbours.Above> read(IdSet ids) {
+    List<Neighbours.Above> rows = neighbours.above(ids);
+    IdSet gone = ids.copy();
+    rows.forEach(row -> gone.remove(row.id()));
+    reclaimed.addAll(gone);
+    detached.addAll(gone);
+    return rows;
+  }
+
+  private LongStream waysUp(Neighbours.Above row) {
+    LastDrop drop = row.drop();
+    LongStream referrers = Arrays.stream(row.referrers());
+    return drop.commit() > commit && drop.parent() != LastDrop.NO_PARENT
+        ? LongStream.concat(referrers, LongStream.of(drop.parent()))
+        : referrers;
+  }
+}

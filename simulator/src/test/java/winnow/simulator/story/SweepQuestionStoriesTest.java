@@ -1,0 +1,274 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.model.Role;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+
+/**
+ * A commit past the sweep limit is asked about whatever else keeps its orphans, and they then stay
+ * until the operator has decided.
+ */
+class SweepQuestionStoriesTest {
+  private static final long LONG_ENOUGH_MS = 15_000;
+
+  private final Story story = new Story();
+
+  @Test
+  void aRefusalMayRelinkOneTopAfterAnother() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long dropped = drop(ROOT, tops);
+    assertWaiting(dropped, 15);
+
+    story.link(ROOT, tops[0]);
+    assertWaiting(dropped, 10);
+    story.link(ROOT, tops[1]);
+    assertWaiting(dropped, 5);
+    story.link(ROOT, tops[2]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
+    assertThat(story.status().objectsReclaimed()).isZero();
+  }
+
+  @Test
+  void anApprovalAfterARelinkTakesOnlyTheRest() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long dropped = drop(ROOT, tops);
+    assertWaiting(dropped, 15);
+    story.link(ROOT, tops[0]);
+    assertWaiting(dropped, 10);
+
+    story.order(new Order.SetSweepLimit(12));
+    assertWaiting(dropped, 10);
+    story.order(new Order.Approve(dropped));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(10);
+  }
+
+  @Test
+  void aSaveInsideADetachThatWaitsLetsNothingGo() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    long dropped = story.unlink(ROOT, project[0]);
+    assertWaiting(dropped, 15);
+
+    story.child(project[1]);
+
+    assertWaiting(dropped, 16);
+  }
+
+  @Test
+  void aSaveInsideTheWindowDoesNotSplitTheCount() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    long dropped = story.unlink(ROOT, project[0]);
+    story.world.runFor(Story.GRACE_MS / 2);
+    story.child(project[1]);
+
+    assertWaiting(dropped, 16);
+  }
+
+  @Test
+  void aMoveInsideADetachThatWaitsAsksNothingMore() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 12);
+    long dropped = story.unlink(ROOT, project[0]);
+    assertWaiting(dropped, 27);
+
+    story.commit(draft -> draft.unlink(project[0], project[1]).link(project[2], project[1]));
+
+    assertWaiting(dropped, 27);
+  }
+
+  @Test
+  void anApprovalTakesNothingOfAnotherCommit() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] archive = story.folder(8, 1);
+    long[] folder = story.folder(20, 1);
+    story.link(folder[1], archive[1]);
+    long accident = story.unlink(ROOT, folder[0]);
+    long meant = story.unlink(ROOT, archive[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    story.order(new Order.Approve(meant));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).as("reclaimed unasked").hasSize(folder.length);
+    assertThat(story.present(archive)).containsExactly(archive[1]);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(accident);
+  }
+
+  @Test
+  void nothingGoesWhileTheQuestionCannotBeLogged() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] folder = story.folder(8, 1);
+    long shared = story.child(ROOT);
+    story.link(folder[1], shared);
+    story.world.wires().drop(message -> message.request() instanceof LimitCalls.Ask);
+    long emptied = drop(folder[0], Arrays.copyOfRange(folder, 1, folder.length));
+    story.unlink(ROOT, shared);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.world.wires().heal();
+
+    assertWaiting(emptied, 8);
+  }
+
+  @Test
+  void listsThatComeAfterManyVainClimbsAreCounted() {
+    long[] files = story.newIds(40);
+    long[] path = story.newIds(70);
+    long[] heads = story.newIds(20);
+    long folder = story.child(ROOT);
+    story.commit(
+        draft -> {
+          draft.create(files).create(heads);
+          LongStream.concat(Arrays.stream(files), Arrays.stream(heads))
+              .forEach(id -> draft.link(folder, id));
+          for (long head : heads) {
+            long[] revisions = story.newIds(59);
+            draft.create(revisions);
+            for (int i = 0; i < revisions.length; i++) {
+              long before = i == 0 ? head : revisions[i - 1];
+              draft.link(before, revisions[i]).link(revisions[i], before);
+            }
+          }
+        });
+    story.commit(
+        draft -> {
+          draft.create(path);
+          for (int i = 0; i < path.length; i++) {
+            draft.link(i == 0 ? ROOT : path[i - 1], path[i]);
+          }
+          Arrays.stream(files).forEach(id -> draft.link(path[path.length - 1], id));
+        });
+    story.order(new Order.SetSweepLimit(1_000));
+
+    assertWaiting(story.unlink(ROOT, folder), 1_201);
+  }
+
+  @Test
+  void whatAnEarlierCommitsOrphanLinksToCountsForTheCommitThatCutItOff() {
+    story.order(new Order.SetSweepLimit(5_000));
+    long[] project = project(4, 1_500);
+    long[] index = story.folder(4_500, 1);
+    story.commit(draft -> Arrays.stream(project).skip(1).forEach(id -> draft.link(index[0], id)));
+    story.unlink(ROOT, index[0]);
+    story.world.runFor(Story.GRACE_MS / 2);
+    long dropped = story.unlink(ROOT, project[0]);
+    story.world.runFor(4 * LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isEqualTo(index.length);
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(dropped, 6_005L));
+  }
+
+  @Test
+  void candidatesThatAnEarlierCommitsOrphanSupportsCountTogether() {
+    story.order(new Order.SetSweepLimit(10));
+    long draft = story.child(ROOT);
+    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    story.commit(edit -> Arrays.stream(tops).forEach(id -> edit.link(draft, id)));
+    story.unlink(ROOT, draft);
+    story.child(draft);
+    long dropped = drop(ROOT, tops);
+    for (int saves = 0; saves < 4; saves++) {
+      story.world.runFor(Story.GRACE_MS / 2);
+      story.child(draft);
+    }
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(tops)).as("reclaimed unasked").hasSize(3);
+    assertThat(story.present(draft)).isEmpty();
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+  }
+
+  @Test
+  void aLimitThatIsLoweredInsideTheWindowStopsSetsThatWereFoundBefore() {
+    long[] tops = LongStream.range(0, 8).map(_ -> story.folder(4_200, 1)[0]).toArray();
+    long dropped = drop(ROOT, tops);
+    story.runUntil(SweepRecord.Close.class::isInstance);
+    story.order(new Order.SetSweepLimit(30_000));
+
+    assertWaiting(dropped, 33_608);
+  }
+
+  @Test
+  void aQuestionCanBeAnsweredAfterARestartWithNoCollectorUp() {
+    story.order(new Order.SetSweepLimit(5));
+    long dropped = story.unlink(ROOT, story.folder(8, 1)[0]);
+    assertWaiting(dropped, 9);
+
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+    story.order(new Order.Approve(dropped));
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void aQuestionOutlivesARebuildAndHoldsUpNothingElse() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] large = story.folder(20, 1);
+    long[] small = story.folder(4, 1);
+    long accident = story.unlink(ROOT, large[0]);
+    assertWaiting(accident, 21);
+
+    story.unlink(ROOT, small[0]);
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(small)).isEmpty();
+    assertThat(story.present(large)).hasSize(large.length);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(accident);
+
+    story.order(new Order.Approve(accident));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.present(large)).isEmpty();
+  }
+
+  /** A project under the root, and then its folders. */
+  private long[] project(int folders, int documents) {
+    long[] ids = story.newIds(1 + folders);
+    story.commit(
+        draft -> {
+          draft.create(ids).link(ROOT, ids[0]);
+          for (long folder : Arrays.copyOfRange(ids, 1, ids.length)) {
+            long[] children = story.newIds(documents);
+            draft.create(children).link(ids[0], folder);
+            Arrays.stream(children).forEach(id -> draft.link(folder, id));
+          }
+        });
+    return ids;
+  }
+
+  private long drop(long parent, long[] children) {
+    return story.commit(draft -> Arrays.stream(children).forEach(id -> draft.unlink(parent, id)));
+  }
+
+  private void assertWaiting(long commit, long objects) {
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(commit, objects));
+  }
+
+  private List<Status.Sweep> waiting() {
+    return story.status().sweeps().stream().filter(Status.Sweep::awaitsApproval).toList();
+  }
+}
