@@ -269,6 +269,11 @@ public final class RatisConsensus implements Consensus, Closeable {
   }
 
   @Override
+  public void handOver() {
+    Blocking.await(loop, log()::handOver);
+  }
+
+  @Override
   public boolean proven() {
     return rule.proven() && folder.firstIndex() <= firstNeeded;
   }

@@ -119,6 +119,7 @@ final class Commits {
             cluster,
             sightings,
             maxRefs,
+            tuning,
             version -> Math.min(version, newestPosition.known()),
             id -> sightings.find(id, newestPosition.known(), cluster.topology().term()));
     return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
@@ -126,7 +127,7 @@ final class Commits {
 
   private Validation finalValidation(Api.Transaction transaction, Newest fresh, long maxRefs) {
     Inspector inspector =
-        new Inspector(loop, cluster, sightings, maxRefs, _ -> fresh.position(), _ -> null);
+        new Inspector(loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null);
     return new Validation(inspector, transaction, fresh.nextId(), tuning);
   }
 

@@ -23,6 +23,15 @@ public record GatewayTuning(
           2 << 20, 64, 256, 4, 20_000, new Cache(1 << 14, 1_024, 128, 1 << 11, 3_000_000));
 
   /**
+   * How many ids a partition is asked about at a time when a commit is validated. A store looks
+   * them up in one step, and may hold every partition: they share 65,536, but each gets at least
+   * 256.
+   */
+  int inspectedIds(int partitions) {
+    return (int) Math.max(1, pieceBytes / 32 / Math.min(partitions, 256));
+  }
+
+  /**
    * The size of the {@link Sightings}. Both counts of slots are powers of two.
    *
    * @param maxRefs an object with more references is not kept

@@ -20,6 +20,7 @@ final class Inspector {
   private final Cluster cluster;
   private final Sightings sightings;
   private final long mostRefs;
+  private final GatewayTuning tuning;
   private final LongUnaryOperator need;
   private final LongFunction<@Nullable Sighting> recent;
   private final long term;
@@ -34,12 +35,14 @@ final class Inspector {
       Cluster cluster,
       Sightings sightings,
       long mostRefs,
+      GatewayTuning tuning,
       LongUnaryOperator need,
       LongFunction<@Nullable Sighting> recent) {
     this.loop = loop;
     this.cluster = cluster;
     this.sightings = sightings;
     this.mostRefs = mostRefs;
+    this.tuning = tuning;
     this.need = need;
     this.recent = recent;
     term = cluster.topology().term();
@@ -89,10 +92,7 @@ final class Inspector {
     int partitions = cluster.topology().partitions();
     Allowance refs =
         new Allowance(mostRefs, Math.clamp(withRefs, 1, partitions), Inspector::replacesTooMuch);
-    return Scatter.ask(
-        loop,
-        partitions,
-        ids,
+    Scatter.Question<Head> inspect =
         (partition, own, positions) -> {
           int found = Arrays.binarySearch(positions, withRefs);
           int split = found < 0 ? -found - 1 : found;
@@ -116,7 +116,9 @@ final class Inspector {
                 new Sighting(own[i], answer.position(), term, answer.heads().get(i), false));
           }
           return answer.heads();
-        });
+        };
+    return Scatter.ask(
+        loop, partitions, ids, Scatter.inPieces(inspect, tuning.inspectedIds(partitions)));
   }
 
   private static long refsIn(StoreCalls.Inspected answer) {

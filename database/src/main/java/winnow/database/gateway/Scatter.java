@@ -52,4 +52,20 @@ final class Scatter {
     Promise.awaitAll(asked);
     return answers;
   }
+
+  /** The same question, asked about at most so many ids at a time. */
+  static <T> Question<T> inPieces(Question<T> question, int most) {
+    return (partition, ids, positions) -> {
+      List<T> answers = new ArrayList<>(ids.length);
+      for (int from = 0; from < ids.length; from += most) {
+        int to = Math.min(from + most, ids.length);
+        answers.addAll(
+            question.ask(
+                partition,
+                Arrays.copyOfRange(ids, from, to),
+                Arrays.copyOfRange(positions, from, to)));
+      }
+      return answers;
+    };
+  }
 }

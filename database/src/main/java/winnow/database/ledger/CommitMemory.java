@@ -52,7 +52,8 @@ public final class CommitMemory {
     return weigh(bytes, proposal.expected().length);
   }
 
-  private static long weigh(long bytes, int objects) {
+  /** So many bytes, and so many objects that are written or checked. */
+  public static long weigh(long bytes, int objects) {
     return bytes + (long) BYTES_PER_WRITE * objects;
   }
 

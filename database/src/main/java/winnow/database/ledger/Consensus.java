@@ -53,6 +53,9 @@ public interface Consensus {
    */
   void release(Place saved, long cut);
 
+  /** In a fiber: ends this member's term, and leaves the next to another if one can win it. */
+  void handOver();
+
   /** Whether this member has been proven since it started, and has every entry after the cut. */
   boolean proven();
 

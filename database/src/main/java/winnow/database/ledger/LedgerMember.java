@@ -65,6 +65,10 @@ public final class LedgerMember implements Consensus.Listener {
         .guard(FeedCalls.GetPage.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.GetPage.class, member::changesAfter);
     Mandate.serve(network, peers, consensus);
+    if (peers.ledgers().size() > 1) {
+      CutOffWatch watch = new CutOffWatch(consensus);
+      loop.repeat(Heartbeat.INTERVAL_MS, () -> member.checkReach(watch));
+    }
     member.restartStream();
     consensus.start(folder.table().place(), member);
     return member;
@@ -163,6 +167,12 @@ public final class LedgerMember implements Consensus.Listener {
     FeedCalls.Answer answer =
         table.damage().guard(() -> table.changes().after(request.after(), loop));
     return table.state().topology().doubts(request.after()) ? new FeedCalls.Expired() : answer;
+  }
+
+  private void checkReach(CutOffWatch watch) {
+    if (leader != null) {
+      watch.check(leader.sequencer().term(), folder.table().state().topology(), loop.millis());
+    }
   }
 
   private void restartStream() {

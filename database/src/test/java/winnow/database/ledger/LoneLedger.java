@@ -157,6 +157,11 @@ final class LoneLedger {
     public void release(Place saved, long cut) {}
 
     @Override
+    public void handOver() {
+      throw new AssertionError("a lone member has nobody to hand over to");
+    }
+
+    @Override
     public long epochAbove() {
       return epochAbove;
     }

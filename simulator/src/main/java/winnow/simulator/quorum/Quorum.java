@@ -92,6 +92,13 @@ public final class Quorum {
     leader = null;
   }
 
+  /** The old leader may win again. */
+  void handOver(Session from) {
+    if (from.equals(leader)) {
+      depose(0);
+    }
+  }
+
   long epochAbove() {
     return epochAbove;
   }

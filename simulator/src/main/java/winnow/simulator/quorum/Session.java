@@ -54,6 +54,11 @@ final class Session implements Consensus {
   }
 
   @Override
+  public void handOver() {
+    quorum.handOver(this);
+  }
+
+  @Override
   public boolean proven() {
     return proven;
   }

@@ -1,0 +1,65 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.database.gateway.Api;
+import winnow.model.Role;
+import winnow.model.log.Notice;
+import winnow.model.message.StoreCalls;
+import winnow.simulator.cluster.Node;
+
+/** What a commit meets on its way to the log. */
+class CommitPathStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void noStoreIsAskedAboutAllOfAWideCommitsReferentsAtOnce() {
+    long[] absent = LongStream.range(0, 200_000).map(i -> (1L << 30) + 250 * i).toArray();
+    var wide =
+        new Api.Transaction(
+            "wide", List.of(new Api.Put(story.newId(), 0, absent, new byte[0])), List.of());
+    List<Integer> asked = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof StoreCalls.Inspect inspect) {
+                asked.add(inspect.withoutRefs().length);
+              }
+            });
+
+    assertThatThrownBy(() -> story.tryOnce(wide)).hasMessageContaining("(and 199999 more)");
+
+    assertThat(asked).isNotEmpty().allMatch(ids -> ids <= 65_536 / Story.PARTITIONS);
+  }
+
+  @Test
+  void aLeaderThatNoGatewayReachesGivesUpTheLead() {
+    String leader = story.fleet.quorum().leader().orElseThrow();
+    List<String> gateways = story.fleet.nodes(Role.GATEWAY).stream().map(Node::name).toList();
+    story.world.wires().partition(List.of(leader), gateways);
+
+    // The simulator's elections may pick the same member again.
+    story.world.runFor(130_000);
+
+    assertThat(story.fleet.quorum().leader().orElseThrow()).isNotEqualTo(leader);
+    assertThat(story.present(story.child(Story.ROOT))).hasSize(1);
+  }
+
+  @Test
+  void withEveryGatewayDownElectionsGrowRare() {
+    int[] elections = {0};
+    story.oracle.watch(entry -> elections[0] += entry.record() instanceof Notice.NewLeader ? 1 : 0);
+    story.fleet.nodes(Role.GATEWAY).forEach(gateway -> gateway.machine().crash());
+
+    story.world.runFor(170_000);
+
+    assertThat(elections[0]).as("each of three waits 8, 16 and 32 s").isBetween(1, 9);
+  }
+}
