@@ -5,9 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The least that the reported lag may be. An orphan's wait begins when its window ends, leaves out
- * the time under holds, and begins again when a record hands it on: an Execute, Release or Suspect
- * of something that leads to it.
+ * The least that the reported lag may be. An orphan's wait begins when its window ends, and leaves out only the time under holds.
  */
 final class Lag {
   /** The status takes a report for current until it is 1.5 s old, and a tick adds up to 0.5 s. */
@@ -15,23 +13,20 @@ final class Lag {
 
   private final Graph graph;
   private final Window window;
-  private final Map<Long, Long> handedOnMs = new HashMap<>();
+  
 
   Lag(Graph graph, Window window) {
     this.graph = graph;
     this.window = window;
   }
 
-  void progressAbove(Collection<Long> ids) {
-    graph.reach(ids).forEach(id -> handedOnMs.put(id, window.time().clockMs()));
-  }
+  
 
   /** Checks an answer to a question that was put when the log's clock showed {@code askedMs}. */
   void check(long askedMs, long reportedMs) {
     for (Life orphan : graph.orphans()) {
       long dueMs = window.expiredAtMs(orphan.dueAt()).orElse(askedMs);
-      long sinceMs = Math.max(dueMs, handedOnMs.getOrDefault(orphan.id(), 0L));
-      long waitedMs = askedMs - sinceMs - window.heldMsSince(sinceMs);
+      long waitedMs = askedMs - dueMs - window.heldMsSince(dueMs);
       if (reportedMs < waitedMs - SLACK_MS) {
         throw new Violation(
             Violation.Kind.HIDDEN_LAG,

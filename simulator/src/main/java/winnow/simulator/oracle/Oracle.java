@@ -232,7 +232,6 @@ public final class Oracle {
       throw new Violation(Violation.Kind.SHORT_WINDOW, execute + " comes under a hold");
     }
     openSweeps.remove(execute.sweep());
-    lag.progressAbove(members);
     detaches.checkExecute(members);
     graph.reclaim(position, members, window.time().floor());
     coverage.reclaimed(members);
@@ -251,21 +250,21 @@ public final class Oracle {
     switch (work) {
       case CollectorRecord.Suspect suspect -> {
         suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
-        lag.progressAbove(Graph.list(suspect.ids().toArray()));
+        
       }
       case CollectorRecord.Release release -> {
         for (CollectorRecord.Released released : release.references()) {
           released
               .referrers()
               .forEach(dead -> coverage.release(position, released.survivor(), dead));
-          lag.progressAbove(List.of(released.survivor()));
+          
         }
       }
       case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
       case CollectorRecord.Rerank rerank -> {
         List<Long> unsupported = ranks.rerank(rerank);
         unsupported.forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
-        lag.progressAbove(unsupported);
+        
       }
       case CollectorRecord.StartRanks start -> {
         if (ranks.start(position, start) && coverage.isRebuilding()) {
