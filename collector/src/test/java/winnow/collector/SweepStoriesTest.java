@@ -185,16 +185,14 @@ class SweepStoriesTest {
   }
 
   @Test
-  void aLargeSetsRowsStayUntilTheStoresHaveHadTheirTime() {
+  void aLargeSetsRowsGoSoonAfterIt() {
     long[] tree = scene.plant(ROOT, 20_000, 8, true);
     scene.edit().unlink(ROOT, tree[0]).commit();
     scene.world.runFor(SmallLedger.GRACE_MS + 15_000);
     assertThat(scene.graph.reclaimed().size()).isEqualTo(tree.length);
-    assertThat(scene.counter("index_dead_rows")).isEqualTo(3L * tree.length);
+    assertThat(scene.counter("index_dead_rows")).isZero();
 
     scene.settle();
-
-    assertThat(scene.counter("index_dead_rows")).isZero();
     scene.assertIndexIsTheGraph();
   }
 

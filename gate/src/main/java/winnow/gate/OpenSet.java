@@ -39,6 +39,11 @@ public final class OpenSet {
     return horizon;
   }
 
+  /** No member's window ends before this TID's does. It is 0 for a set without a horizon. */
+  public long due() {
+    return close == null || close.handover().due() == 0 ? horizon : close.handover().due();
+  }
+
   /** Every id that was ever condemned, spared ones too. From the Execute on, only the members. */
   public IdSet condemned() {
     return condemned;

@@ -28,7 +28,7 @@ public final class Analyser {
       case CollectorRecord.Release release -> splitRelease(release, partitions, shares);
       case CollectorRecord.Cursor cursor ->
           shares.add(cursor.partition(), new Share.Settled(cursor.position()));
-      case CollectorRecord.Rerank(long position, List<CollectorRecord.Lowered> lines) ->
+      case CollectorRecord.Rerank(long position, List<CollectorRecord.Lowered> lines, _) ->
           byPartition(lines, CollectorRecord.Lowered::id, partitions)
               .forEach((partition, own) -> shares.add(partition, new Share.Reranks(position, own)));
       case CollectorRecord.StartRanks(long position) ->
@@ -57,7 +57,7 @@ public final class Analyser {
     references.forEach(
         (partition, released) -> {
           long[] batches = purged.getOrDefault(partition, new IdSet()).toArray();
-          shares.add(partition, new Share.Releases(released, batches));
+          shares.add(partition, new Share.Releases(released, batches, release.due()));
         });
   }
 }

@@ -20,7 +20,8 @@ public sealed interface Share {
   record Suspects(IdSet ids) implements Share {}
 
   @Tag(2)
-  record Releases(List<CollectorRecord.Released> references, long[] purged) implements Share {}
+  record Releases(List<CollectorRecord.Released> references, long[] purged, long due)
+      implements Share {}
 
   @Tag(3)
   record Settled(long position) implements Share {}

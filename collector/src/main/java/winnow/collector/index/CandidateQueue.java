@@ -33,15 +33,26 @@ public final class CandidateQueue {
    * @param position the record at which they did
    * @param clockMs the log's clock when they did
    * @param queuedAt the newest of the records that queued them
+   * @param sinceMs when the first of their windows ended. It is earlier if other work handed them
+   *     on
    */
-  public record Due(long position, long clockMs, long queuedAt, IdSet ids) {}
+  public record Due(long position, long clockMs, long queuedAt, IdSet ids, long sinceMs) {
+    /** Whether a record of the collector's queued them, when they were due already. */
+    public boolean wasHandedOn() {
+      return queuedAt == position;
+    }
+  }
+
+  /** From format 4 on, {@link Due#sinceMs} follows. */
+  private record Saved(long position, long clockMs, long queuedAt, IdSet ids) {}
 
   private static final char WAITING = 'w';
   private static final char DUE = 'd';
   private static final byte[] CURSOR = Keys.of('c');
   private static final byte[] BEHIND_SINCE = Keys.of('b');
   private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
-  private static final Codec<Due> DUES = Codec.of(Due.class);
+  private static final Codec<Saved> DUES = Codec.of(Saved.class);
+  private static final int MOST_OLDER = 256;
 
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
@@ -72,6 +83,12 @@ public final class CandidateQueue {
 
   private long peekedAfter;
 
+  /**
+   * By position, the {@link Due#sinceMs} of lists that were handed on. One that an older one
+   * follows is left out, so the first after any position is the oldest.
+   */
+  private final NavigableMap<Long, Long> older = new TreeMap<>();
+
   /** Entries through this due TID have been offered to early sweeps. It is not saved. */
   private long offeredThrough;
 
@@ -84,6 +101,11 @@ public final class CandidateQueue {
     groups = new DueGroups(stored);
     cursor = savedNumber(CURSOR, 0);
     behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, cursor + 1), Keys.after(DUE))) {
+      while (scan.next()) {
+        noteIfOlder(decode(scan.value()));
+      }
+    }
   }
 
   /** Whether a cursor at this position would settle anything. */
@@ -103,7 +125,7 @@ public final class CandidateQueue {
       for (long ids = 0;
           ids < enough && scan.next();
           ids += Math.max(1, found.getLast().ids().size())) {
-        found.add(DUES.decode(scan.value()));
+        found.add(decode(scan.value()));
       }
     }
     if (found.isEmpty()) {
@@ -165,8 +187,15 @@ public final class CandidateQueue {
     return through;
   }
 
-  /** When the oldest candidate after a position fell due; the present if there is none. */
+  /** When the first window of a candidate after a position ended; the present if there is none. */
   public long oldestDueMs(long position) {
+    Map.Entry<Long, Long> handedOn = older.higherEntry(position);
+    return Math.min(
+        firstListedMs(position), handedOn == null ? Long.MAX_VALUE : handedOn.getValue());
+  }
+
+  /** When the first due list after a position was made; the present if there is none. */
+  public long firstListedMs(long position) {
     Due first = firstAfter(Math.max(position, cursor));
     return Math.min(behindSinceMs, first == null ? replica.time().clockMs() : first.clockMs());
   }
@@ -201,8 +230,11 @@ public final class CandidateQueue {
     return groups.commitsOf(ids, through, cursor);
   }
 
-  /** Queues one record's candidates, each under its own due TID. */
-  void addAll(long tid, NavigableMap<Long, IdSet> byDue) {
+  /**
+   * Queues one record's candidates, each under its own due TID. None was due before {@code
+   * sinceMs}.
+   */
+  void addAll(long tid, NavigableMap<Long, IdSet> byDue, long sinceMs) {
     long floor = replica.time().floor();
     byDue.tailMap(floor, false).forEach((due, ids) -> add(tid, due, ids));
     List<DueGroups.Group> dueNow = new ArrayList<>();
@@ -215,7 +247,9 @@ public final class CandidateQueue {
               all.addAll(ids);
             });
     groups.add(tid, dueNow);
-    add(tid, floor, all);
+    if (!all.isEmpty()) {
+      dueAtOnce(tid, all, sinceMs);
+    }
   }
 
   /** A record may add once for each due TID above the floor, and once for all the others. */
@@ -230,7 +264,7 @@ public final class CandidateQueue {
         queuedBehindOffer.computeIfAbsent(due, _ -> new IdSet()).addAll(ids);
       }
     } else {
-      dueAtOnce(tid, ids);
+      dueAtOnce(tid, ids, replica.time().clockMs());
     }
   }
 
@@ -238,13 +272,14 @@ public final class CandidateQueue {
    * Copies know of different supports, so they may queue different survivors. Each keeps a list
    * even if it is empty, so that whichever leads moves the cursor past the lists of all.
    */
-  void addReleased(long tid, IdSet survivors) {
-    dueAtOnce(tid, survivors);
+  void addReleased(long tid, IdSet survivors, long sinceMs) {
+    dueAtOnce(tid, survivors, sinceMs);
   }
 
-  /** The lag is that of the first due list, so none may look younger than one that follows it. */
-  private void dueAtOnce(long tid, IdSet ids) {
-    fallDue(new Due(tid, Math.min(behindSinceMs, replica.time().clockMs()), tid, ids));
+  /** No list's clock may be later than that of one that follows it. */
+  private void dueAtOnce(long tid, IdSet ids, long sinceMs) {
+    long clockMs = Math.min(behindSinceMs, replica.time().clockMs());
+    fallDue(new Due(tid, clockMs, tid, ids, Math.min(clockMs, sinceMs)));
   }
 
   void tick(long tid, Notice.Tick tick) {
@@ -277,7 +312,7 @@ public final class CandidateQueue {
     setBehindSince(behind ? dueMs : NOT_BEHIND);
     lowestWaiting = behind ? moved.getLast() : Keys.of(WAITING, tick.floor() + 1);
     if (!moved.isEmpty()) {
-      fallDue(new Due(tid, dueMs, queuedAt, ids));
+      fallDue(new Due(tid, dueMs, queuedAt, ids, dueMs));
     }
   }
 
@@ -295,6 +330,7 @@ public final class CandidateQueue {
     settled.forEach(stored::delete);
     settled.forEach(key -> groups.remove(Keys.number(key, 0)));
     cursor = position;
+    older.headMap(cursor, true).clear();
     stored.put(CURSOR, new Encoder().number(cursor).toArray());
   }
 
@@ -307,7 +343,7 @@ public final class CandidateQueue {
         ids.addAll(IDS.decode(waiting.value()));
       }
       while (due.next()) {
-        ids.addAll(DUES.decode(due.value()).ids());
+        ids.addAll(decode(due.value()).ids());
       }
     }
     return ids;
@@ -335,6 +371,28 @@ public final class CandidateQueue {
 
   private void fallDue(Due due) {
     lastDuePosition = due.position();
-    stored.put(Keys.of(DUE, due.position()), DUES.encode(due));
+    noteIfOlder(due);
+    Encoder out = new Encoder();
+    DUES.write(out, new Saved(due.position(), due.clockMs(), due.queuedAt(), due.ids()));
+    stored.put(Keys.of(DUE, due.position()), out.number(due.clockMs() - due.sinceMs()).toArray());
+  }
+
+  private static Due decode(byte[] row) {
+    Decoder in = new Decoder(row);
+    Saved saved = DUES.read(in);
+    long sinceMs = saved.clockMs() - (in.remaining() == 0 ? 0 : in.number());
+    return new Due(saved.position(), saved.clockMs(), saved.queuedAt(), saved.ids(), sinceMs);
+  }
+
+  /** With too many, the last two become one, which has the later position and the earlier time. */
+  private void noteIfOlder(Due due) {
+    long sinceMs = due.sinceMs();
+    if (sinceMs < due.clockMs()) {
+      while (!older.isEmpty()
+          && (older.lastEntry().getValue() >= sinceMs || older.size() >= MOST_OLDER)) {
+        sinceMs = Math.min(sinceMs, older.pollLastEntry().getValue());
+      }
+      older.put(due.position(), sinceMs);
+    }
   }
 }

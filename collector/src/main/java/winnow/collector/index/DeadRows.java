@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.Gauge;
@@ -20,10 +22,12 @@ public final class DeadRows {
    * Objects that one Execute reclaimed.
    *
    * @param name the lowest of their ids
+   * @param due their set's due TID, or 0
    */
-  public record Batch(long name, long executedAt, long clockMs, int size) {}
+  public record Batch(long name, long executedAt, long clockMs, int size, long due) {}
 
-  private record Saved(Batch batch, IdSet ids) {}
+  /** From format 4 on, the due TID follows. */
+  private record Saved(long name, long executedAt, long clockMs, int size, IdSet ids) {}
 
   /** The queue of rows that must stay until their references are released. */
   static final char UNRELEASED = 'x';
@@ -47,7 +51,10 @@ public final class DeadRows {
     List<Batch> found = new ArrayList<>();
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
       while (scan.next()) {
-        found.add(CODEC.decode(scan.value()).batch());
+        Decoder in = new Decoder(scan.value());
+        Saved saved = CODEC.read(in);
+        long due = in.remaining() == 0 ? 0 : in.number();
+        found.add(new Batch(saved.name(), saved.executedAt(), saved.clockMs(), saved.size(), due));
       }
     }
     found.sort(Comparator.comparingLong(Batch::executedAt));
@@ -62,13 +69,13 @@ public final class DeadRows {
   /** Empty once the batch has left this queue. */
   public IdSet ids(long name) {
     byte[] value = stored.get(Keys.of(kind, name));
-    return value == null ? new IdSet() : CODEC.decode(value).ids();
+    return value == null ? new IdSet() : CODEC.read(new Decoder(value)).ids();
   }
 
-  void add(long tid, long clockMs, IdSet reclaimed) {
+  void add(long tid, long clockMs, long due, IdSet reclaimed) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       IdSet ids = rest.take(batchSize);
-      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size()), ids);
+      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size(), due), ids);
     }
   }
 
@@ -97,6 +104,9 @@ public final class DeadRows {
 
   private void put(Batch batch, IdSet ids) {
     hold(batch);
-    stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));
+    Encoder out = new Encoder();
+    CODEC.write(
+        out, new Saved(batch.name(), batch.executedAt(), batch.clockMs(), batch.size(), ids));
+    stored.put(Keys.of(kind, batch.name()), out.number(batch.due()).toArray());
   }
 }

@@ -2,6 +2,7 @@ package winnow.collector.index;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -9,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -49,6 +51,7 @@ public final class Index {
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
+  private final DueTimes dueTimes;
   private final CandidateQueue queue;
   private final DeadRows dead;
   private final DeadRows released;
@@ -72,6 +75,7 @@ public final class Index {
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
+    dueTimes = new DueTimes(stored);
     queue = new CandidateQueue(replica, limits);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
     released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
@@ -115,6 +119,10 @@ public final class Index {
     return queue;
   }
 
+  public DueTimes dueTimes() {
+    return dueTimes;
+  }
+
   public DeadRows dead() {
     return dead;
   }
@@ -124,7 +132,7 @@ public final class Index {
       case Share.Uses commit -> analyse(tid, commit.uses());
       case Share.Suspects suspects -> suspect(tid, suspects.ids());
       case Share.Releases releases -> {
-        release(tid, releases.references());
+        release(tid, releases.references(), releases.due());
         Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
         departures.batchEnded();
       }
@@ -139,11 +147,18 @@ public final class Index {
   }
 
   public void tick(long tid, Notice.Tick tick) {
+    dueTimes.tick(tick);
     queue.tick(tid, tick);
   }
 
   public void reclaim(long tid, long clockMs, IdSet ids) {
-    dead.add(tid, clockMs, ids);
+    long due =
+        replica.reclaimed().unfolded().stream()
+            .filter(set -> set.executedAt() == tid)
+            .mapToLong(OpenSet::due)
+            .findAny()
+            .orElseThrow();
+    dead.add(tid, clockMs, due, ids);
     departures.reclaimed(tid, ids);
   }
 
@@ -173,6 +188,7 @@ public final class Index {
   public void flush() {
     rows.flush();
     census.flush();
+    dueTimes.flush();
   }
 
   private void analyse(long tid, Iterable<Use> uses) {
@@ -271,6 +287,7 @@ public final class Index {
   private void suspect(long tid, IdSet ids) {
     long floor = replica.time().floor();
     NavigableMap<Long, IdSet> byDue = new TreeMap<>();
+    LongSummaryStatistics dues = new LongSummaryStatistics();
     ids.forEach(
         id -> {
           Row row = mayBeQueued(id) ? rows.get(id) : null;
@@ -278,33 +295,44 @@ public final class Index {
             return;
           }
           long due = row.used();
+          dues.accept(row.due());
           boolean alreadyWaiting = due > floor && due == row.lost();
           rows.put(row.withLost(due).with(row.hints().unproven(), row.rank()));
           if (!alreadyWaiting) {
             byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);
           }
         });
-    queue.addAll(tid, byDue);
+    queue.addAll(tid, byDue, dueMs(dues));
   }
 
-  private void release(long tid, List<CollectorRecord.Released> references) {
+  private void release(long tid, List<CollectorRecord.Released> references, long due) {
+    long floor = replica.time().floor();
+    LongSummaryStatistics dues = new LongSummaryStatistics();
     IdSet queued = new IdSet();
     for (CollectorRecord.Released released : references) {
       Row row = rows.get(released.survivor());
       if (row != null) {
         long[] dropped = released.referrers().toArray();
         departures.released(row, dropped);
-        Row left = withoutReferrers(row, dropped);
-        rows.put(left.withDrop(row.drop().releasedAt(replica.time().floor())));
+        Row left =
+            withoutReferrers(row, dropped)
+                .withDrop(row.drop().releasedAt(floor, due == 0 ? floor : due));
+        rows.put(left);
         if (mayBeQueued(row.id()) && !left.isSupported()) {
           queued.add(row.id());
+          dues.accept(left.due());
         }
       }
     }
     if (!references.isEmpty()) {
-      queue.addReleased(tid, queued);
+      queue.addReleased(tid, queued, dueMs(dues));
       replica.counters().get("survivors_queued").add(queued.size());
     }
+  }
+
+  /** When the earliest of these TIDs fell due; the present if none has. */
+  private long dueMs(LongSummaryStatistics dues) {
+    return dueTimes.dueMs(dues.getMin(), replica.time().clockMs());
   }
 
   private void purge(long id) {

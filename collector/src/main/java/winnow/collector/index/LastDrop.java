@@ -4,30 +4,44 @@ import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
- * The last reference that an object lost in a commit. Only explanations read it.
+ * The last reference that an object lost in a commit. Only explanations and the lag read it.
  *
  * @param commit 0 if the index knows of none
  * @param parent held the reference; {@link #NO_PARENT} if the commit created the object unlinked
  * @param forgottenThrough the object may have lost other references until this TID
+ * @param releasedDue the greatest due TID of a reclaimed referrer that it has lost, or 0
  */
-public record LastDrop(long commit, long parent, long forgottenThrough) {
+public record LastDrop(long commit, long parent, long forgottenThrough, long releasedDue) {
   public static final long NO_PARENT = -1;
   public static final LastDrop NONE = new LastDrop(0, NO_PARENT, 0);
+
+  public LastDrop(long commit, long parent, long forgottenThrough) {
+    this(commit, parent, forgottenThrough, 0);
+  }
 
   LastDrop replacedBy(long laterCommit, long laterParent) {
     return new LastDrop(laterCommit, laterParent, Math.max(commit, forgottenThrough));
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
-  LastDrop releasedAt(long floor) {
-    return new LastDrop(commit, parent, Math.max(floor, forgottenThrough));
+  LastDrop releasedAt(long floor, long due) {
+    return new LastDrop(
+        commit, parent, Math.max(floor, forgottenThrough), Math.max(due, releasedDue));
   }
 
   void write(Encoder out, long id, long used) {
     out.signed(commit - used).signed(parent - id).number(forgottenThrough);
+    if (releasedDue != 0) {
+      out.signed(forgottenThrough - releasedDue);
+    }
   }
 
-  static LastDrop read(Decoder in, long id, long used) {
-    return new LastDrop(used + in.signed(), id + in.signed(), in.number());
+  /** It is last in its row, after which {@code after} bytes remain. */
+  static LastDrop read(Decoder in, long id, long used, int after) {
+    long commit = used + in.signed();
+    long parent = id + in.signed();
+    long forgotten = in.number();
+    return new LastDrop(
+        commit, parent, forgotten, in.remaining() > after ? forgotten - in.signed() : 0);
   }
 }

@@ -82,6 +82,11 @@ public record Limits(
         storage);
   }
 
+  /** After so many references of wide rows, a partition visits no more rows for one request. */
+  public long followLinks() {
+    return 16L * followRows;
+  }
+
   /** How many referents with several referrers a search holds at once. */
   public long mostShared() {
     return 512L * sweepCandidates;

@@ -3,6 +3,8 @@ package winnow.collector.index;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.RowPacker;
 import winnow.model.codec.Decoder;
@@ -20,6 +22,7 @@ import winnow.runtime.Keys;
  * use, less the base, after its size.
  */
 public final class PageUpgrade {
+  private static final Logger LOG = LoggerFactory.getLogger(PageUpgrade.class);
   private static final char PAGE = 'p';
   private static final int PAGE_ID_BITS = 5;
 
@@ -32,6 +35,9 @@ public final class PageUpgrade {
     for (List<KeyValues.Change> changes = convertSome(table, from, limits.storage());
         !changes.isEmpty();
         changes = convertSome(table, from, limits.storage())) {
+      if (from.length == 1) {
+        LOG.info("An index partition of release 0.1.0 is being converted, and serves after that");
+      }
       table.write(changes);
       from = changes.getLast().key();
     }

@@ -47,6 +47,16 @@ public record Row(
     return hints.supports() || lead() == Ids.ROOT;
   }
 
+  /** If it is an orphan, its window did not end before this TID's. */
+  public long due() {
+    return Math.max(used, drop.releasedDue());
+  }
+
+  /** Whether it may be the lowest of a dead set, which is queued and has no support. */
+  public boolean mayBeLowest() {
+    return !isSupported() && (lost != 0 || drop.releasedDue() != 0);
+  }
+
   static Row empty(long id) {
     return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, Hints.NONE, Rank.OLD, LastDrop.NONE);
   }
@@ -112,7 +122,7 @@ public record Row(
     long head = in.remaining() > after ? in.number() : 0;
     Hints hints = new Hints(first, second, (head & SUPPORTED) != 0, (head & DISPLACED) != 0);
     Rank rank = (head & HAS_RANK) == 0 ? Rank.OLD : readRank(in, head, used);
-    LastDrop drop = (head & HAS_DROP) == 0 ? LastDrop.NONE : LastDrop.read(in, id, used);
+    LastDrop drop = (head & HAS_DROP) == 0 ? LastDrop.NONE : LastDrop.read(in, id, used, after);
     return new Row(id, size, used, lost, referents, referrers, hints, rank, drop);
   }
 

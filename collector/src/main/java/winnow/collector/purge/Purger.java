@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import winnow.collector.index.DeadRows;
+import winnow.collector.index.DueTimes;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
@@ -35,11 +38,6 @@ public final class Purger {
   /** Leaves most of the promised ten minutes for the sweeps of what is released. */
   private static final long DEADLINE_MS = 180_000;
 
-  /** A large set's releases take CPU and disk, so they wait while the stores return its space. */
-  private static final long HEAD_START_MS = 20_000;
-
-  private static final int LARGE_BATCH = 1_024;
-
   /** About as many releases as three copies apply in one slice, when their blocks are cold. */
   private static final int RELEASES_A_SLICE = 32;
 
@@ -60,27 +58,35 @@ public final class Purger {
     replica.loop().repeat(2 * Records.gatherMs(replica), this::purge);
   }
 
-  /** The log's clock when the oldest object with unreleased references was reclaimed. */
+  /** The log's clock when the first window ended of an object with unreleased references. */
   public long settledMs() {
-    Iterator<DeadRows.Batch> batches = index.dead().batches().iterator();
-    return batches.hasNext() ? batches.next().clockMs() : replica.time().clockMs();
+    long nowMs = replica.time().clockMs();
+    return LongStream.concat(
+            index.dead().batches().stream().mapToLong(this::dueMs),
+            replica.reclaimed().unfolded().stream()
+                .mapToLong(set -> index.dueTimes().dueMs(set.due(), nowMs)))
+        .min()
+        .orElse(nowMs);
+  }
+
+  private long dueMs(DeadRows.Batch batch) {
+    return index.dueTimes().dueMs(batch.due(), batch.clockMs());
   }
 
   private void purge() {
     for (boolean more = true; more && replica.leads(); ) {
-      List<DeadRows.Batch> ready = index.dead().batches().stream().filter(this::isReady).toList();
+      List<DeadRows.Batch> ready = List.copyOf(index.dead().batches());
       if (ready.isEmpty()) {
         return;
       }
       List<DeadRows.Batch> batches = nextRound(ready);
       more = batches.size() < ready.size();
-      new Round(batches).run();
+      batches.stream()
+          .collect(
+              Collectors.groupingBy(
+                  batch -> DueTimes.period(dueMs(batch)), TreeMap::new, Collectors.toList()))
+          .forEach((_, alike) -> new Round(alike).run());
     }
-  }
-
-  private boolean isReady(DeadRows.Batch batch) {
-    return batch.size() < LARGE_BATCH
-        || replica.time().clockMs() - batch.clockMs() >= HEAD_START_MS;
   }
 
   /** The oldest batch, and small ones from behind it, which a large sweep must not hold up. */
@@ -98,6 +104,7 @@ public final class Purger {
 
   private final class Round {
     private final List<DeadRows.Batch> batches;
+    private final long due;
     private final Viewpoint view;
     private final LongArrayList referrers = new LongArrayList();
     private final LongArrayList referents = new LongArrayList();
@@ -105,7 +112,8 @@ public final class Purger {
     Round(List<DeadRows.Batch> batches) {
       this.batches = batches;
       long executedAt = batches.getLast().executedAt();
-      view = new Viewpoint(executedAt, 0, true, batches.getFirst().clockMs() + DEADLINE_MS);
+      due = batches.stream().mapToLong(DeadRows.Batch::due).min().orElseThrow();
+      view = new Viewpoint(executedAt, 0, true, dueMs(batches.getFirst()) + DEADLINE_MS);
     }
 
     void run() {
@@ -164,7 +172,7 @@ public final class Purger {
         long[] finished = to == released.size() ? purged : new long[0];
         if (to > from || finished.length > 0) {
           var record =
-              new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished);
+              new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished, due);
           payFor(to - from);
           tid = replica.cluster().submit(record);
         }

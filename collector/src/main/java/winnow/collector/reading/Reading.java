@@ -25,6 +25,7 @@ public final class Reading {
   private final Limits.Paging paging;
   private final Viewpoint view;
   private final LongAdder rowsRead;
+  private long linksRead;
   private int work;
   private int checks;
   private long sliceBegan;
@@ -48,10 +49,13 @@ public final class Reading {
   /**
    * The object's row, or null if it is reclaimed or its row is missing. Nothing waits between
    * reading and returning.
+   *
+   * <p>A sweep that ignores uses walks on from rows that are newer than its position, to objects
+   * that this copy may not have heard of. Only for the others is a missing row an alarm.
    */
   public @Nullable Row find(long id) {
     Row row = findIfAnalysed(id);
-    if (row == null && !isReclaimed(id)) {
+    if (row == null && !isReclaimed(id) && view.horizon() <= view.position()) {
       index
           .alarm()
           .raise("index_rows_missing", "a sweep met object " + id + ", which has no index row");
@@ -97,6 +101,11 @@ public final class Reading {
     visit(index.referents(), row.id(), row.referents(), visitor);
   }
 
+  /** Whether it has read as many references of wide rows as one request may. */
+  public boolean hasReadManyLinks() {
+    return linksRead >= index.limits().followLinks();
+  }
+
   private @Nullable Row read(long id) {
     rowsRead.increment();
     return index.row(id);
@@ -112,6 +121,7 @@ public final class Reading {
         links,
         page -> {
           visitAll(page, visitor);
+          linksRead += page.length;
           spend(page.length / LINKS_AS_A_ROW);
         });
   }

@@ -1,11 +1,13 @@
 package winnow.collector.search;
 
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
+import winnow.runtime.Unavailable;
 
 /**
  * Confirms one object however much lies above it: first up its chain of hints, then over all its
@@ -35,6 +37,7 @@ final class Climb {
   private Rank goal = Rank.BOTTOM;
   private IdSet visited = new IdSet();
   private Halt halt = Halt.NONE;
+  private boolean wasCut;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
@@ -51,12 +54,22 @@ final class Climb {
       return Verdict.DEAD;
     }
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
-    return findings.keepsItself(row, scout)
-        ? Verdict.KEPT
-        : new Climb(scout, findings, id, row.rank()).run(row);
+    if (findings.keepsItself(row, scout)) {
+      return Verdict.KEPT;
+    }
+    Climb climb = new Climb(scout, findings, id, row.rank());
+    Verdict verdict = climb.run(row);
+    if (climb.wasCut) {
+      throw new Unavailable("the way from object " + climb.keeper + " to a candidate has been cut");
+    }
+    findings.followsARelease |= verdict == Verdict.DEAD && row.wasLastReleased();
+    return verdict;
   }
 
-  /** For a referent of the members. What ranks above any of them may hang from it. */
+  /**
+   * For a referent of the members. What ranks above any of them may hang from it. If its path
+   * cannot be lowered, its release will queue it.
+   */
   static Verdict referent(Scout scout, Findings findings, long id) {
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
     return row.anchor() != Anchor.NONE
@@ -88,14 +101,17 @@ final class Climb {
 
   private void overReferrers() {
     IdSet referents = new IdSet();
+    LongSummaryStatistics dues = new LongSummaryStatistics();
     Flood.Course course =
         reply -> {
           referents.addAll(reply.aside());
+          dues.accept(reply.due());
           return onward(reply);
         };
     if (flood(SearchCalls.Along.REFERRERS, course)) {
       findings.members.addAll(visited);
       findings.edge.addAll(referents);
+      findings.due = Math.min(findings.due, dues.getMin());
       findings.lowest = findings.lowest.min(ceiling);
     }
   }
@@ -130,6 +146,6 @@ final class Climb {
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
     }
-    way.lowerFrom(keeper);
+    wasCut = !way.lowerFrom(keeper);
   }
 }

@@ -33,6 +33,10 @@ final class Confirm {
     final List<Node> below = new ArrayList<>(1);
     SearchCalls.@Nullable Sketch row;
     Rank rank = Rank.TOP;
+
+    /** If it is an orphan, its window did not end before this TID's. */
+    long due;
+
     int referrersTried;
     int lastPass;
 
@@ -173,6 +177,7 @@ final class Confirm {
 
     position = Math.max(position, row.used());
     node.row = row;
+    node.due = row.due();
     node.rank = row.rank();
     node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row, scout) : node.isInUse());
     tryReferrers(node, 1);
@@ -182,7 +187,9 @@ final class Confirm {
     long[] referrers = node.row == null ? new long[0] : node.row.referrers();
     while (node.referrersTried < Math.min(inAll, referrers.length)) {
       long id = referrers[node.referrersTried++];
-      if (!findings.members.contains(id)) {
+      if (findings.members.contains(id)) {
+        node.due = Math.max(node.due, findings.due);
+      } else {
         Node referrer = node(id);
         node.above.add(referrer);
         referrer.below.add(node);
@@ -291,6 +298,16 @@ final class Confirm {
     start.kept = true;
   }
 
+  /** Each of the last pass's objects fell due with the latest of those that reach it. */
+  private void noteDue(List<Node> dead) {
+    hangFrom(dead.stream().sorted(Comparator.comparingLong(node -> -node.due)).toList());
+    for (Node node : dead) {
+      if (node.up == null) {
+        findings.due = Math.min(findings.due, node.due);
+      }
+    }
+  }
+
   private IdSet conclude() {
     ArrayDeque<Node> doubtful = new ArrayDeque<>();
     open().stream().filter(node -> !node.isExplored()).forEach(doubtful::add);
@@ -301,9 +318,12 @@ final class Confirm {
         doubtful.addAll(node.below);
       }
     }
-    for (Node dead : upFrom(starts.stream().filter(node -> !node.kept && !node.inDoubt).toList())) {
+    List<Node> found = upFrom(starts.stream().filter(node -> !node.kept && !node.inDoubt).toList());
+    noteDue(found);
+    for (Node dead : found) {
       SearchCalls.Sketch row = Objects.requireNonNull(dead.row);
       findings.members.add(dead.id);
+      findings.followsARelease |= ofCandidates && dead.isStart && row.wasLastReleased();
       findings.lowest = findings.lowest.min(dead.rank);
       if (row.queued()) {
         findings.queued.add(dead.id);

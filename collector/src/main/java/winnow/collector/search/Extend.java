@@ -50,8 +50,8 @@ final class Extend {
   }
 
   /**
-   * Returns false if it stopped at {@code mostRows}, at too long a chain, or at an older sweep's
-   * claim.
+   * Returns false if it stopped at {@code mostRows}, at too long a chain, at too many references,
+   * or at an older sweep's claim.
    */
   static boolean run(Scout scout, Findings findings, long mostRows) {
     Extend extend = new Extend(scout, findings, mostRows);
@@ -91,7 +91,10 @@ final class Extend {
     }
     IdSet next = reply.next().without(findings.members);
     next.remove(Ids.ROOT);
-    return reply.halt() == SearchCalls.Halt.CLAIMED || isOverBudget(next.size()) ? null : next;
+    boolean tooWide = mostRows != UNBOUNDED && !reply.left().isEmpty();
+    return reply.halt() == SearchCalls.Halt.CLAIMED || tooWide || isOverBudget(next.size())
+        ? null
+        : next;
   }
 
   /** If the shared are one component, a climb reads it, and the descent need not read it too. */
@@ -130,7 +133,7 @@ final class Extend {
         undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
         vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();
-      } else if (undecided.size() >= PATIENCE) {
+      } else if (undecided.size() >= (findings.followsARelease ? 1 : PATIENCE)) {
         return false;
       } else {
         findings.leftOut.addAll(undecided);
@@ -145,7 +148,9 @@ final class Extend {
    */
   private boolean isWorthConfirming() {
     long batches = scout.isEarly() ? VAIN_BATCHES_WHEN_EARLY : 1;
-    return findings.counted || vainlyConfirmed < batches * scout.limits().sweepCandidates();
+    return findings.counted
+        || findings.followsARelease
+        || vainlyConfirmed < batches * scout.limits().sweepCandidates();
   }
 
   /** Released one by one, the members of a component would each start a search of all of it. */

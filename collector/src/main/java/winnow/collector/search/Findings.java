@@ -33,8 +33,17 @@ final class Findings {
   /** Whether the members are counted against the sweep limit, so that none should be missed. */
   boolean counted;
 
+  /**
+   * Whether a candidate is itself what an earlier set left to its release. This set then leaves
+   * nothing in its turn, or a chain of such sets would take a release for each.
+   */
+  boolean followsARelease;
+
   /** No member that a walk up began at, or passed, ranks lower. */
   Rank lowest = Rank.TOP;
+
+  /** No member's window ended before this TID's. What lies below a member is due no sooner. */
+  long due = Long.MAX_VALUE;
 
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();

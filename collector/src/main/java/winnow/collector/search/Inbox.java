@@ -71,6 +71,7 @@ public final class Inbox {
 
   public void answered(SearchCalls.Followed reply) {
     trail = reply.trail();
+    add(reply.left());
   }
 
   void fence(IdSet ids) {

@@ -28,6 +28,7 @@ final class LocalWalk {
   private final IdBits leads = new IdBits();
   private final IdBits aside = new IdBits();
   private final IdSet queued = new IdSet();
+  private final IdSet left = new IdSet();
   private final LongArrayList pairs = new LongArrayList();
 
   /** Rows with several referrers, not all of them known to be dead so far. */
@@ -39,6 +40,7 @@ final class LocalWalk {
   private Halt halt = Halt.NONE;
   private long keeper;
   private Rank rank = Rank.TOP;
+  private long due = Long.MAX_VALUE;
   private int budget;
 
   LocalWalk(
@@ -76,11 +78,13 @@ final class LocalWalk {
         rank,
         visited.toSet(),
         queued,
+        due,
         onward,
         leads.without(known),
         request.along() == Along.REFERRERS
             ? aside.without(known).without(onward)
             : aside.without(known),
+        left,
         pairs.toLongArray());
   }
 
@@ -97,10 +101,16 @@ final class LocalWalk {
   }
 
   private void walkFrom(long start) {
+    if (reading.hasReadManyLinks()) {
+      left.add(start);
+      return;
+    }
     visit(start);
     while (!stack.isEmpty()) {
       long id = stack.popLong();
-      if (budget == 0 || (inOrder && Ids.block(id) != Ids.block(start))) {
+      if (budget == 0
+          || reading.hasReadManyLinks()
+          || (inOrder && Ids.block(id) != Ids.block(start))) {
         next.add(id);
       } else if (visit(id)) {
         budget--;
@@ -203,7 +213,10 @@ final class LocalWalk {
     return Anchor.of(row, request.view().horizon()) != Anchor.NONE;
   }
 
-  /** The first object may be reclaimed, and still hold its references. */
+  /**
+   * The first object may be reclaimed, and still hold its references. The fence is lost with its
+   * trail, and then the coordinator is told of every edge.
+   */
   private void descendWithinFence(long id) {
     Row row = reading.dead(id);
     mark(id);
@@ -212,6 +225,7 @@ final class LocalWalk {
         boolean fenced = trail.fence().contains(referent);
         if (referent == id
             || !isLocal(referent)
+            || trail.fence().isEmpty()
             || (fenced && !trail.visited().contains(referent))) {
           pairs.add(referent);
           pairs.add(id);
@@ -261,6 +275,9 @@ final class LocalWalk {
   /** It is dead unless the flood comes to an anchor. */
   private void markAsDead(Row row) {
     mark(row.id());
+    if (row.mayBeLowest()) {
+      due = Math.min(due, row.due());
+    }
     if (row.lost() != 0) {
       queued.add(row.id());
     }

@@ -74,7 +74,10 @@ final class Lowering {
   void send() {
     long position = scout.view().position();
     for (var some : Lists.partition(lines, scout.limits().paging().recordIds())) {
-      scout.replica().cluster().submit(new CollectorRecord.Rerank(position, List.copyOf(some)));
+      scout
+          .replica()
+          .cluster()
+          .submit(new CollectorRecord.Rerank(position, List.copyOf(some), scout.view().horizon()));
       scout.replica().counters().get("ranks_lowered").add(some.size());
     }
     lines.clear();

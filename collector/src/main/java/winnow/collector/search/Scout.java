@@ -68,7 +68,9 @@ public record Scout(
   /** In a fiber: queues these recently used objects for their own turn. It empties the set. */
   public void suspect(IdSet used) {
     while (!used.isEmpty()) {
-      replica.cluster().submit(new CollectorRecord.Suspect(used.take(limits.paging().recordIds())));
+      var record = new CollectorRecord.Suspect(used.take(limits.paging().recordIds()));
+      // Until this copy has them in its queue, only their present turn shows in the lag.
+      replica.awaitPosition(replica.cluster().submit(record));
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import java.util.OptionalLong;
 import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
 import winnow.collector.search.spread.SpreadFlood;
@@ -17,6 +18,12 @@ public final class Search {
   private final Scout scout;
   private final Findings findings = new Findings();
 
+  /** The candidate that {@link #exhaust} is walking up from, and since when. */
+  private OptionalLong climbing = OptionalLong.empty();
+
+  private long climbBeganMs;
+  private boolean othersLeft;
+
   public Search(Scout scout) {
     this.scout = scout;
   }
@@ -24,6 +31,11 @@ public final class Search {
   /** The dead set: nothing outside it refers to a member, and none was used after the horizon. */
   public IdSet members() {
     return findings.members;
+  }
+
+  /** No member's window ended before this TID's, or will. */
+  public long due() {
+    return Math.min(findings.due, scout.view().horizon());
   }
 
   /** The members that have ever been a commit's candidate. */
@@ -88,7 +100,7 @@ public final class Search {
     int parked = 0;
     for (long candidate : candidates.toArray()) {
       Climb.Verdict verdict =
-          parked < MOST_PARKED ? Climb.candidate(scout, findings, candidate) : Climb.Verdict.PARKED;
+          parked < MOST_PARKED && !othersLeft ? climb(candidate) : Climb.Verdict.PARKED;
       parked += verdict == Climb.Verdict.PARKED ? 1 : 0;
       if (verdict == Climb.Verdict.PARKED || verdict == Climb.Verdict.UNKNOWN) {
         waiting.add(candidate);
@@ -146,6 +158,33 @@ public final class Search {
     for (int partition : findings.claimedIn) {
       scout.copies().tellAll(new SearchCalls.Forget(partition, scout.sweep()));
     }
+  }
+
+  /**
+   * The candidate whose long walk the others are waiting for, if there is one. Those that are
+   * counted together for the sweep limit have to wait. It may be called at any time.
+   */
+  public OptionalLong longClimb() {
+    long climbedMs = scout.replica().loop().millis() - climbBeganMs;
+    boolean isLong = climbedMs > scout.limits().sweeping().quickTimeoutMs() / 2;
+    return isLong && !findings.counted ? climbing : OptionalLong.empty();
+  }
+
+  /**
+   * Has {@link #exhaust} end after its present candidate. Returns false if it was told so before.
+   */
+  public boolean leaveOthers() {
+    boolean first = !othersLeft;
+    othersLeft = true;
+    return first;
+  }
+
+  private Climb.Verdict climb(long candidate) {
+    climbing = OptionalLong.of(candidate);
+    climbBeganMs = scout.replica().loop().millis();
+    Climb.Verdict verdict = Climb.candidate(scout, findings, candidate);
+    climbing = OptionalLong.empty();
+    return verdict;
   }
 
   private IdSet confirmInBatches(IdSet candidates) {

@@ -2,6 +2,7 @@ package winnow.collector.search;
 
 import java.util.List;
 import winnow.collector.index.LastDrop;
+import winnow.collector.index.Limits;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -22,6 +23,7 @@ public final class SearchCalls {
    * one that an older sweep has claimed or whose row is missing, which leaves all below it
    * undecided.
    *
+   * @param due if it is an orphan, its window did not end before this TID's
    * @param supported whether a referrer is known to rank lower
    * @param queued whether it has ever been a commit's candidate
    * @param referrers the likeliest to lead to the root first
@@ -30,6 +32,7 @@ public final class SearchCalls {
       long id,
       Anchor anchor,
       long used,
+      long due,
       Rank rank,
       boolean supported,
       boolean queued,
@@ -37,7 +40,12 @@ public final class SearchCalls {
       long[] referrers,
       boolean allReferrers,
       long[] referents,
-      boolean allReferents) {}
+      boolean allReferents) {
+    /** Whether a release has taken a referrer from it since its last use. */
+    boolean wasLastReleased() {
+      return drop.releasedDue() >= used;
+    }
+  }
 
   /** Saves one copy the next walk from these objects. Losing it costs only time. */
   record NoteSupports(int partition, long position, List<Supported> objects)
@@ -92,7 +100,8 @@ public final class SearchCalls {
   }
 
   /**
-   * Visits {@code leads} and {@code ids}, and up to {@code budget} more rows along local edges.
+   * Visits {@code leads} and {@code ids}, and up to {@code budget} more rows along local edges. It
+   * stops early after {@link Limits#followLinks} references.
    *
    * @param trail from this partition's last reply to the flood, or 0
    * @param fence this partition's share of it, in the first request only
@@ -136,10 +145,12 @@ public final class SearchCalls {
    * @param keeper the object at which it ended. If it met a claim: whose it is
    * @param rank the keeper's, or the root's
    * @param queued those of {@code visited} that have ever been a commit's candidate
+   * @param due the least due TID of those of {@code visited} that may be the lowest of a dead set
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
    *     referrers that the partition took to be dead without knowing it
+   * @param left those of the request that it did not get to, because others had too many references
    * @param pairs along orphans: an object with several referrers and its lead, or twice one in use.
    *     Along paths: a referent and its parent, or twice an object whose referents are too many to
    *     list
@@ -151,14 +162,28 @@ public final class SearchCalls {
       Rank rank,
       IdSet visited,
       IdSet queued,
+      long due,
       IdSet next,
       IdSet leads,
       IdSet aside,
+      IdSet left,
       long[] pairs) {
     /** A reply that names no reason to end early. */
-    public static Followed ranOut(IdSet visited, IdSet queued, IdSet aside, long[] shared) {
+    public static Followed ranOut(
+        IdSet visited, IdSet queued, long due, IdSet aside, long[] shared) {
       return new Followed(
-          0, Halt.NONE, 0, Rank.TOP, visited, queued, new IdSet(), new IdSet(), aside, shared);
+          0,
+          Halt.NONE,
+          0,
+          Rank.TOP,
+          visited,
+          queued,
+          due,
+          new IdSet(),
+          new IdSet(),
+          aside,
+          new IdSet(),
+          shared);
     }
 
     /** The same reason to end early, for a flood that has visited these. */
@@ -169,6 +194,8 @@ public final class SearchCalls {
           keeper,
           rank,
           ids,
+          new IdSet(),
+          Long.MAX_VALUE,
           new IdSet(),
           new IdSet(),
           new IdSet(),

@@ -82,6 +82,7 @@ public final class SearchService {
         id,
         anchor,
         row.used(),
+        row.due(),
         row.rank(),
         row.isSupported(),
         row.lost() != 0,
@@ -96,6 +97,7 @@ public final class SearchService {
     return new SearchCalls.Sketch(
         id,
         anchor,
+        0,
         0,
         rank,
         supported,

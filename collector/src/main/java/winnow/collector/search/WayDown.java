@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
-import winnow.runtime.Unavailable;
 
 /**
  * Lowers a path from where a climb ended to where it began. A flood holds only bitmaps and does not
@@ -43,8 +42,8 @@ final class WayDown {
     place(top, support);
   }
 
-  /** In a fiber. Throws {@link Unavailable} if the path has been cut meanwhile. */
-  void lowerFrom(long top) {
+  /** In a fiber. Returns false if the path has been cut meanwhile. */
+  boolean lowerFrom(long top) {
     unplaced.remove(top);
     Flood flood = new Flood(scout, SearchCalls.Along.PATHS);
     flood.fence(unplaced);
@@ -53,7 +52,7 @@ final class WayDown {
     }
     Placed last = arrival;
     if (last == null) {
-      throw new Unavailable("the way from object " + top + " to a candidate has been cut");
+      return false;
     }
     ArrayDeque<Placed> path = new ArrayDeque<>();
     // The target too, so that the index checks its support: a dead row lists released references.
@@ -62,6 +61,7 @@ final class WayDown {
     }
 
     lower(path);
+    return true;
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

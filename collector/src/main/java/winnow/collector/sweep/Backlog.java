@@ -3,8 +3,11 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.DueTimes;
 import winnow.model.IdSet;
 
 /**
@@ -47,23 +50,42 @@ final class Backlog {
         return List.of();
       }
       taken = dues.getLast().position();
-      IdSet ids = new IdSet();
-      dues.forEach(due -> ids.addAll(due.ids()));
-      List<Job> jobs = new ArrayList<>();
-      while (!ids.isEmpty()) {
-        jobs.add(Job.due(ids.take(jobSize)));
-      }
+      List<Job> jobs = jobs(dues);
       if (!jobs.isEmpty()) {
-        Ticket ticket = new Ticket(dues.getFirst().position() - 1, dues.getFirst().clockMs());
+        long dueMs = dues.stream().mapToLong(CandidateQueue.Due::sinceMs).min().orElseThrow();
+        Ticket ticket = new Ticket(dues.getFirst().position() - 1, dueMs);
         unsettled.add(ticket);
         return tasks(ticket, jobs);
       }
     }
   }
 
+  /** What was handed on keeps its own due time, and so shares a job only with work of that time. */
+  private List<Job> jobs(List<CandidateQueue.Due> dues) {
+    NavigableMap<Long, IdSet> byPeriod = new TreeMap<>();
+    for (CandidateQueue.Due due : dues) {
+      long period = due.wasHandedOn() ? DueTimes.period(due.sinceMs()) : Long.MAX_VALUE;
+      byPeriod.computeIfAbsent(period, _ -> new IdSet()).addAll(due.ids());
+    }
+    List<Job> jobs = new ArrayList<>();
+    IdSet inAJob = new IdSet();
+    for (IdSet listed : byPeriod.reversed().values()) {
+      for (IdSet ids = listed.without(inAJob); !ids.isEmpty(); ) {
+        jobs.add(Job.due(ids.take(jobSize)));
+      }
+      inAJob.addAll(listed);
+    }
+    return jobs;
+  }
+
   /** An early job settles nothing, so the cursor does not wait for its ticket. */
   static Task early(Job job) {
     return tasks(new Ticket(0, 0), List.of(job)).getFirst();
+  }
+
+  /** Another task for the same ticket. */
+  static Task beside(Task task, Job job) {
+    return tasks(task.ticket(), List.of(job)).getFirst();
   }
 
   /** Replaces a finished task with what its sweep left over. */
@@ -80,9 +102,9 @@ final class Backlog {
     return unsettled.isEmpty() ? taken : unsettled.iterator().next().after;
   }
 
-  /** Whether candidates that fell due before {@code clockMs} are still to be taken. */
+  /** Whether candidates that were listed as due before {@code clockMs} are still to be taken. */
   boolean isBehind(long clockMs) {
-    return queue.oldestDueMs(taken) < clockMs;
+    return queue.firstListedMs(taken) < clockMs;
   }
 
   long settledMs() {

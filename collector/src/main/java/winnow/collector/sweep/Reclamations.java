@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
@@ -41,17 +42,22 @@ final class Reclamations {
   }
 
   /**
-   * In a fiber: condemns the members and, if they are due, reclaims what it can. Returns false,
-   * having condemned nothing, if another sweep holds some of them.
+   * In a fiber: condemns the search's members and, if they are due, reclaims what it can. Returns
+   * false, having condemned nothing, if another sweep holds some of them.
    *
    * @param limit the sweep limit under which they were found
    * @param searchMs how long it took to find them
    */
   boolean run(
-      Scout scout, IdSet members, IdSet candidates, long limit, long approval, long searchMs) {
+      Search search, IdSet members, IdSet candidates, long limit, long approval, long searchMs) {
+    Scout scout = search.scoutForMembers();
     var handover =
         new SweepRecord.Handover(
-            replica.partition(), approval, candidates.and(members), scout.copies().asked());
+            replica.partition(),
+            approval,
+            candidates.and(members),
+            scout.copies().asked(),
+            search.due());
     running.add(scout.sweep());
     try {
       long beganMs = replica.loop().millis();

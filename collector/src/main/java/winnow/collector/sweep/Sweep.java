@@ -74,6 +74,10 @@ final class Sweep {
     }
   }
 
+  Search search() {
+    return search;
+  }
+
   /** Whether it got as far as closing a set. */
   boolean hasCondemned() {
     return closed;
@@ -223,8 +227,7 @@ final class Sweep {
   private boolean settle(IdSet members, IdSet unsettled) {
     scout.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
-      if (!reclamations.run(
-          search.scoutForMembers(), members, candidates, limit, approval, elapsedMs())) {
+      if (!reclamations.run(search, members, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;

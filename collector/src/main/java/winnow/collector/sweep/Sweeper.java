@@ -2,7 +2,10 @@ package winnow.collector.sweep;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
@@ -12,6 +15,7 @@ import winnow.collector.limit.QuestionReview;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
 import winnow.collector.search.Scout;
+import winnow.collector.search.Search;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.message.LimitCalls;
@@ -29,7 +33,7 @@ public final class Sweeper {
 
   private static final class Lane {
     final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
-    final List<Job> running = new ArrayList<>();
+    final List<Backlog.Task> running = new ArrayList<>();
   }
 
   private final Replica replica;
@@ -48,6 +52,10 @@ public final class Sweeper {
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private final Lane early = new Lane();
+
+  /** The search of each job that has one under way. */
+  private final IdentityHashMap<Job, Search> searches = new IdentityHashMap<>();
+
   private int tasks;
   private int earlyTasks;
 
@@ -97,8 +105,24 @@ public final class Sweeper {
   private void adoptAndGather() {
     if (maySweep()) {
       reclamations.adopt();
+      List.copyOf(thorough.running).forEach(this::relieve);
       gather();
     }
+  }
+
+  /** Gives the candidates that wait for another's long walk a job of their own. */
+  private void relieve(Backlog.Task task) {
+    IdSet others = task.job().candidates().without(workedOn(task.job()));
+    if (!others.isEmpty() && Objects.requireNonNull(searches.get(task.job())).leaveOthers()) {
+      schedule(Backlog.beside(task, task.job().only(others)));
+    }
+  }
+
+  /** A running job's candidates, less those that only wait for another's long walk. */
+  private IdSet workedOn(Job job) {
+    Search search = searches.get(job);
+    OptionalLong climbing = search == null ? OptionalLong.empty() : search.longClimb();
+    return climbing.isPresent() ? IdSet.of(climbing.getAsLong()) : job.candidates();
   }
 
   private void probeEarly() {
@@ -170,14 +194,15 @@ public final class Sweeper {
         && lane.running.size() < limits.sweeping().laneSweeps()
         && !lane.waiting.isEmpty()) {
       Backlog.Task task = lane.waiting.remove();
-      lane.running.add(task.job());
+      lane.running.add(task);
       replica.loop().spawn(() -> run(lane, task));
     }
   }
 
   private void run(Lane lane, Backlog.Task task) {
     List<Job> leftOver = task.job().isEarly() ? sweepEarly(task.job()) : sweepDue(task);
-    lane.running.remove(task.job());
+    lane.running.remove(task);
+    searches.remove(task.job());
     count(task.job(), -1);
     backlog.finish(task, leftOver).forEach(this::schedule);
     approvals.finish(task.job().awaited());
@@ -194,13 +219,15 @@ public final class Sweeper {
     IdSet free = unreclaimed(job);
     IdSet busy = reclamations.held(free, floor);
     early.running.stream()
+        .map(Backlog.Task::job)
         .filter(begun -> begun.earlyDue() <= floor)
-        .forEach(begun -> busy.addAll(free.and(begun.candidates())));
+        .forEach(begun -> busy.addAll(free.and(workedOn(begun))));
     free.removeAll(busy);
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
       Scout scout = scouts.forDue(job, task.ticket());
       Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
         // Failures come from overload as often as not, so their age buys them no haste.
@@ -223,6 +250,7 @@ public final class Sweeper {
     try {
       Scout scout = scouts.forEarly(free, job.earlyDue());
       Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      searches.put(job, sweep.search());
       List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && scout.wanted().getAsBoolean())) {
         waste.charge(sweep.elapsedMs());
@@ -236,6 +264,7 @@ public final class Sweeper {
   /** After a pause or a hold, both the probe and a lost set's coordinator ask for its sweep. */
   private boolean isRepeated(Job job) {
     return early.running.stream()
+            .map(Backlog.Task::job)
             .filter(begun -> begun.earlyDue() == job.earlyDue())
             .filter(begun -> job.candidates().without(begun.candidates()).isEmpty())
             .count()

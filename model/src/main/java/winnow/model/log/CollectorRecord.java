@@ -3,6 +3,7 @@ package winnow.model.log;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** A record from the collector to its own index. The ledger orders these without reading them. */
@@ -17,9 +18,15 @@ public sealed interface CollectorRecord extends LogRecord {
    *
    * @param purged the lowest id of each batch of reclaimed objects that has no reference left to
    *     release, and whose rows can go
+   * @param due no referrer's window ended before this TID's did; 0 if that is not known
    */
   @Tag(31)
-  record Release(List<Released> references, long[] purged) implements CollectorRecord {}
+  record Release(List<Released> references, long[] purged, @Since(3) long due)
+      implements CollectorRecord {
+    public Release(List<Released> references, long[] purged) {
+      this(references, purged, 0);
+    }
+  }
 
   /** The reclaimed referrers that one survivor loses. */
   record Released(long survivor, IdSet referrers) {}
@@ -32,9 +39,15 @@ public sealed interface CollectorRecord extends LogRecord {
    * Lowers ranks, each after that of its support.
    *
    * @param position where its sweep began. An index whose ranks are younger ignores the record
+   * @param horizon its sweep's. An object that is lowered with no support was used after it
    */
   @Tag(33)
-  record Rerank(long position, List<Lowered> lines) implements CollectorRecord {}
+  record Rerank(long position, List<Lowered> lines, @Since(3) long horizon)
+      implements CollectorRecord {
+    public Rerank(long position, List<Lowered> lines) {
+      this(position, lines, 0);
+    }
+  }
 
   /**
    * One object's new rank, which is ignored unless it is lower. The object is queued unless {@code

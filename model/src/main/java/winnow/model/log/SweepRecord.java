@@ -40,9 +40,20 @@ public sealed interface SweepRecord extends LogRecord {
    * @param owner the partition whose leading copy coordinates
    * @param approval the commit that the sweep names if it is past the limit, or 0
    * @param tops the candidates from which it was found
+   * @param due no member's window ended before this TID's did; 0 if that is not known
    */
-  record Handover(int owner, long approval, IdSet tops, List<Searched> searched) {
+  record Handover(
+      int owner, long approval, IdSet tops, List<Searched> searched, @Since(3) long due) {
     public static final Handover NONE = new Handover(-1, 0, new IdSet(), List.of());
+
+    public Handover(int owner, long approval, IdSet tops, List<Searched> searched) {
+      this(owner, approval, tops, searched, 0);
+    }
+
+    /** What the partitions other than the owner need. */
+    public Handover forOthers() {
+      return new Handover(NONE.owner, 0, NONE.tops, List.of(), due);
+    }
   }
 
   /** A copy that the search relied on, and that therefore cannot be its only witness. */

@@ -143,7 +143,7 @@ public final class Pieces<S> {
                   close.objects(),
                   close.dueMs(),
                   NO_PARTITIONS,
-                  SweepRecord.Handover.NONE);
+                  close.handover().forOthers());
           for (int at : close.partitions()) {
             out.accept(at, at == close.handover().owner() ? close : bare);
           }

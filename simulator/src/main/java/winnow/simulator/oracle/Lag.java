@@ -1,11 +1,8 @@
 package winnow.simulator.oracle;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-
 /**
- * The least that the reported lag may be. An orphan's wait begins when its window ends, and leaves out only the time under holds.
+ * The least that the reported lag may be. An orphan's wait begins when its window ends, and leaves
+ * out only the time under holds.
  */
 final class Lag {
   /** The status takes a report for current until it is 1.5 s old, and a tick adds up to 0.5 s. */
@@ -13,14 +10,11 @@ final class Lag {
 
   private final Graph graph;
   private final Window window;
-  
 
   Lag(Graph graph, Window window) {
     this.graph = graph;
     this.window = window;
   }
-
-  
 
   /** Checks an answer to a question that was put when the log's clock showed {@code askedMs}. */
   void check(long askedMs, long reportedMs) {

@@ -250,21 +250,18 @@ public final class Oracle {
     switch (work) {
       case CollectorRecord.Suspect suspect -> {
         suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
-        
       }
       case CollectorRecord.Release release -> {
         for (CollectorRecord.Released released : release.references()) {
           released
               .referrers()
               .forEach(dead -> coverage.release(position, released.survivor(), dead));
-          
         }
       }
       case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
       case CollectorRecord.Rerank rerank -> {
         List<Long> unsupported = ranks.rerank(rerank);
         unsupported.forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
-        
       }
       case CollectorRecord.StartRanks start -> {
         if (ranks.start(position, start) && coverage.isRebuilding()) {

@@ -208,6 +208,15 @@ final class Mutants {
                   "return Math.min(behindSinceMs,",
                   "return Math.min(NOT_BEHIND,")),
           new Mutant(
+              "release_keeps_due",
+              swap(INDEX, "queued, dueMs(dues));", "queued, Long.MAX_VALUE);")),
+          new Mutant(
+              "handovers_count",
+              swap(
+                  "database/ledger/leader/Steward",
+                  "state.handovers().oldestMsAfter(copy.position())",
+                  "Long.MAX_VALUE")),
+          new Mutant(
               "parent_reachable",
               swap("model/message/ExplainCalls", "fateOf.apply(parent) == Fate.REACHABLE", "true")),
           new Mutant(
@@ -262,7 +271,7 @@ final class Mutants {
               "empty_due_list",
               swap(
                   "collector/index/CandidateQueue",
-                  "dueAtOnce(tid, survivors);",
+                  "dueAtOnce(tid, survivors, sinceMs);",
                   "add(tid, 0, survivors);")),
           new Mutant(
               "start_after_seed", never("collector/bootstrap/RankStarter", "newest.rebuilding()")));

@@ -23,6 +23,7 @@ import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.replica.RefillCalls;
 import winnow.replica.ReplicaTuning;
@@ -204,6 +205,26 @@ class RebuildStoriesTest {
     assertThat(wide.world.millis() - lostAt).isLessThan(60_000);
     wide.settle();
     assertThat(wide.present(folder)).isEmpty();
+  }
+
+  /** As after an upgrade, when every collector converts its rows at once. */
+  @Test
+  void copiesThatAreSlowToOpenAreNotTakenForALostIndex() {
+    List<Long> attempts = watchAttempts();
+    List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
+    collectors.forEach(node -> node.machine().setSlowestOffload(300_000));
+
+    story.restart(collectors);
+    story.world.runFor(20_000);
+
+    assertThat(story.status().nodes()).allMatch(Status.Node::up);
+    assertThat(story.status().blockers())
+        .anyMatch(blocker -> blocker.startsWith("index partitions with no copy that serves"))
+        .noneMatch(blocker -> blocker.contains("is being built"));
+    collectors.forEach(node -> node.machine().setSlowestOffload(2));
+    story.world.runFor(300_000);
+    story.settle();
+    assertThat(attempts).isEmpty();
   }
 
   @Test

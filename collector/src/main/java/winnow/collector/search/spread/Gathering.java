@@ -16,6 +16,7 @@ final class Gathering {
   final IdSet aside = new IdSet();
   final IdSet presumed = new IdSet();
   final LongArrayList shared = new LongArrayList();
+  long due = Long.MAX_VALUE;
 
   private final Roster roster;
 
@@ -54,6 +55,7 @@ final class Gathering {
         throw new Unavailable("a worker has been given more to do");
       }
       into.addAll(page.ids());
+      due = Math.min(due, page.due());
       shared.addElements(shared.size(), page.shared());
       if (page.last()) {
         return;

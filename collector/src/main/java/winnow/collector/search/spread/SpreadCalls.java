@@ -70,7 +70,7 @@ final class SpreadCalls {
   record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {}
 
   /** Only the first page of what was visited has the {@code shared} pairs. */
-  record Page(long changes, IdSet ids, boolean last, long[] shared) {}
+  record Page(long changes, IdSet ids, boolean last, long[] shared, long due) {}
 
   /** Rests the worker if it still serves this sweep, and drops it unless it may be of use. */
   record Dismiss(int partition, long worker, long sweep, boolean keepMarks)

@@ -244,7 +244,7 @@ public final class SpreadFlood {
       throw new Unavailable("part of this set hangs from objects that are not known to be dead");
     }
     noteCopies();
-    return Followed.ranOut(all.visited, all.queued, all.aside, all.shared.toLongArray());
+    return Followed.ranOut(all.visited, all.queued, all.due, all.aside, all.shared.toLongArray());
   }
 
   private void noteCopies() {

@@ -64,6 +64,7 @@ final class Worker {
   private String address = "";
   private int[] partitions = {};
   private long polledAtMs;
+  private long due = Long.MAX_VALUE;
   private long changes;
   private long depth;
   private long mostWaiting;
@@ -161,7 +162,7 @@ final class Worker {
     boolean first = request.part() == SpreadCalls.Part.VISITED && request.from() == 0;
     long[] pairs = first ? shared.toLongArray() : new long[0];
     return new SpreadCalls.Page(
-        changes, page, page.isEmpty() || page.last() == whole.last(), pairs);
+        changes, page, page.isEmpty() || page.last() == whole.last(), pairs, due);
   }
 
   boolean serves(long sweep) {
@@ -291,6 +292,7 @@ final class Worker {
     visited.addAll(reply.visited());
     seen.addAll(reply.visited());
     queued.addAll(reply.queued());
+    due = Math.min(due, reply.due());
     if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
       shared.addElements(shared.size(), reply.pairs());
     }

@@ -61,14 +61,19 @@ final class LostIndexWatch {
             .allMatch(
                 name ->
                     roster.isUp(name)
-                        ? !roster.serves(name, partition) && !isBeingBuilt(name, partition)
+                        ? saysItHasNone(name, partition)
                         : roster.absentMs(name) >= Planner.DEAD_MS);
   }
 
-  /** Such a copy pins the log at the marker, which it has not reached. */
-  private boolean isBeingBuilt(String name, int partition) {
+  /** A copy reports nothing while it is being opened, which after an upgrade can take hours. */
+  private boolean saysItHasNone(String name, int partition) {
     Progress progress = roster.progress(name, partition);
+    return progress != null && !progress.serving() && !isBeingBuilt(progress);
+  }
+
+  /** Such a copy pins the log at the marker, which it has not reached. */
+  private boolean isBeingBuilt(Progress progress) {
     long marker = state.rebuild().attempt();
-    return progress != null && progress.durable() == marker && progress.position() < marker;
+    return progress.durable() == marker && progress.position() < marker;
   }
 }

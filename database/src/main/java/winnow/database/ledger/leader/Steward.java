@@ -1,5 +1,6 @@
 package winnow.database.ledger.leader;
 
+import com.google.common.primitives.Longs;
 import java.util.Set;
 import winnow.database.ledger.Founding;
 import winnow.database.ledger.state.LedgerState;
@@ -75,7 +76,7 @@ final class Steward {
         new LedgerRecord.Analysed(
             roster.slowest(topology, Role.COLLECTOR, Progress::position),
             roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
-            roster.slowest(topology, Role.COLLECTOR, Progress::settledMs));
+            roster.slowest(topology, Role.COLLECTOR, this::settledMs));
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);
     }
@@ -87,6 +88,15 @@ final class Steward {
     while (isPlacing()) {
       placing.await();
     }
+  }
+
+  /** Until a build has queued the orphans that it finds, they are due with its marker. */
+  private long settledMs(Progress copy) {
+    LedgerState.Rebuild build = state.rebuild();
+    return Longs.min(
+        copy.settledMs(),
+        state.handovers().oldestMsAfter(copy.position()),
+        build.wanted() ? state.handovers().dueMs(build.marker()) : Long.MAX_VALUE);
   }
 
   private void propose(Set<String> drain) {

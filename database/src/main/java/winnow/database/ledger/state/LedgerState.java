@@ -111,6 +111,7 @@ public final class LedgerState {
   private final OpenSets openSets;
   private final GraceClock clock;
   private final SweepLimit sweepLimit;
+  private final Handovers handovers;
   private final ClockHistory history;
   private final RecentOrders orders;
   private final List<Status.Pause> pauses;
@@ -139,6 +140,7 @@ public final class LedgerState {
     clock = new GraceClock(saved.clock());
     saved.holds().forEach(hold -> holds.put(hold.name(), hold));
     position = saved.position();
+    handovers = new Handovers(position);
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
     epochAbove = saved.epochAbove();
@@ -196,6 +198,7 @@ public final class LedgerState {
     for (Entry entry : batch.entries()) {
       position = entry.tid();
       sweepLimit.apply(entry, clockMs());
+      handovers.apply(position, entry.record(), openSets);
       switch (entry.record()) {
         case Commit commit -> {
           lastCommit = position;
@@ -386,6 +389,10 @@ public final class LedgerState {
 
   public LimitCalls.Terms sweepTerms() {
     return sweepLimit.terms();
+  }
+
+  public Handovers handovers() {
+    return handovers;
   }
 
   public Totals totals() {

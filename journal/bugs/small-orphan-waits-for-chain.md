@@ -1,0 +1,12 @@
+# A small orphan waited for the walk of a long live list
+
+**Found by** an independent tester (a model). One commit dropped a folder, and a document that also hung from a list of 90,000. The folder went a minute late.
+
+**Cause.** A thorough job takes its candidates one after another and condemns at the end. Due candidates also waited for an early job that had any of them.
+
+**Fix.** Once a candidate's walk has taken a second, the others get a job of their own, and an early job keeps only that one from its due sweep. The long walk goes on, so no work is lost, as it would be if the job were stopped and split.
+
+**What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all. A thorough set waits for the walk from a live object that it refers to.
+And a job stops trying after three candidates that meet an older walk, so an orphan behind three such candidates waits for that walk.
+
+**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`.
