@@ -111,7 +111,23 @@ class CopyingTest {
   }
 
   @Test
-  void aMovedPartitionIsDeletedOnlyOnceItsNewHoldersServe() {
+  void aRestartDoesNotMakeADamagedCopyPassForSound() {
+    world.machine("store-1").kill();
+    world.machine("store-2").kill();
+    spoilABody("store-0");
+    assertThatThrownBy(() -> scene.read("store-0", 0)).isInstanceOf(Unavailable.class);
+    world.runFor(20_000);
+
+    world.machine("store-0").crash();
+    scene.start("store-0");
+    scene.start("store-1");
+    world.runFor(20_000);
+
+    assertThat(scene.counter("store-0", "replicas_copied")).as("copies that no read asked for").isEqualTo(1);
+    assertThat(scene.read("store-0", 0)).isEqualTo(scene.expected(0));
+  }
+
+  @Test void aMovedPartitionIsDeletedOnlyOnceItsNewHoldersServe() {
     cutLog();
     world.machine("store-2").kill();
     world.machine("store-3").kill();

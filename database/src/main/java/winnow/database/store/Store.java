@@ -123,12 +123,12 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void ended(OpenSet set) {
-    planner.ended(set);
+    if (!intake.isUnderWay()) { planner.ended(set); }
   }
 
   @Override
   public void reclaim(long tid, long clockMs, IdSet ids) {
-    purge.add(ids);
+    if (!intake.isUnderWay()) { purge.add(ids); }
   }
 
   @Override

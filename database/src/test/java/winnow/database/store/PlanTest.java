@@ -158,4 +158,21 @@ class PlanTest {
       cut.assertReadsAllBelow(4_800);
     }
   }
+
+  @Test
+  void aLargeSetDoesNotWaitUntilAllThatAnEarlierReleaseLeftIsErased() {
+    stores.fill(IDS, SIZE);
+    Totals totals = new Totals(stores.replica());
+    totals.unerasedRegions = 1_000_000;
+    totals.flush(stores.replica());
+    stores.world.runFor(1_000);
+    stores.world.machine("a").crash();
+    stores.start("a");
+
+    log.execute(log.condemn(scattered(0), 0));
+    stores.settle();
+
+    assertThat(new Totals(stores.replica()).unerasedRegions).isPositive();
+    assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+  }
 }

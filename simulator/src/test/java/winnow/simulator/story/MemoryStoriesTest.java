@@ -59,7 +59,7 @@ class MemoryStoriesTest {
   @Test
   void aSliceOfABuildEndsAtANumberOfReferences() {
     Story story = story(1);
-    int width = 10_000;
+    int width = 4_000;
     long[] files = story.folder(width, 1);
     List<Long> list = Arrays.stream(files).skip(1).boxed().toList();
     for (int folders = 0; folders < 3 * View.SCAN_REFS / width; folders++) {

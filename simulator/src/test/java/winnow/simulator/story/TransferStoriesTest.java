@@ -1,5 +1,8 @@
 package winnow.simulator.story;
 
+import winnow.replica.partition.SavedCopy;
+import winnow.runtime.Keys;
+import winnow.database.store.Kinds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,7 +86,24 @@ class TransferStoriesTest {
   }
 
   @Test
-  void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
+  void theReclaimedIdsOfAnImportGiveTheStoresNothingToLookUp() {
+    Loading loading = begin();
+    send(loading, items);
+    IdSet reclaimed = new IdSet();
+    LongStream.range(1, 60).forEach(block -> reclaimed.addRun(block << 14, 4_096));
+
+    run(() -> loading.finish(courier, 40, NEXT_ID, reclaimed.copy(), "restored"));
+    story.world.runFor(2_000);
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().crash());
+
+    for (SavedCopy copy : SavedCopy.openAll(story.fleet.node("store-1").machine().disk(), _ -> {})) {
+      assertThat(copy.rows().get(Keys.of(Kinds.TO_PURGE_IN_BULK))).as("a backlog").isNull();
+      reclaimed.removeAll(copy.reclaimed().among(reclaimed));
+    }
+    assertThat(reclaimed.size()).as("ids that no partition has as reclaimed").isZero();
+  }
+
+  @Test void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
     long[] folder = story.folder(12, 3_000);
     story.world.runFor(30_000);
     for (Node store : story.fleet.nodes(Role.STORE)) {

@@ -55,8 +55,7 @@ public final class Cleaner {
               awaitMeasured.run();
               visit(deaths.settledMs(clockMs())).resume();
               while (contents.totals().unerasedRegions > 0) {
-                eraseOldRegions();
-                freeDeaths();
+                eraseOldRegions(); do { freeDeaths(); } while (freePlan());
               }
               replica.loop().repeat(0, this::turn);
             });

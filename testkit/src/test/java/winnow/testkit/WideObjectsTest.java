@@ -1,0 +1,117 @@
+package winnow.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.server.backup.Export;
+import winnow.server.backup.Visit;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.ReadRequest;
+import winnow.v1.Write;
+
+/**
+ * The stores' calls and jobs meet objects as large as the least memory allows. A node that runs out
+ * of heap stops, and nothing here starts it again.
+ */
+class WideObjectsTest {
+  private static final int WIDTH = 500_000;
+  private static final int FILES = 1_000;
+  private static final int EDITS = 40;
+  private static final int LARGE_BODIES = 32;
+  private static final int BLOCK = 4_096;
+
+  @Test
+  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(@TempDir Path dir) {
+    var options = TestCluster.smallest().partitions(16).memoryMib(256);
+    try (TestCluster cluster = TestCluster.throwaway(dir, options);
+        Visit nodes = cluster.visit()) {
+      cluster.awaitHealthy();
+      WinnowClient client = cluster.client();
+      long folder = client.allocate(BLOCK * (1 + LARGE_BODIES));
+      List<Long> list = createFiles(client, folder + 1);
+      long first = client.commit(commit(write(folder, 0).addAllRefs(list)));
+      long version = first;
+      List<Long> reordered = new ArrayList<>(list);
+      for (int edit = 0; edit < EDITS; edit++) {
+        Collections.rotate(reordered.subList(1, WIDTH - 1), 1);
+        version = client.commit(commit(write(folder, version).addAllRefs(reordered)));
+      }
+      createLargeBodies(client, folder + BLOCK);
+
+      ReadRequest old = ReadRequest.newBuilder().addIds(folder).setAt(first).build();
+      assertThat(client.versions(old).getObjects(0).getVersion()).isEqualTo(first);
+      assertThat(client.read(old).getObjects(0).getRefsList().equals(list)).isTrue();
+      assertThat(emptyTogether(client, folder, first)).isZero();
+      assertThat(Export.write(nodes, dir.resolve("export"), true, (_, _, _) -> {}).objects())
+          .isEqualTo(2L + FILES + LARGE_BODIES);
+      assertThat(client.operator().audit().getIndexMismatches()).isZero();
+      client.operator().rebuild();
+      assertThat(client.operator().audit().getIndexMismatches()).isZero();
+      assertThat(emptyTogether(client, folder, version)).isEqualTo(1);
+
+      cluster.awaitHealthy();
+      assertThat(cluster.nodes())
+          .allMatch(node -> cluster.local().process(node.name()).isPresent());
+    }
+  }
+
+  /** Returns a list that names each many times. */
+  private static List<Long> createFiles(WinnowClient client, long first) {
+    client.commit(
+        commit(
+            LongStream.range(first, first + FILES)
+                .mapToObj(id -> write(id, 0))
+                .toArray(Write.Builder[]::new)));
+    return LongStream.range(0, WIDTH).mapToObj(i -> first + i % FILES).toList();
+  }
+
+  /** They are spread over the partitions, each of which scrubs its own every few seconds. */
+  private static void createLargeBodies(WinnowClient client, long first) {
+    ByteString body = ByteString.copyFrom(new byte[4 << 20]);
+    for (long i = 0; i < LARGE_BODIES; i++) {
+      client.commit(commit(write(first + i * BLOCK, 0).setData(body)));
+    }
+  }
+
+  /** Many clients try to empty the folder. Returns how many did. All others must conflict. */
+  private static long emptyTogether(WinnowClient client, long folder, long version) {
+    List<CompletableFuture<Boolean>> commits =
+        IntStream.range(0, 100)
+            .mapToObj(_ -> client.commitAsync(commit(write(folder, version))))
+            .map(reply -> reply.thenApply(_ -> true).exceptionally(WideObjectsTest::conflict))
+            .toList();
+    return commits.stream().filter(CompletableFuture::join).count();
+  }
+
+  private static boolean conflict(Throwable failure) {
+    assertThat(failure.getCause())
+        .isInstanceOfSatisfying(
+            WinnowException.class, it -> assertThat(it.error()).isEqualTo(Failure.Error.CONFLICT));
+    return false;
+  }
+
+  private static Write.Builder write(long id, long version) {
+    return Write.newBuilder().setId(id).setVersion(version);
+  }
+
+  private static CommitRequest commit(Write.Builder... writes) {
+    var request = CommitRequest.newBuilder().setRequestId(UUID.randomUUID().toString());
+    for (Write.Builder write : writes) {
+      request.addWrites(write);
+    }
+    return request.build();
+  }
+}
