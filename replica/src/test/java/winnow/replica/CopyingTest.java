@@ -123,11 +123,14 @@ class CopyingTest {
     scene.start("store-1");
     world.runFor(20_000);
 
-    assertThat(scene.counter("store-0", "replicas_copied")).as("copies that no read asked for").isEqualTo(1);
+    assertThat(scene.counter("store-0", "replicas_copied"))
+        .as("copies that no read asked for")
+        .isEqualTo(1);
     assertThat(scene.read("store-0", 0)).isEqualTo(scene.expected(0));
   }
 
-  @Test void aMovedPartitionIsDeletedOnlyOnceItsNewHoldersServe() {
+  @Test
+  void aMovedPartitionIsDeletedOnlyOnceItsNewHoldersServe() {
     cutLog();
     world.machine("store-2").kill();
     world.machine("store-3").kill();

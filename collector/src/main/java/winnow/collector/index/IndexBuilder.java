@@ -3,6 +3,7 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.block.BlockWriter;
 import winnow.collector.index.sort.EdgeSorter;
@@ -26,6 +27,11 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   public static final Codec<Part> PARTS = Codec.of(Part.class);
 
   private static final long[] NO_IDS = {};
+
+  /** In place of the size of an object that waits in {@link #spooledWide}. */
+  private static final int WIDE = -1;
+
+  private static final int REFERENTS_AN_OBJECT = 16;
 
   /** One of the partition's objects, with its referents in ascending order. */
   public record Own(long id, int size, long[] referents) {}
@@ -53,6 +59,10 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   private final LinkEditor referrers;
   private final EdgeSorter edges;
   private final Spool spooledObjects;
+
+  /** Objects with many referents, each read only when its row is written. */
+  private final Spool spooledWide;
+
   private final ArrayDeque<Own> objects = new ArrayDeque<>();
   private final LongArrayList gathered = new LongArrayList();
 
@@ -71,6 +81,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     edges = new EdgeSorter(scratch, limits.storage().runEdges(), limits.storage().frameEdges());
     spooledObjects = new Spool(scratch);
+    spooledWide = new Spool(scratch);
   }
 
   @Override
@@ -83,10 +94,26 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     }
     List<Own> fresh = part.objects().stream().filter(own -> own.id() > takenThrough).toList();
     int each = limits.storage().frameEdges();
-    for (int from = 0; from < fresh.size(); from += each) {
-      List<Own> some = fresh.subList(from, Math.min(from + each, fresh.size()));
-      spooledObjects.add(PARTS.encode(new Part(some, NO_IDS, NO_IDS)));
+    List<Own> frame = new ArrayList<>();
+    long weight = 0;
+    for (int i = 0; i < fresh.size(); i++) {
+      Own own = fresh.get(i);
+      if (own.referents().length > each) {
+        spooledWide.add(encode(List.of(own)));
+        own = new Own(own.id(), WIDE, NO_IDS);
+      }
+      frame.add(own);
+      weight += 1 + own.referents().length / REFERENTS_AN_OBJECT;
+      if (weight >= each || i + 1 == fresh.size()) {
+        spooledObjects.add(encode(frame));
+        frame.clear();
+        weight = 0;
+      }
     }
+  }
+
+  private static byte[] encode(List<Own> objects) {
+    return PARTS.encode(new Part(objects, NO_IDS, NO_IDS));
   }
 
   @Override
@@ -123,7 +150,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     long id = own ? objects.getFirst().id() : edges.target();
     if (id < last.id()) {
       // It came twice, or out of order. The sum will show that, and the build is made again.
-      sum += ~hash(objects.remove());
+      sum += ~hash(takeObject());
       return 1;
     }
     if (id != last.id()) {
@@ -133,7 +160,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     int size = row.size();
     long[] out = NO_IDS;
     if (own) {
-      Own object = objects.remove();
+      Own object = takeObject();
       sum += hash(object);
       size = object.size();
       out = object.referents();
@@ -153,6 +180,11 @@ public final class IndexBuilder implements ReplicaKind.Builder {
             Rank.OLD,
             LastDrop.NONE);
     return 1 + in.length + out.length;
+  }
+
+  private Own takeObject() {
+    Own own = objects.remove();
+    return own.size() == WIDE ? PARTS.decode(spooledWide.remove()).objects().getFirst() : own;
   }
 
   private void packLast() {

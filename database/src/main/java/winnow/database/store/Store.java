@@ -123,12 +123,16 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void ended(OpenSet set) {
-    if (!intake.isUnderWay()) { planner.ended(set); }
+    if (!intake.isUnderWay()) {
+      planner.ended(set);
+    }
   }
 
   @Override
   public void reclaim(long tid, long clockMs, IdSet ids) {
-    if (!intake.isUnderWay()) { purge.add(ids); }
+    if (!intake.isUnderWay()) {
+      purge.add(ids);
+    }
   }
 
   @Override

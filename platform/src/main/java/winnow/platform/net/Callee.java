@@ -9,6 +9,7 @@ final class Callee extends Connection {
   Callee(Handlers handlers, long tickMillis) {
     super(tickMillis);
     this.handlers = handlers;
+    handlers.opened(outbox);
   }
 
   @Override
@@ -35,7 +36,7 @@ final class Callee extends Connection {
   }
 
   private void answer(Message answer) {
-    if (!outbox.offer(answer)) {
+    if ((Outbox.isLarge(answer) && !handlers.hasRoomToReply(outbox)) || !outbox.offer(answer)) {
       // If there is no room for this either, the call times out.
       outbox.offer(Message.refusal(answer.call(), "too many replies are waiting to be sent"));
     }
@@ -52,5 +53,6 @@ final class Callee extends Connection {
   @Override
   void ended(String reason) {
     // Handlers finish on their own, and their answers go with the outbox.
+    handlers.closed(outbox);
   }
 }

@@ -1,6 +1,7 @@
 package winnow.platform.net;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -11,12 +12,16 @@ import winnow.runtime.Network;
 final class Handlers implements Link {
   private static final int LARGE_BYTES = 256 << 10;
 
+  /** Large replies that wait to be sent may take this many times the memory of large requests. */
+  private static final int REPLY_SHARES = 4;
+
   private record Route(long type, int partition) {}
 
   private final Map<Route, Link> handlers = new ConcurrentHashMap<>();
   private final String self;
   private final long mostLargeBytes;
   private final AtomicLong largeBytes = new AtomicLong();
+  private final Set<Outbox> replies = ConcurrentHashMap.newKeySet();
 
   /** Large requests are refused while those not yet answered hold {@code mostLargeBytes}. */
   Handlers(String self, long mostLargeBytes) {
@@ -44,6 +49,23 @@ final class Handlers implements Link {
 
   void release(long bytes) {
     largeBytes.addAndGet(-bytes);
+  }
+
+  /**
+   * Whether a large reply may join this outbox. One with none waiting always takes it, so callers
+   * that have stopped reading do not starve the others.
+   */
+  boolean hasRoomToReply(Outbox outbox) {
+    return outbox.largeBytes() == 0
+        || replies.stream().mapToLong(Outbox::largeBytes).sum() < REPLY_SHARES * mostLargeBytes;
+  }
+
+  void opened(Outbox outbox) {
+    replies.add(outbox);
+  }
+
+  void closed(Outbox outbox) {
+    replies.remove(outbox);
   }
 
   Message noMemory(long call) {

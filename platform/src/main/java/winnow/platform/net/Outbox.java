@@ -38,7 +38,7 @@ final class Outbox {
 
   /** Returns false, and drops the message, if the peer is too far behind. */
   boolean offer(Message message) {
-    boolean isLarge = message.body().length > Frames.PIECE_BYTES;
+    boolean isLarge = isLarge(message);
     AtomicLong backlog = isLarge ? largeBytes : smallBytes;
     if (backlog.get() >= (isLarge ? LARGE_BACKLOG_BYTES : SMALL_BACKLOG_BYTES)) {
       return false;
@@ -51,6 +51,14 @@ final class Outbox {
     }
     wake();
     return true;
+  }
+
+  static boolean isLarge(Message message) {
+    return message.body().length > Frames.PIECE_BYTES;
+  }
+
+  long largeBytes() {
+    return largeBytes.get();
   }
 
   /** Nothing leaves until the peer has proved itself. */

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.Request;
 
@@ -54,6 +55,29 @@ class HandlersTest {
     frames(second, 3 * MIB, 3 * MIB / Frames.PIECE_BYTES);
     assertThat(second.<Message>readInbound().body()).hasSize(3 * MIB);
     assertThat(handlers.reserve(MIB)).isTrue();
+  }
+
+  @Test
+  void callersThatReadNothingCannotEachHaveTheirOwnBacklogOfReplies() {
+    handlers.add(
+        TYPE, Request.NODE, (request, onAnswer) -> onAnswer.accept(request.reply(new byte[MIB])));
+    List<Callee> callees = Stream.generate(() -> new Callee(handlers, 1_000)).limit(3).toList();
+    List<EmbeddedChannel> channels = callees.stream().map(EmbeddedChannel::new).toList();
+
+    channels.forEach(HandlersTest::askTenTimes);
+
+    assertThat(callees).extracting(it -> it.outbox.largeBytes() / MIB).containsExactly(8L, 1L, 1L);
+    channels.get(0).finishAndReleaseAll();
+    channels.get(1).finishAndReleaseAll();
+    askTenTimes(channels.get(2));
+    assertThat(callees.get(2).outbox.largeBytes() / MIB).isEqualTo(8);
+  }
+
+  private static void askTenTimes(EmbeddedChannel channel) {
+    for (int call = 0; call < 10; call++) {
+      channel.writeInbound(
+          new Message(Message.Kind.REQUEST, call, TYPE.id(), Request.NODE, new byte[0]));
+    }
   }
 
   private EmbeddedChannel connection() {

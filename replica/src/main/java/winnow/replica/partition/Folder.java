@@ -21,7 +21,7 @@ import winnow.runtime.KeyValues;
  */
 record Folder(Disk disk, int partition, long generation) {
   private static final String ROOT = "partitions";
- private static final String DAMAGE_MARK = "damaged";
+  private static final String DAMAGE_MARK = "damaged";
 
   /** A generation with its table open. It is whole unless it was {@link Unfinished} then. */
   record Opened(Folder folder, KeyValues table, Bookmark bookmark, boolean whole, boolean standIn) {
@@ -115,9 +115,13 @@ record Folder(Disk disk, int partition, long generation) {
   }
 
   /** Notes that its table has failed a checksum, which the next start might not meet for long. */
-  void markDamaged() { disk.openFile(path() + "/" + DAMAGE_MARK).close(); }
+  void markDamaged() {
+    disk.openFile(path() + "/" + DAMAGE_MARK).close();
+  }
 
-  boolean isMarkedDamaged() { return disk.list(path()).contains(DAMAGE_MARK); }
+  boolean isMarkedDamaged() {
+    return disk.list(path()).contains(DAMAGE_MARK);
+  }
 
   KeyValues openTable() {
     return disk.openKeyValues(rows());

@@ -143,7 +143,9 @@ final class Keeper<S> {
         loop.sleep(RETRY_MS);
         return;
       }
-      if (reason == Stop.DAMAGED && lane.role() == Role.STORE) { loop.awaitOffloaded(opened.folder()::markDamaged); }
+      if (reason == Stop.DAMAGED && lane.role() == Role.STORE) {
+        loop.awaitOffloaded(opened.folder()::markDamaged);
+      }
       if (reason == Stop.DIVERGED && !keepUntilGivenUp()) {
         loop.sleep(RETRY_MS);
         return;
@@ -216,7 +218,8 @@ final class Keeper<S> {
     if (!damaged) {
       damage.forEach(this::noteDamage);
     }
-    if (found.isPresent()) { damaged |= found.get().folder().isMarkedDamaged();
+    if (found.isPresent()) {
+      damaged |= found.get().folder().isMarkedDamaged();
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
       if (found.get().whole()) {
         reach(found.get().bookmark().place());

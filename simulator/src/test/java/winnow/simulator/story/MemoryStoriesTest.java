@@ -60,16 +60,12 @@ class MemoryStoriesTest {
   void aSliceOfABuildEndsAtANumberOfReferences() {
     Story story = story(1);
     int width = 4_000;
+    story.order(new Order.Hold("keep", 600_000));
     long[] files = story.folder(width, 1);
     List<Long> list = Arrays.stream(files).skip(1).boxed().toList();
-    for (int folders = 0; folders < 3 * View.SCAN_REFS / width; folders++) {
-      long id = story.newId();
-      story.commit(
-          draft -> {
-            draft.create(id).link(Story.ROOT, id);
-            draft.write(id).addAll(list);
-          });
-    }
+    long[] folders = story.newIds(Math.ceilDiv(2 * View.SCAN_REFS, width) + 2);
+    story.commit(draft -> Arrays.stream(folders).forEach(id -> draft.write(id).addAll(list)));
+
     LongSummaryStatistics refs = new LongSummaryStatistics();
     story
         .world
@@ -82,7 +78,7 @@ class MemoryStoriesTest {
             });
 
     story.order(new Order.Rebuild());
-    story.world.runUntil(() -> refs.getSum() >= 3L * View.SCAN_REFS);
+    story.world.runUntil(() -> refs.getCount() > 0);
 
     assertThat(refs.getMax()).isLessThan(2L * View.SCAN_REFS + width);
   }

@@ -1,8 +1,5 @@
 package winnow.simulator.story;
 
-import winnow.replica.partition.SavedCopy;
-import winnow.runtime.Keys;
-import winnow.database.store.Kinds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,12 +13,15 @@ import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.store.BulkCalls.Item;
+import winnow.database.store.Kinds;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.replica.partition.SavedCopy;
+import winnow.runtime.Keys;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Exported;
@@ -96,14 +96,16 @@ class TransferStoriesTest {
     story.world.runFor(2_000);
     story.fleet.nodes(Role.STORE).forEach(store -> store.machine().crash());
 
-    for (SavedCopy copy : SavedCopy.openAll(story.fleet.node("store-1").machine().disk(), _ -> {})) {
+    for (SavedCopy copy :
+        SavedCopy.openAll(story.fleet.node("store-1").machine().disk(), _ -> {})) {
       assertThat(copy.rows().get(Keys.of(Kinds.TO_PURGE_IN_BULK))).as("a backlog").isNull();
       reclaimed.removeAll(copy.reclaimed().among(reclaimed));
     }
     assertThat(reclaimed.size()).as("ids that no partition has as reclaimed").isZero();
   }
 
-  @Test void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
+  @Test
+  void aBodyThatIsLostEverywhereIsNamedAndDoesNotStopAnExport() {
     long[] folder = story.folder(12, 3_000);
     story.world.runFor(30_000);
     for (Node store : story.fleet.nodes(Role.STORE)) {

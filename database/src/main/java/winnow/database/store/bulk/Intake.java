@@ -31,7 +31,9 @@ public final class Intake {
    * The only ids that are reclaimed meanwhile are those that the old database had reclaimed. They
    * may be billions, and none has an object here, so there is nothing to plan or purge.
    */
-  public boolean isUnderWay() { return contents.totals().loading != 0; }
+  public boolean isUnderWay() {
+    return contents.totals().loading != 0;
+  }
 
   public BulkCalls.Loaded load(BulkCalls.Load request) {
     long tid = request.tid();

@@ -55,7 +55,10 @@ public final class Cleaner {
               awaitMeasured.run();
               visit(deaths.settledMs(clockMs())).resume();
               while (contents.totals().unerasedRegions > 0) {
-                eraseOldRegions(); do { freeDeaths(); } while (freePlan());
+                eraseOldRegions();
+                do {
+                  freeDeaths();
+                } while (freePlan());
               }
               replica.loop().repeat(0, this::turn);
             });

@@ -1,0 +1,48 @@
+package winnow.collector.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.runtime.DataFile;
+import winnow.world.World;
+
+class IndexBuilderTest {
+  private static final int WIDTH = 200_000;
+
+  private final DataFile file = new World(1).host("a").disk().openFile("scratch");
+  private int largestRead;
+
+  /** Every partition of a collector would otherwise hold one at the same time. */
+  @Test
+  void aWideListStaysOnDiskUntilItsRowIsWritten() {
+    IndexBuilder builder = new IndexBuilder(new Unbuffered(), watched(), 1, Limits.STANDARD);
+    long[] below = LongStream.range(0, WIDTH).toArray();
+    var folder = new IndexBuilder.Own(WIDTH, 10, below);
+    long[] referrers = LongStream.generate(folder::id).limit(WIDTH).toArray();
+    var part = new IndexBuilder.Part(List.of(folder), below, referrers);
+    builder.add(IndexBuilder.PARTS.encode(part), -1);
+
+    builder.writeSome();
+    assertThat(largestRead).isLessThan(WIDTH);
+
+    while (builder.writeSome()) {}
+    assertThat(builder.sum()).isEqualTo(part.sum());
+  }
+
+  private DataFile watched() {
+    return (DataFile)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {DataFile.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(file, arguments);
+              if (result instanceof byte[] read) {
+                largestRead = Math.max(largestRead, read.length);
+              }
+              return result;
+            });
+  }
+}
