@@ -124,6 +124,32 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void everyOrderPrintsItsTidAsJson() {
+    for (String order :
+        List.of("pause", "resume", "hold add job", "hold release job", "grace 20m")) {
+      assertThat(succeeds((Object[]) (order + " --json").split(" ", -1)))
+          .matches("\\{\"tid\":\"[1-9]\\d+\"}\\s+");
+    }
+    succeeds("grace", "10m", "--yes");
+  }
+
+  @Test
+  void aLateAttemptOfARelinkDoesNotUndoANewerDetach() {
+    long folder = cluster.publish();
+    cluster.detach(folder);
+    String ticket = cluster.post("ticket", "{}").replaceAll("(?s).*\"(\\w{32})\".*", "$1");
+    String relink = "{\"id\": %d, \"under\": 0, \"ticket\": \"%s\"}".formatted(folder, ticket);
+    String reply = cluster.post("relink", relink);
+    assertThat(cluster.client.read(0).getRefsList()).contains(folder);
+    assertThat(cluster.post("relink", relink)).isEqualTo(reply);
+
+    cluster.detach(folder);
+
+    assertThat(cluster.post("relink", relink)).contains("CONFLICT");
+    assertThat(cluster.client.read(0).getRefsList()).doesNotContain(folder);
+  }
+
+  @Test
   void eachPauseIsEndedByItself() {
     long job = cluster.client.operator().pause("a job");
     succeeds("pause", "--reason", "looking");

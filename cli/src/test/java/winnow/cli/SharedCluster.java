@@ -7,6 +7,10 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,6 +85,18 @@ final class SharedCluster implements AutoCloseable {
             .setErr(new PrintWriter(err, true))
             .execute(Stream.of(words).map(Object::toString).toArray(String[]::new));
     return new Output(exitCode, out.toString(), err.toString());
+  }
+
+  /** Makes one JSON call with the operator's token, and returns the reply or the error. */
+  String post(String call, String json) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(file.gateways().getFirst() + "/v1/" + call))
+            .header("Authorization", "Bearer " + file.token())
+            .POST(HttpRequest.BodyPublishers.ofString(json))
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body();
+    }
   }
 
   /** Links a folder with one document of 5 bytes under the root, and returns the folder. */

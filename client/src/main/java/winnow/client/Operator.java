@@ -23,7 +23,10 @@ import winnow.v1.SetGraceRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketRequest;
 
-/** The calls that need the operator's token. All block, and fail with {@link WinnowException}. */
+/**
+ * The calls that need the operator's token. All block, and fail with {@link WinnowException}. An
+ * order returns the TID at which it took effect.
+ */
 public final class Operator {
   private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
 
@@ -53,77 +56,83 @@ public final class Operator {
   }
 
   /** Ends the only pause. It fails if there are several. */
-  public void resume() {
-    resume(0);
+  public long resume() {
+    return resume(0);
   }
 
   /** Ends the pause with this id, and leaves any others. */
-  public void resume(long pause) {
-    order(OperatorGrpc.getResumeMethod(), ResumeRequest.newBuilder().setPause(pause).build());
+  public long resume(long pause) {
+    return order(
+        OperatorGrpc.getResumeMethod(), ResumeRequest.newBuilder().setPause(pause).build());
   }
 
   /** Starts building the index afresh from the stores. The status says when it is done. */
-  public void rebuild() {
-    order(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
+  public long rebuild() {
+    return order(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
   }
 
   /** Keeps all that can be read now. If the hold exists, it lasts at least this long from now. */
-  public void addHold(String name, Duration lifetime) {
-    addHold(AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
+  public long addHold(String name, Duration lifetime) {
+    return addHold(
+        AddHoldRequest.newBuilder().setName(name).setLifetimeMs(lifetime.toMillis()).build());
   }
 
   /** The same, for a hold that starts at a TID or a renewal that shortens one. */
-  public void addHold(AddHoldRequest request) {
-    order(OperatorGrpc.getAddHoldMethod(), request);
+  public long addHold(AddHoldRequest request) {
+    return order(OperatorGrpc.getAddHoldMethod(), request);
   }
 
   public ListHoldsReply listHolds() {
     return call(OperatorGrpc.getListHoldsMethod(), ListHoldsRequest.getDefaultInstance());
   }
 
-  public void releaseHold(String name) {
-    order(
+  public long releaseHold(String name) {
+    return order(
         OperatorGrpc.getReleaseHoldMethod(), ReleaseHoldRequest.newBuilder().setName(name).build());
   }
 
   /** A shorter window also applies to what is detached already, which may then go at once. */
-  public void setGrace(Duration grace) {
-    order(
+  public long setGrace(Duration grace) {
+    return order(
         OperatorGrpc.getSetGraceMethod(),
         SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).build());
   }
 
   /** If one commit orphans more objects, they wait for {@link #approveSweep}. */
-  public void setSweepLimit(long objects) {
-    order(
+  public long setSweepLimit(long objects) {
+    return order(
         OperatorGrpc.getSetSweepLimitMethod(),
         SetSweepLimitRequest.newBuilder().setObjects(objects).build());
   }
 
-  public void approveSweep(long sweep) {
-    order(
+  public long approveSweep(long sweep) {
+    return order(
         OperatorGrpc.getApproveSweepMethod(),
         ApproveSweepRequest.newBuilder().setSweep(sweep).build());
   }
 
   /** Starts moving the node's partitions elsewhere. The status shows how many are left. */
-  public void drain(String node) {
-    order(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
+  public long drain(String node) {
+    return order(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
   }
 
   /** Undoes a detach. Returns the TID of a version of the parent that refers to the object. */
   public long relink(long id, long parent) {
     RelinkRequest request = RelinkRequest.newBuilder().setId(id).setUnder(parent).build();
-    return call(OperatorGrpc.getRelinkMethod(), request).getTid();
+    return call(OperatorGrpc.getRelinkMethod(), withTicket(request)).getTid();
+  }
+
+  private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {
+    return call(method, withTicket(request)).getTid();
   }
 
   /** Every attempt carries one ticket, so that an attempt which arrives late changes nothing. */
   @SuppressWarnings("unchecked") // A message's builder builds that kind of message.
-  private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {
+  private <Q extends Message> Q withTicket(Q request) {
     String ticket =
         call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance()).getTicket();
     var field = request.getDescriptorForType().findFieldByName("ticket");
-    return call(method, (Q) request.toBuilder().setField(field, ticket).build()).getTid();
+    return (Q) request.toBuilder().setField(field, ticket).build();
   }
 
   private <Q extends Message, R> R call(MethodDescriptor<Q, R> method, Q request) {

@@ -22,12 +22,12 @@ public final class DrainCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
-    client.operator().drain(node);
+    long tid = client.operator().drain(node);
     if (noWait) {
-      return screen.done(node + " is draining; 'winnow status' shows how far it is.");
+      return screen.done(tid, node + " is draining; 'winnow status' shows how far it is.");
     }
     screen.whileWaiting("Draining " + node, () -> awaitEmpty(client, screen));
-    return screen.done(node + " holds nothing that is needed, and can be stopped.");
+    return screen.done(tid, node + " holds nothing that is needed, and can be stopped.");
   }
 
   private StatusReply awaitEmpty(WinnowClient client, Screen screen) {

@@ -41,7 +41,7 @@ public final class GraceCommand extends ClusterCommand {
                     Figures.time(soonerMs)));
       }
     }
-    client.operator().setGrace(grace);
-    return screen.done("The grace window is " + Figures.time(grace.toMillis()) + ".");
+    long tid = client.operator().setGrace(grace);
+    return screen.done(tid, "The grace window is " + Figures.time(grace.toMillis()) + ".");
   }
 }

@@ -51,21 +51,22 @@ public final class HoldCommand {
 
     @Override
     int run(WinnowClient client, Screen screen) {
-      client
-          .operator()
-          .addHold(
-              AddHoldRequest.newBuilder()
-                  .setName(name)
-                  .setLifetimeMs(lifetime.toMillis())
-                  .setFrom(from)
-                  .setShorten(shorten)
-                  .build());
+      long tid =
+          client
+              .operator()
+              .addHold(
+                  AddHoldRequest.newBuilder()
+                      .setName(name)
+                      .setLifetimeMs(lifetime.toMillis())
+                      .setFrom(from)
+                      .setShorten(shorten)
+                      .build());
       long leftMs =
           client.operator().listHolds().getHoldsList().stream()
               .filter(hold -> hold.getName().equals(name))
               .mapToLong(Hold::getRemainingMs)
               .reduce(lifetime.toMillis(), Math::max);
-      return screen.done("The hold '" + name + "' expires in " + Figures.time(leftMs) + ".");
+      return screen.done(tid, "The hold '" + name + "' expires in " + Figures.time(leftMs) + ".");
     }
   }
 
@@ -99,8 +100,8 @@ public final class HoldCommand {
           .noneMatch(hold -> hold.getName().equals(name))) {
         return screen.refuse("no hold is named '" + name + "'; see 'winnow hold list'");
       }
-      client.operator().releaseHold(name);
-      return screen.done("The hold '" + name + "' is released.");
+      long tid = client.operator().releaseHold(name);
+      return screen.done(tid, "The hold '" + name + "' is released.");
     }
   }
 }

@@ -9,8 +9,8 @@ import winnow.client.WinnowClient;
 public final class RebuildCommand extends ClusterCommand {
   @Override
   int run(WinnowClient client, Screen screen) {
-    client.operator().rebuild();
+    long tid = client.operator().rebuild();
     return screen.done(
-        "The index is being built; status says when it is done. Every window starts again.");
+        tid, "The index is being built; status says when it is done. Every window starts again.");
   }
 }

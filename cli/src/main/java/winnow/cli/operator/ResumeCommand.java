@@ -31,9 +31,10 @@ public final class ResumeCommand extends ClusterCommand {
         && client.status().getPausesList().stream().noneMatch(each -> each.getId() == pause)) {
       return screen.refuse("no pause has the id " + pause + "; see 'winnow status'");
     }
-    client.operator().resume(pause);
+    long tid = client.operator().resume(pause);
     StatusReply status = client.status();
     return screen.done(
+        tid,
         status.getPausesCount() > 0
             ? "That pause has ended, but reclaiming is still paused: " + status.getPauseReason()
             : "Reclaiming goes on. Orphans whose window has ended go now.");

@@ -1,6 +1,5 @@
 package winnow.cli.operator;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import winnow.server.api.JsonWriter;
+import winnow.v1.Done;
 import winnow.v1.Failure;
 
 /**
@@ -46,9 +46,9 @@ final class Screen {
     out.flush();
   }
 
-  /** The result of an order, which has no reply. Returns the exit code. */
-  int done(String sentence) {
-    result(Empty.getDefaultInstance(), () -> line(sentence));
+  /** The result of an order that took effect at this TID. Returns the exit code. */
+  int done(long tid, String sentence) {
+    result(Done.newBuilder().setTid(tid).build(), () -> line(sentence));
     return 0;
   }
 

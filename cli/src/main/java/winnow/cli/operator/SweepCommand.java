@@ -20,8 +20,9 @@ public final class SweepCommand {
 
     @Override
     int run(WinnowClient client, Screen screen) {
-      client.operator().setSweepLimit(objects);
+      long tid = client.operator().setSweepLimit(objects);
       return screen.done(
+          tid,
           "Orphaning more than " + Figures.objects(objects) + " in one commit needs approval.");
     }
   }
@@ -33,8 +34,8 @@ public final class SweepCommand {
 
     @Override
     int run(WinnowClient client, Screen screen) {
-      client.operator().approveSweep(sweep);
-      return screen.done("Sweep " + sweep + " is approved.");
+      long tid = client.operator().approveSweep(sweep);
+      return screen.done(tid, "Sweep " + sweep + " is approved.");
     }
   }
 }

@@ -43,9 +43,11 @@ public sealed interface LedgerRecord extends LogRecord {
    * @param nonce from the order's ticket
    * @param tid what the operator is told
    * @param effect names what it did, so that an older order does not undo it
+   * @param content a hash of the order, or 0 if an earlier release carried it out
    */
   @Tag(91)
-  record Ordered(long nonce, long tid, String effect) implements LedgerRecord {}
+  record Ordered(long nonce, long tid, String effect, @Since(3) long content)
+      implements LedgerRecord {}
 
   @Tag(44)
   record ReleaseHold(String name) implements LedgerRecord {}

@@ -108,6 +108,7 @@ final class JsonReader {
     return switch (field.getJavaType()) {
       case LONG -> Long.valueOf(number(Long.MAX_VALUE));
       case INT -> Integer.valueOf((int) number(0xFFFF_FFFFL));
+      case BOOLEAN -> truth();
       case STRING -> text();
       case BYTE_STRING -> bytes();
       case MESSAGE -> message(parent.newBuilderForField(field));
@@ -135,6 +136,13 @@ final class JsonReader {
       }
     }
     throw mismatch("a decimal number from 0 to " + max);
+  }
+
+  private Boolean truth() throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw mismatch("true or false");
+    }
+    return parser.getBooleanValue();
   }
 
   private String text() throws IOException {

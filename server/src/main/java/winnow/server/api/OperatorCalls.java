@@ -4,20 +4,14 @@ import static winnow.database.gateway.RequestChecks.inRange;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
-import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
-import winnow.database.gateway.Refusal;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
-import winnow.model.message.StoreCalls;
 import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
@@ -31,8 +25,6 @@ import winnow.v1.TicketReply;
 /** Translates the calls of the service {@code Operator} for the database. */
 final class OperatorCalls {
   private static final int MAX_ORDER_BYTES = 4_096;
-  private static final int RELINK_TRIES = 20;
-
   private static final int MAX_CANDIDATES = 500_000;
 
   private final Lanes lanes;
@@ -151,36 +143,9 @@ final class OperatorCalls {
     if (id == parent) {
       throw Rejection.invalid("a reference to itself cannot keep object " + id);
     }
+    Optional<Order.Ticket> ticket = ticketOf(request);
     return lanes.run(
-        database -> {
-          for (int tries = 1; ; tries++) {
-            try {
-              return CommitReply.newBuilder().setTid(link(database, id, parent)).build();
-            } catch (Refusal refusal) {
-              if (refusal.code() != Refusal.Code.CONFLICT || tries == RELINK_TRIES) {
-                throw refusal;
-              }
-            }
-          }
-        });
-  }
-
-  private static long link(Database database, long id, long parentId) {
-    StoreCalls.Stored parent = database.read(new long[] {parentId}, 0).objects().getFirst();
-    if (parent.state() == StoreCalls.State.RECLAIMED) {
-      throw new Refusal(
-          Refusal.Code.RECLAIMED, "the parent " + parentId + " was reclaimed", parentId);
-    }
-    if (parent.state() == StoreCalls.State.ABSENT) {
-      throw new Refusal(
-          Refusal.Code.INVALID, "the parent " + parentId + " does not exist", parentId);
-    }
-    if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
-      return parent.version();
-    }
-    long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
-    Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
-    return database.commit(
-        new Api.Transaction("relink/" + UUID.randomUUID(), List.of(put), List.of()));
+        database ->
+            CommitReply.newBuilder().setTid(Relinks.link(database, ticket, id, parent)).build());
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
+import winnow.model.message.Order;
 import winnow.v1.OperatorGrpc;
 
 class JsonApiTest {
@@ -46,6 +47,17 @@ class JsonApiTest {
     Api.Put put = gateway.database.commits.getFirst().writes().getFirst();
     assertThat(put.id()).isZero();
     assertThat(put.body()).containsExactly(0xfb, 0xff);
+  }
+
+  @Test
+  void aBooleanIsReadAndNothingElsePassesForOne() {
+    gateway.post("/v1/add-hold", "{'name': 'x', 'lifetimeMs': 9, 'shorten': true}");
+    gateway.post("/v1/add-hold", "{'name': 'x', 'lifetimeMs': 9, 'shorten': false}");
+
+    assertThat(gateway.database.orders)
+        .containsExactly(new Order.Hold("x", 9, 0, true), new Order.Hold("x", 9, 0, false));
+    assertThat(gateway.post("/v1/add-hold", "{'name': 'x', 'shorten': 1}").text())
+        .contains("INVALID", "must be true or false");
   }
 
   @Test

@@ -134,9 +134,9 @@ public final class Client {
     return call(TIMEOUT_MS, Database::newTicket);
   }
 
-  /** Gives an order as a caller does that brings no ticket. */
+  /** Gives an order with a ticket of its own, so that a repeat of this call is another order. */
   public long order(Order order) {
-    return order(Optional.empty(), order);
+    return order(Optional.of(newTicket()), order);
   }
 
   public long order(Optional<Order.Ticket> ticket, Order order) {

@@ -126,10 +126,16 @@ final class Operator {
             });
   }
 
-  /** In a fiber. Half of the orders go without a ticket. Returns whether it was carried out. */
+  /**
+   * In a fiber. Half of the orders go without a ticket first, which is not enough for all. Returns
+   * whether it was carried out.
+   */
   private boolean insistOn(Order order) {
-    Optional<Order.Ticket> ticket =
-        dice.chance(0.5) ? Optional.of(client.insist(client::newTicket)) : Optional.empty();
+    return (dice.chance(0.5) && insistOn(order, Optional.empty()))
+        || insistOn(order, Optional.of(client.insist(client::newTicket)));
+  }
+
+  private boolean insistOn(Order order, Optional<Order.Ticket> ticket) {
     try {
       client.insist(() -> client.order(ticket, order));
       return true;

@@ -83,6 +83,50 @@ class OrderStoriesTest {
             Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT));
   }
 
+  static Stream<Arguments> ordersThatTakeProtectionAway() {
+    return lateAndNewerOrders().filter(pair -> !(pair.get()[1] instanceof Order.ReleaseHold));
+  }
+
+  /** The network may have held it up for any time, and no node can tell. */
+  @ParameterizedTest
+  @MethodSource("ordersThatTakeProtectionAway")
+  void anOrderWithoutATicketTakesNoProtectionAway(Order late, Order newer) {
+    story.order(newer);
+    story.world.runFor(5_000);
+
+    assertThatThrownBy(() -> story.ask(() -> story.client.order(Optional.empty(), late)))
+        .hasMessageContaining("needs a ticket");
+    assertThat(give(ticket(), late)).isPositive();
+  }
+
+  @Test
+  void ordersThatProtectOrNameWhatTheyEndNeedNoTicket() {
+    long pause = story.ask(() -> story.client.order(Optional.empty(), new Order.Pause("job")));
+    for (Order order :
+        List.of(
+            new Order.Resume(pause),
+            new Order.Resume(),
+            new Order.ReleaseHold("absent"),
+            new Order.Hold("legal", 60_000),
+            new Order.SetGrace(60_000),
+            new Order.SetSweepLimit(10))) {
+      story.ask(() -> story.client.order(Optional.empty(), order));
+    }
+
+    assertThat(story.status().pauses()).isEmpty();
+    assertThat(story.status().holds()).hasSize(1);
+    assertThat(story.status().graceMs()).isEqualTo(60_000);
+  }
+
+  @Test
+  void aTicketThatAnotherOrderHasUsedIsRefused() {
+    Order.Ticket ticket = ticket();
+    give(ticket, new Order.ReleaseHold("yesterday"));
+
+    assertThatThrownBy(() -> give(ticket, new Order.Hold("today", 60_000)))
+        .hasMessageContaining("another order");
+  }
+
   @Test
   void anOrderThatOutlivesTheMemoryOfNewerOnesIsTurnedAway() {
     Order.Ticket ticket = ticket();

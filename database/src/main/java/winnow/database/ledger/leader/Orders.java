@@ -1,5 +1,6 @@
 package winnow.database.ledger.leader;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -7,6 +8,7 @@ import java.util.stream.Collectors;
 import winnow.database.ledger.state.GraceClock;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Planner;
+import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Ordered;
 import winnow.model.message.Order;
@@ -18,6 +20,7 @@ import winnow.model.message.Status;
  * each acts once, and is turned away if it would undo something that was done after it was made.
  */
 final class Orders {
+  private static final Codec<Order> ORDERS = Codec.of(Order.class);
   private static final int MAX_TEXT_CHARS = 200;
   private static final int MAX_HOLDS = 1_000;
   private static final int MAX_PAUSES = 100;
@@ -28,9 +31,19 @@ final class Orders {
    *
    * @param effect names what it does
    * @param undoes the effects of other orders that it would reverse
+   * @param unprotects whether it lets something go that is protected now, without naming that
+   *     protection by its id
    * @param action appends its records, without waiting
    */
-  private record Change(String effect, Set<String> undoes, Runnable action) {
+  private record Change(String effect, Set<String> undoes, boolean unprotects, Runnable action) {
+    Change(String effect, Set<String> undoes, Runnable action) {
+      this(effect, undoes, false, action);
+    }
+
+    Change unprotectingIf(boolean condition) {
+      return new Change(effect, undoes, condition, action);
+    }
+
     /** A change to a setting, which any later change to that setting outdates. */
     static Change ofSetting(String effect, Runnable action) {
       return new Change(effect, Set.of(effect), action);
@@ -86,6 +99,7 @@ final class Orders {
   private Answer carryOutOnce(Order.Give request) {
     Order.Ticket ticket = request.ticket();
     require(ticket.position() <= state.position(), "the order's ticket is not of this database");
+    long content = Hashing.murmur3_128().hashBytes(ORDERS.encode(request.order())).asLong();
     List<Ordered> since =
         state
             .orders()
@@ -93,6 +107,9 @@ final class Orders {
             .orElseThrow(() -> outdated("it is too old to tell what has been ordered since"));
     for (Ordered earlier : since) {
       if (earlier.nonce() == ticket.nonce()) {
+        require(
+            earlier.content() == 0 || earlier.content() == content,
+            "this ticket was used for another order; get one for each");
         return new Order.CarriedOut(earlier.tid());
       }
     }
@@ -106,9 +123,15 @@ final class Orders {
         throw outdated("after it was made, another order " + newer.effect());
       }
     }
+    // No node can tell how long the network has held such an order up.
+    require(
+        request.ownTicket() || !change.unprotects(),
+        "an order that takes protection away needs a ticket, so that a late copy of it cannot end"
+            + " a newer protection. Get one from /v1/ticket, and send it as 'ticket'");
     change.action().run();
     long tid = sequencer.newest();
-    timekeeper.endTurn(sequencer.append(new Ordered(ticket.nonce(), tid, change.effect())));
+    timekeeper.endTurn(
+        sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
     return new Order.CarriedOut(tid);
   }
 
@@ -119,19 +142,22 @@ final class Orders {
       case Order.Hold hold -> hold(hold);
       case Order.ReleaseHold(String name) ->
           new Change(
-              released(name),
-              Set.of(held(name)),
-              () -> sequencer.append(new LedgerRecord.ReleaseHold(name)));
+                  released(name),
+                  Set.of(held(name)),
+                  () -> sequencer.append(new LedgerRecord.ReleaseHold(name)))
+              .unprotectingIf(holdNamed(name).isPresent());
       case Order.SetGrace(long graceMs) -> {
         requireNone(GraceClock.objectionToGrace(graceMs));
         yield Change.ofSetting(
-            "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)));
+                "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)))
+            .unprotectingIf(graceMs < state.clock().graceMs());
       }
       case Order.SetSweepLimit(long objects) -> {
         require(objects >= 1, "the sweep limit must be at least 1 object");
         yield Change.ofSetting(
-            "set the sweep limit",
-            () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(objects)));
+                "set the sweep limit",
+                () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(objects)))
+            .unprotectingIf(objects > state.sweepTerms().limit());
       }
       case Order.Approve(long commit) -> {
         require(
@@ -185,7 +211,8 @@ final class Orders {
     if (pause.id() > ticket.position()) {
       throw outdated("after it was made, reclaiming was paused: " + pause.reason());
     }
-    return new Change(resumed(pause.reason()), Set.of(), () -> sweeps.pauses().end(pause));
+    return new Change(resumed(pause.reason()), Set.of(), () -> sweeps.pauses().end(pause))
+        .unprotectingIf(id == 0);
   }
 
   private Change hold(Order.Hold order) {
@@ -196,17 +223,21 @@ final class Orders {
     require(
         order.lifetimeMs() >= 1 && order.lifetimeMs() <= MAX_HOLD_MS,
         "a hold must last between 1 ms and 365 days");
-    Optional<LedgerRecord.Hold> renewed =
-        state.holds().stream().filter(hold -> hold.name().equals(name)).findAny();
+    Optional<LedgerRecord.Hold> renewed = holdNamed(name);
     require(
         renewed.isPresent() || state.holds().size() < MAX_HOLDS,
         "there are " + MAX_HOLDS + " holds already; release one first");
     LedgerRecord.Hold asked = newHold(order);
     LedgerRecord.Hold hold = renewed.map(old -> renew(old, asked, order.shorten())).orElse(asked);
     return new Change(
-        held(name),
-        order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
-        () -> sweeps.hold(hold));
+            held(name),
+            order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
+            () -> sweeps.hold(hold))
+        .unprotectingIf(renewed.filter(old -> hold.untilMs() < old.untilMs()).isPresent());
+  }
+
+  private Optional<LedgerRecord.Hold> holdNamed(String name) {
+    return state.holds().stream().filter(hold -> hold.name().equals(name)).findAny();
   }
 
   private LedgerRecord.Hold newHold(Order.Hold order) {

@@ -1,10 +1,14 @@
 package winnow.testkit.chaos.load;
 
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import winnow.testkit.Time;
 import winnow.v1.AddHoldRequest;
+import winnow.v1.Done;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
 import winnow.v1.ReleaseHoldRequest;
@@ -49,24 +53,29 @@ final class Warden {
     }
   }
 
-  /** Without a ticket, a repeat could add a second pause, which a bare resume does not end. */
   private void pause() {
+    order(
+        OperatorGrpc.getPauseMethod(),
+        ticket -> PauseRequest.newBuilder().setReason(REASON).setTicket(ticket).build());
+    watch(aWhile());
+    resume();
+  }
+
+  /** A ticket keeps a repeat from adding a second pause, and is needed to end a protection. */
+  private <Q extends Message> void order(
+      MethodDescriptor<Q, Done> method, Function<String, Q> withTicket) {
     if (wire.call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance())
         instanceof TicketReply reply) {
-      wire.call(
-          OperatorGrpc.getPauseMethod(),
-          PauseRequest.newBuilder().setReason(REASON).setTicket(reply.getTicket()).build());
-      watch(aWhile());
-      resume();
+      wire.call(method, withTicket.apply(reply.getTicket()));
     }
   }
 
   private void holdAndRelease() {
     hold(window.multipliedBy(8));
     watch(aWhile());
-    wire.call(
+    order(
         OperatorGrpc.getReleaseHoldMethod(),
-        ReleaseHoldRequest.newBuilder().setName(holdName()).build());
+        ticket -> ReleaseHoldRequest.newBuilder().setName(holdName()).setTicket(ticket).build());
   }
 
   private void holdUntilExpiry() {
@@ -82,7 +91,9 @@ final class Warden {
   }
 
   private void resume() {
-    wire.call(OperatorGrpc.getResumeMethod(), ResumeRequest.getDefaultInstance());
+    order(
+        OperatorGrpc.getResumeMethod(),
+        ticket -> ResumeRequest.newBuilder().setTicket(ticket).build());
   }
 
   private void hold(Duration lifetime) {
@@ -96,9 +107,9 @@ final class Warden {
   }
 
   private void setWindow(Duration to) {
-    wire.call(
+    order(
         OperatorGrpc.getSetGraceMethod(),
-        SetGraceRequest.newBuilder().setGraceMs(to.toMillis()).build());
+        ticket -> SetGraceRequest.newBuilder().setGraceMs(to.toMillis()).setTicket(ticket).build());
   }
 
   /**

@@ -1,0 +1,68 @@
+package winnow.server.api;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.message.Order;
+import winnow.model.message.StoreCalls;
+
+/** Appends a reference to a parent for an operator. Attempts with one ticket share a request id. */
+final class Relinks {
+  private static final int TRIES = 20;
+
+  /** Within the ten minutes for which the ledger knows a request id. */
+  private static final long TICKET_MS = 480_000;
+
+  private Relinks() {}
+
+  /** In a fiber. Returns a version of the parent that refers to the object. */
+  static long link(Database database, Optional<Order.Ticket> brought, long id, long parentId) {
+    Order.Ticket ticket = brought.orElseGet(database::newTicket);
+    if (ticket.position() < database.positionAgo(TICKET_MS)) {
+      throw new Refusal(Refusal.Code.CONFLICT, "the relink's ticket is too old; get a new one");
+    }
+    String requestId = "relink/%d/%d/%d".formatted(ticket.nonce(), id, parentId);
+    for (int tries = 1; ; tries++) {
+      // Asked before the read, so that a commit which it finds is in what is read.
+      boolean made = database.hasCommitted(requestId);
+      StoreCalls.Stored parent = read(database, parentId);
+      if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
+        return parent.version();
+      }
+      if (made) {
+        throw new Refusal(
+            Refusal.Code.CONFLICT,
+            "this relink was made, and a later commit has dropped the reference again",
+            parentId);
+      }
+      long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
+      Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
+      try {
+        return database.commit(new Api.Transaction(requestId, List.of(put), List.of()));
+      } catch (Refusal refusal) {
+        boolean overtaken =
+            refusal.code() == Refusal.Code.CONFLICT || database.hasCommitted(requestId);
+        if (!overtaken || tries == TRIES) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private static StoreCalls.Stored read(Database database, long parentId) {
+    StoreCalls.Stored parent = database.read(new long[] {parentId}, 0).objects().getFirst();
+    if (parent.state() == StoreCalls.State.RECLAIMED) {
+      throw new Refusal(
+          Refusal.Code.RECLAIMED, "the parent " + parentId + " was reclaimed", parentId);
+    }
+    if (parent.state() == StoreCalls.State.ABSENT) {
+      throw new Refusal(
+          Refusal.Code.INVALID, "the parent " + parentId + " does not exist", parentId);
+    }
+    return parent;
+  }
+}
