@@ -30,11 +30,6 @@ final class ExportCommand extends TransferCommand {
             ? spec.commandLine().getErr()
             : spec.commandLine().getOut();
     notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
-    if (!result.lost().isEmpty()) {
-      throw new TransferFailure(
-          "the export is whole, but these objects have an empty body in it, because theirs is damaged in every copy: "
-              + Arrays.toString(result.lost().toArray())
-              + ". Keep your earlier export, which may have them");
-    }
+    ExportTarget.failIfBodiesAreLost(result.lost());
   }
 }

@@ -1,5 +1,8 @@
 package winnow.cli;
 
+import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
+import java.util.Arrays;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,5 +23,14 @@ final class ExportTarget {
 
   boolean binary() {
     return !jsonLines && !Compression.plainName(file).endsWith(".jsonl");
+  }
+
+  static void failIfBodiesAreLost(IdSet lost) {
+    if (!lost.isEmpty()) {
+      throw new TransferFailure(
+          "the export is whole, but these objects have an empty body in it, because theirs is damaged in every copy: "
+              + Arrays.toString(lost.toArray())
+              + ". Keep your earlier export, which may have them");
+    }
   }
 }

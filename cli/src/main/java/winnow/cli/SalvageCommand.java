@@ -41,5 +41,6 @@ final class SalvageCommand implements Runnable {
             + "Later commits are NOT in the file; the furthest store had got %,d ms further.%n",
         result.objects(), result.tid(), (result.newestTid() - result.tid()) / 1000);
     out.flush();
+    ExportTarget.failIfBodiesAreLost(result.lost());
   }
 }

@@ -102,6 +102,7 @@ public final class ObjectCache implements AutoCloseable {
 
   /** It asks the feed at least once, since only the feed knows whether the cache's TID was lost. */
   private boolean trySync() {
+    long beganNanos = System.nanoTime();
     Cursor from = cursor();
     long newest = newestTid();
     if (newest < from.tid()) {
@@ -118,6 +119,7 @@ public final class ObjectCache implements AutoCloseable {
         }
         from = cursor();
       } while (from.tid() < newest);
+      markFresh(beganNanos);
       return true;
     } catch (WinnowException e) {
       rethrowUnlessTooOld(e);
@@ -176,6 +178,7 @@ public final class ObjectCache implements AutoCloseable {
 
   /** The new TID may be lower than the old. False if the cache has moved since {@code from}. */
   private boolean startAfresh(Cursor from) {
+    long beganNanos = System.nanoTime();
     long newest = newestTid();
     synchronized (this) {
       if (!cursor.equals(from)) {
@@ -184,7 +187,7 @@ public final class ObjectCache implements AutoCloseable {
       entries.clear();
       bytes = 0;
       cursor = new Cursor(from.starts() + 1, newest);
-      heardAtNanos = System.nanoTime();
+      heardAtNanos = beganNanos;
       return true;
     }
   }
@@ -203,8 +206,17 @@ public final class ObjectCache implements AutoCloseable {
         cursor = new Cursor(starts, commit.getTid());
       }
     }
-    heardAtNanos = System.nanoTime();
+    // After a silence, a reply may have waited for as long, with others behind it.
+    if (!isStale()) {
+      heardAtNanos = System.nanoTime();
+    }
     return true;
+  }
+
+  private synchronized void markFresh(long asOfNanos) {
+    if (asOfNanos - heardAtNanos > 0) {
+      heardAtNanos = asOfNanos;
+    }
   }
 
   private synchronized void markStale() {

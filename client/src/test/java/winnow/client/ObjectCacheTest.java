@@ -2,6 +2,8 @@ package winnow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
@@ -23,7 +25,7 @@ import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.WinnowGrpc;
 
-/** A cache whose database loses its newest commit, which wrote two objects. */
+/** A cache that holds one of two objects, which the newest commit wrote. */
 class ObjectCacheTest {
   private static final long KEPT = 10;
   private static final long LOST = 20;
@@ -37,7 +39,7 @@ class ObjectCacheTest {
   private ObjectCache cache;
 
   @BeforeEach
-  void cacheOneObjectOfTheCommitAndLoseIt() throws IOException {
+  void cacheOneObject() throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(gateway)
@@ -50,7 +52,6 @@ class ObjectCacheTest {
             .connect();
     cache = client.cache(1 << 20);
     assertThat(cache.read(1).getVersion()).isEqualTo(LOST);
-    gateway.newest = KEPT;
   }
 
   @AfterEach
@@ -62,6 +63,7 @@ class ObjectCacheTest {
 
   @Test
   void syncGoesBackWithTheDatabase() {
+    gateway.newest = KEPT;
     cache.sync();
 
     assertThat(cache.tid()).isEqualTo(KEPT);
@@ -70,13 +72,33 @@ class ObjectCacheTest {
 
   @Test
   void aReadThatMeetsTheLossShowsOnlyWhatWasKept() {
+    gateway.newest = KEPT;
+
     assertThat(cache.read(List.of(1L, 2L)).getObjectsList())
         .extracting(StoredObject::getVersion)
         .containsExactly(KEPT, KEPT);
   }
 
-  /** Every object has the newest commit's version, and the stream of changes stays silent. */
+  @Test
+  void anOldReplyThatEndsASilenceDoesNotMakeItFresh() throws InterruptedException {
+    gateway.newest = LOST + 2;
+    gateway.streams.take();
+    // The subscription opens another once the first has been silent for 3 s.
+    gateway.streams.take().onNext(change(LOST + 1, 2));
+    while (cache.tid() == LOST) {
+      Thread.sleep(1);
+    }
+
+    assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 2);
+  }
+
+  private static ChangesReply change(long tid, long written) {
+    return ChangesReply.newBuilder().setTid(tid).addCommits(ChangesReply.Commit.newBuilder().setTid(tid).addWritten(written)).build();
+  }
+
+  /** Every object has the newest commit's version. A stream has only what a test puts into it. */
   private static final class StandIn extends WinnowGrpc.WinnowImplBase {
+    final BlockingQueue<StreamObserver<ChangesReply>> streams = new LinkedBlockingQueue<>();
     volatile long newest = LOST;
 
     @Override
@@ -89,11 +111,13 @@ class ObjectCacheTest {
     @Override
     public void changes(ChangesRequest request, StreamObserver<ChangesReply> caller) {
       answer(
-          request.getAfter(), ChangesReply.newBuilder().setTid(request.getAfter()).build(), caller);
+          request.getAfter(), request.getAfter() < newest ? change(newest, 1) : ChangesReply.newBuilder().setTid(newest).build(), caller);
     }
 
     @Override
-    public void followChanges(ChangesRequest request, StreamObserver<ChangesReply> caller) {}
+    public void followChanges(ChangesRequest request, StreamObserver<ChangesReply> caller) {
+ streams.add(caller);
+}
 
     private <R> void answer(long tid, R reply, StreamObserver<R> caller) {
       if (tid > newest) {

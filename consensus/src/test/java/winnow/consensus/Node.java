@@ -58,6 +58,9 @@ final class Node implements Consensus.Listener, Closeable {
             new RealHost.Settings(unused, network, 1, 1 << 20, (_, e) -> failure.complete(e)));
     loop = host.newLoop("ledger");
     consensus = new RatisConsensus(loop, host.network(loop), host.addressing(), settings);
+    if (!entries.isEmpty()) {
+      join(1);
+    }
     loop.execute(() -> consensus.start(saved.place(), this));
   }
 
@@ -101,6 +104,9 @@ final class Node implements Consensus.Listener, Closeable {
   @Override
   public synchronized void committed(Place at, byte[] entry) {
     assertThat(at.index()).isGreaterThan(place.index());
+    if (host.addressing().database() == 0) {
+      join(1);
+    }
     entries.add(digest(entry));
     places.put(entries.getLast(), at);
     place = at;

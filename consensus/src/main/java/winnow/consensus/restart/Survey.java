@@ -89,9 +89,12 @@ record Survey(int members, Map<String, Standing> answers) {
         .map(Map.Entry::getKey);
   }
 
-  /** The leader, unless it may be another database's that stands at a member's address. */
+  /**
+   * The leader, unless it may be another database's that stands at a member's address. One that has
+   * not yet founded or replayed its database cannot show whose it is, and soon will have.
+   */
   Optional<String> trustedLeader() {
-    return leader().filter(leader -> isOfAMajority(requireNonNull(answers.get(leader)).database()));
+    return leader().filter(leader -> agreedDatabase().equals(OptionalLong.of(requireNonNull(answers.get(leader)).database())));
   }
 
   Place newest() {

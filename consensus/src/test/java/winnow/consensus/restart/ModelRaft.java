@@ -214,7 +214,7 @@ final class ModelRaft implements Participant {
   public Standing standing(boolean isProven) {
     return new Standing(
         Seat.of(self, history.members),
-        0,
+        1,
         disk.term(),
         durable(),
         disk.condition(),

@@ -1,5 +1,7 @@
 package winnow.database.backup;
 
+import java.util.function.Function;
+import java.util.LongSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +28,19 @@ public final class Remains {
   private static final long BATCH_BYTES = 2 << 20;
   private static final int BATCH_BLOCKS = 256;
 
+  /** No copy of a partition could give some of its rows as of the snapshot. */
+  private static final class Unreadable extends RuntimeException {
+    final int partition;
+
+    Unreadable(int partition, String problem) {
+      super(problem);
+      this.partition = partition;
+    }
+  }
+
+  private final Consumer<Damaged> onDamage;
+  private final IdSet lost = new IdSet();
+
   /** For each partition, the copies that hold the snapshot, newest first. */
   private final List<List<SavedCopy>> copies;
 
@@ -37,6 +52,19 @@ public final class Remains {
 
   /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public Remains(List<Disk> stores, Consumer<Damaged> onDamage) {
+    this(byPartition(open(stores, onDamage)), onDamage, 0);
+  }
+
+  private Remains(List<List<SavedCopy>> found, Consumer<Damaged> onDamage, long passedOverTid) {
+    this.found = found;
+    this.onDamage = onDamage;
+    LongSummaryStatistics reached = found.stream().mapToLong(each -> each.getFirst().position()).summaryStatistics();
+    tid = reached.getMin();
+    newestTid = Math.max(passedOverTid, reached.getMax());
+    copies = found.stream().map(this::withTheSnapshot).toList();
+  }
+
+  private static List<SavedCopy> open(List<Disk> stores, Consumer<Damaged> onDamage) {
     if (stores.stream().flatMap(Origin::founded).distinct().count() > 1) {
       throw new TransferFailure(
           "these stores belong to different databases; leave out any that was started empty after the ledger was lost");
@@ -46,13 +74,37 @@ public final class Remains {
             .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
             .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
             .toList();
-    List<SavedCopy> all = SavedHistories.chooseOne(opened, stores, onDamage);
+    return SavedHistories.chooseOne(opened, stores, onDamage);
+  }
+
+  private static List<List<SavedCopy>> byPartition(List<SavedCopy> all) {
     int partitions = 1 + all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
-    found =
-        IntStream.range(0, partitions).mapToObj(partition -> ofPartition(all, partition)).toList();
-    tid = found.stream().mapToLong(each -> each.getFirst().position()).min().orElseThrow();
-    newestTid = all.getFirst().position();
-    copies = found.stream().map(this::withTheSnapshot).toList();
+    return IntStream.range(0, partitions).mapToObj(partition -> ofPartition(all, partition)).toList();
+  }
+
+  /**
+   * Lets the reader read all that it wants. Often only one copy of a partition reaches the snapshot.
+   * If its table is damaged, the reader begins again, at the TID that the others have in common.
+   */
+  public <T> T read(Function<Remains, T> reader) {
+    try {
+      return reader.apply(this);
+    } catch (Unreadable e) {
+      List<SavedCopy> own = found.get(e.partition);
+      String problem = "partition %d as of TID %d: %s".formatted(e.partition, tid, e.getMessage());
+      if (own.size() == 1) {
+        throw new TransferFailure("no copy gives " + problem + "; give every store's folder");
+      }
+      onDamage.accept(new Damaged(problem));
+      List<List<SavedCopy>> others = new ArrayList<>(found);
+      others.set(e.partition, own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
+      return new Remains(others, onDamage, newestTid).read(reader);
+    }
+  }
+
+  /** The objects so far whose body is damaged in every copy, and was given as empty. */
+  public IdSet lost() {
+    return lost;
   }
 
   public long tid() {
@@ -85,8 +137,10 @@ public final class Remains {
 
   /** Hands over, in batches, the ids that the newest copies know to be reclaimed. */
   public void readReclaimed(Consumer<IdSet> receiver) {
-    for (List<SavedCopy> partition : copies) {
-      Passes.inBatches(from -> partition.getFirst().reclaimed().from(from, BATCH_BLOCKS), receiver);
+    for (List<SavedCopy> holders : copies) {
+      int partition = holders.getFirst().partition();
+      Passes.inBatches(
+          from -> fromAny(partition, holders, "reclaimed ids", copy -> copy.reclaimed().from(from, BATCH_BLOCKS)), receiver);
     }
   }
 
@@ -100,8 +154,8 @@ public final class Remains {
 
   /** Where one copy is damaged, the next goes on. */
   private void read(int partition, IdSet ids, Consumer<List<Item>> receiver) {
-    List<SavedObjects> sources = copies.get(partition).stream().map(SavedObjects::new).toList();
-    List<SavedObjects> bodies = found.get(partition).stream().map(SavedObjects::new).toList();
+    List<SavedObjects> sources = openSound(copies.get(partition));
+    List<SavedObjects> bodies = openSound(found.get(partition));
     try {
       List<Item> items = new ArrayList<>();
       long bytes = 0;
@@ -111,7 +165,7 @@ public final class Remains {
           items = new ArrayList<>();
           bytes = 0;
         }
-        items.add(readAny(sources, bodies, id));
+        items.add(fromAny(partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
         bytes += items.getLast().bytes();
       }
       receiver.accept(items);
@@ -121,18 +175,28 @@ public final class Remains {
     }
   }
 
-  private Item readAny(List<SavedObjects> sources, List<SavedObjects> bodies, long id) {
-    String problem = "";
-    for (SavedObjects source : sources) {
+  private static List<SavedObjects> openSound(List<SavedCopy> some) {
+    List<SavedObjects> sound = new ArrayList<>();
+    for (SavedCopy copy : some) {
       try {
-        return source.read(id, tid, bodies);
+        sound.add(new SavedObjects(copy));
+      } catch (Damaged damage) {
+        // It is reported if no other copy will do.
+      }
+    }
+    return sound;
+  }
+
+  private static <S, T> T fromAny(int partition, List<S> sources, String what, Function<S, T> read) {
+    String problem = "its table is damaged";
+    for (S source : sources) {
+      try {
+        return read.apply(source);
       } catch (Damaged damage) {
         problem = damage.getMessage();
       }
     }
-    throw new TransferFailure(
-        "no copy gives object %d as of TID %d (%s); give every store's folder"
-            .formatted(id, tid, problem));
+    throw new Unreadable(partition, what + " (" + problem + ")");
   }
 
   private static List<SavedCopy> ofPartition(List<SavedCopy> all, int partition) {

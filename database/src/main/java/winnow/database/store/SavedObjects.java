@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import winnow.model.IdSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,21 +27,25 @@ public final class SavedObjects implements AutoCloseable {
   }
 
   /**
-   * Throws {@link Damaged} unless the copy has the object as it was at the snapshot, and one of
-   * {@code bodies} has that version's body whole. Those may have stopped before the snapshot.
+   * Throws {@link Damaged} unless the copy has the object as it was at the snapshot.
+   *
+   * @param bodies may have stopped before the snapshot
+   * @param lost gets the id if none of those has the body whole, which is then given as empty
    */
-  public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies) {
+  public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies, IdSet lost) {
     Header header = headerAt(id, snapshot);
     if (header == null) {
       throw new Damaged("it is missing");
     }
+    long[] refs = header.refs(copy.rows());
     for (SavedObjects source : bodies) {
       byte[] body = source.soundBody(id, header.version());
       if (body != null) {
-        return new BulkCalls.Item(id, header.refs(copy.rows()), body);
+        return new BulkCalls.Item(id, refs, body);
       }
     }
-    throw new Damaged("its body fails its checksum");
+    lost.add(id);
+    return new BulkCalls.Item(id, refs, new byte[0]);
   }
 
   /** Those of the bodies that the copy has whole. */

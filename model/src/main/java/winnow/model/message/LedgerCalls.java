@@ -11,8 +11,14 @@ public final class LedgerCalls {
   /**
    * Appends a {@link CollectorRecord}, a Marker, a Pause, or a record of the audit or of bootstrap.
    * A repeated request may append it again.
+   *
+   * @param from where the copy stood that worked the record out, if one did
    */
-  public record Submit(LogRecord record) implements Request<Outcome> {}
+  public record Submit(LogRecord record, Position from) implements Request<Outcome> {
+    public Submit(LogRecord record) {
+      this(record, Position.START);
+    }
+  }
 
   /** Appends a Marker, and refuses if the index was not whole there. */
   public record MarkWholeIndex() implements Request<Outcome> {}

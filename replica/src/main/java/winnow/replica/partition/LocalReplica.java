@@ -291,7 +291,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   @Override
   public Cluster cluster() {
-    return lane.cluster();
+    return new CopyCluster(lane.cluster(), this::place);
   }
 
   @Override

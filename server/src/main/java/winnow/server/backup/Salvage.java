@@ -1,5 +1,7 @@
 package winnow.server.backup;
 
+import winnow.platform.Folders;
+import winnow.model.IdSet;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +18,12 @@ import winnow.server.node.NodeFolder;
 public final class Salvage {
   private static final long TABLES_BYTES = 64 << 20;
 
-  /** Commits after {@code tid} are left out; some store had reached {@code newestTid}. */
-  public record Result(long tid, long newestTid, long objects) {}
+  /**
+   * Commits after {@code tid} are left out; some store had reached {@code newestTid}.
+   *
+   * @param lost objects whose body is damaged in every copy, and was written as empty
+   */
+  public record Result(long tid, long newestTid, long objects, IdSet lost) {}
 
   private Salvage() {}
 
@@ -33,7 +39,13 @@ public final class Salvage {
       }
       Remains remains =
           new Remains(disks, damage -> warnings.accept(String.valueOf(damage.getMessage())));
-      return ExportFile.write(path, binary, progress, file -> fill(file, remains));
+      return remains.read(
+          attempt -> {
+            if (!attempt.equals(remains) && Folders.exists(path)) {
+              throw new TransferFailure("salvage must begin again without that copy, which a pipe does not allow; write to a file");
+            }
+            return ExportFile.write(path, binary, progress, file -> fill(file, attempt));
+          });
     } catch (IOException e) {
       throw new TransferFailure("cannot close a store's folder: " + e);
     }
@@ -44,6 +56,6 @@ public final class Salvage {
     file.start(remains.tid(), 0);
     remains.readObjects(file::addObjects);
     remains.readReclaimed(file::addReclaimed);
-    return new Result(remains.tid(), remains.newestTid(), file.objects());
+    return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost());
   }
 }

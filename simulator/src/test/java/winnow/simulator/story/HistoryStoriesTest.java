@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import winnow.replica.stream.StreamCalls;
+import winnow.model.log.CollectorRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
+import winnow.world.Wires;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -124,6 +129,29 @@ class HistoryStoriesTest {
     assertThat(blockers().stream().filter(line -> line.startsWith("keep those stores' folders")))
         .hasSize(oneIsNotAhead ? 0 : 1)
         .allMatch(line -> line.endsWith("#0, #1, #2, #3"));
+  }
+
+  /** The references of an object that died only in the lost history must stay in the index. */
+  @Test
+  void aReleaseFromTheLostHistoryIsNotTaken() {
+    story = new Story();
+    rewind = new Rewind(story);
+    folder = story.folder(4, 100);
+    story.commit(draft -> Arrays.stream(folder).skip(1).forEach(id -> draft.link(ROOT, id)));
+    rewind.copyLedger("store-3");
+    List<LedgerCalls.Submit> releases = new ArrayList<>();
+    story.world.wires().watch(message -> {
+      if (message.request() instanceof LedgerCalls.Submit submit && submit.record() instanceof CollectorRecord.Release) {
+        releases.add(submit);
+      }
+    });
+    story.unlink(ROOT, folder[0]);
+    story.world.runUntil(() -> !releases.isEmpty());
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    rewind.ask(Database::status);
+
+    assertThatThrownBy(() -> story.forge(releases.getFirst())).hasMessageContaining("lost");
   }
 
   @Test

@@ -376,7 +376,7 @@ class RebuildStoriesTest {
               if (message.reply() != null || !message.from().startsWith("collector")) {
                 return 0;
               }
-              if (message.request() instanceof LedgerCalls.Submit(CollectorRecord.Suspect _)) {
+              if (message.request() instanceof LedgerCalls.Submit(CollectorRecord.Suspect _, _)) {
                 return 4_000;
               }
               boolean marker = message.request() instanceof LedgerCalls.MarkWholeIndex;

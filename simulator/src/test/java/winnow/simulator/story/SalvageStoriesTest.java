@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import winnow.database.store.Kinds;
+import winnow.runtime.Damaged;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +56,12 @@ class SalvageStoriesTest {
     MemoryDisk damaged = stop("store-1");
     damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
 
-    assertThatThrownBy(() -> objects(remains(damaged))).hasMessageContaining("checksum");
+    Remains alone = remains(damaged);
+    Map<Long, String> found = objects(alone);
+    assertThat(alone.lost().size()).isPositive();
+    Map<Long, String> expected = new TreeMap<>(present);
+    alone.lost().forEach(id -> expected.put(id, story.oracle.graph().get(id).newest().refs() + "[]"));
+    assertThat(found).isEqualTo(expected);
 
     assertThat(objects(remains(damaged, stop("store-2")))).isEqualTo(present);
   }
@@ -67,6 +75,22 @@ class SalvageStoriesTest {
     damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
 
     assertThat(objects(remains(damaged, early))).isEqualTo(present);
+  }
+
+  @Test
+  void aDamagedTableCostsOnlyWhatNoOtherCopyHadSaved() {
+    story.order(new Order.SetGrace(600_000));
+    Map<Long, String> before = presentOnceSaved();
+    MemoryDisk early = stop("store-2");
+    story.child(folder[0]);
+    presentOnceSaved();
+    MemoryDisk late = stop("store-1");
+    List<Damaged> passedOver = new ArrayList<>();
+    Remains remains = new Remains(List.of(late, early), passedOver::add);
+    late.damageRows("partitions/2/1/rows", Kinds.HEADERS);
+
+    assertThat(remains.read(SalvageStoriesTest::objects)).isEqualTo(before);
+    assertThat(passedOver).isNotEmpty();
   }
 
   @Test

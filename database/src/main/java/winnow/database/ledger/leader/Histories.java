@@ -62,6 +62,13 @@ final class Histories {
     }
   }
 
+  /** What a copy worked out in a lost history must not enter this one. */
+  void requireKept(Position position) {
+    if (isLost(position)) {
+      throw new Unavailable("the sender is at a position that the ledger has lost");
+    }
+  }
+
   /** In a fiber. */
   Continuity verify(LedgerCalls.Verify request) {
     sequencer.confirm();

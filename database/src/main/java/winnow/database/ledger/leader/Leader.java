@@ -248,6 +248,7 @@ public final class Leader {
   }
 
   private Outcome submit(LedgerCalls.Submit request) {
+    histories.requireKept(request.from());
     if (request.record() instanceof Notice.Marker) {
       admission.refuseWhileImporting();
     }
