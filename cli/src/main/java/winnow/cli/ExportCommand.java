@@ -3,10 +3,8 @@ package winnow.cli;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
-import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import winnow.database.backup.TransferFailure;
 import winnow.platform.Folders;
 import winnow.server.backup.Export;
 

@@ -1,11 +1,11 @@
 package winnow.cli;
 
-import winnow.database.backup.TransferFailure;
-import winnow.model.IdSet;
-import java.util.Arrays;
 import java.nio.file.Path;
+import java.util.Arrays;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
 import winnow.server.backup.Compression;
 
 /** The options of a command that writes an export. */

@@ -2,8 +2,6 @@ package winnow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
@@ -14,6 +12,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,10 @@ class ObjectCacheTest {
   }
 
   private static ChangesReply change(long tid, long written) {
-    return ChangesReply.newBuilder().setTid(tid).addCommits(ChangesReply.Commit.newBuilder().setTid(tid).addWritten(written)).build();
+    return ChangesReply.newBuilder()
+        .setTid(tid)
+        .addCommits(ChangesReply.Commit.newBuilder().setTid(tid).addWritten(written))
+        .build();
   }
 
   /** Every object has the newest commit's version. A stream has only what a test puts into it. */
@@ -111,13 +114,17 @@ class ObjectCacheTest {
     @Override
     public void changes(ChangesRequest request, StreamObserver<ChangesReply> caller) {
       answer(
-          request.getAfter(), request.getAfter() < newest ? change(newest, 1) : ChangesReply.newBuilder().setTid(newest).build(), caller);
+          request.getAfter(),
+          request.getAfter() < newest
+              ? change(newest, 1)
+              : ChangesReply.newBuilder().setTid(newest).build(),
+          caller);
     }
 
     @Override
     public void followChanges(ChangesRequest request, StreamObserver<ChangesReply> caller) {
- streams.add(caller);
-}
+      streams.add(caller);
+    }
 
     private <R> void answer(long tid, R reply, StreamObserver<R> caller) {
       if (tid > newest) {

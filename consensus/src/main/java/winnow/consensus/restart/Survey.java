@@ -94,7 +94,11 @@ record Survey(int members, Map<String, Standing> answers) {
    * not yet founded or replayed its database cannot show whose it is, and soon will have.
    */
   Optional<String> trustedLeader() {
-    return leader().filter(leader -> agreedDatabase().equals(OptionalLong.of(requireNonNull(answers.get(leader)).database())));
+    return leader()
+        .filter(
+            leader ->
+                agreedDatabase()
+                    .equals(OptionalLong.of(requireNonNull(answers.get(leader)).database())));
   }
 
   Place newest() {

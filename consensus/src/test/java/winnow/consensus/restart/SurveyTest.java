@@ -13,7 +13,8 @@ class SurveyTest {
 
   @Test
   void aLeaderThatKnowsNoDatabaseYetIsNotTrusted() {
-    assertThat(new Survey(3, Map.of("a", EMPTY, "b", member(2, 0, true))).trustedLeader()).isEmpty();
+    assertThat(new Survey(3, Map.of("a", EMPTY, "b", member(2, 0, true))).trustedLeader())
+        .isEmpty();
   }
 
   @Test
@@ -24,6 +25,7 @@ class SurveyTest {
   }
 
   private static Standing member(int place, long database, boolean leading) {
-    return new Standing(new Seat(place, 3), database, 1, new Place(1, 1), Condition.WHOLE, true, leading, 0);
+    return new Standing(
+        new Seat(place, 3), database, 1, new Place(1, 1), Condition.WHOLE, true, leading, 0);
   }
 }

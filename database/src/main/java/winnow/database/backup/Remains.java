@@ -1,11 +1,11 @@
 package winnow.database.backup;
 
-import java.util.function.Function;
-import java.util.LongSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.SavedObjects;
@@ -58,7 +58,8 @@ public final class Remains {
   private Remains(List<List<SavedCopy>> found, Consumer<Damaged> onDamage, long passedOverTid) {
     this.found = found;
     this.onDamage = onDamage;
-    LongSummaryStatistics reached = found.stream().mapToLong(each -> each.getFirst().position()).summaryStatistics();
+    LongSummaryStatistics reached =
+        found.stream().mapToLong(each -> each.getFirst().position()).summaryStatistics();
     tid = reached.getMin();
     newestTid = Math.max(passedOverTid, reached.getMax());
     copies = found.stream().map(this::withTheSnapshot).toList();
@@ -79,12 +80,15 @@ public final class Remains {
 
   private static List<List<SavedCopy>> byPartition(List<SavedCopy> all) {
     int partitions = 1 + all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
-    return IntStream.range(0, partitions).mapToObj(partition -> ofPartition(all, partition)).toList();
+    return IntStream.range(0, partitions)
+        .mapToObj(partition -> ofPartition(all, partition))
+        .toList();
   }
 
   /**
-   * Lets the reader read all that it wants. Often only one copy of a partition reaches the snapshot.
-   * If its table is damaged, the reader begins again, at the TID that the others have in common.
+   * Lets the reader read all that it wants. Often only one copy of a partition reaches the
+   * snapshot. If its table is damaged, the reader begins again, at the TID that the others have in
+   * common.
    */
   public <T> T read(Function<Remains, T> reader) {
     try {
@@ -97,7 +101,9 @@ public final class Remains {
       }
       onDamage.accept(new Damaged(problem));
       List<List<SavedCopy>> others = new ArrayList<>(found);
-      others.set(e.partition, own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
+      others.set(
+          e.partition,
+          own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
       return new Remains(others, onDamage, newestTid).read(reader);
     }
   }
@@ -140,7 +146,13 @@ public final class Remains {
     for (List<SavedCopy> holders : copies) {
       int partition = holders.getFirst().partition();
       Passes.inBatches(
-          from -> fromAny(partition, holders, "reclaimed ids", copy -> copy.reclaimed().from(from, BATCH_BLOCKS)), receiver);
+          from ->
+              fromAny(
+                  partition,
+                  holders,
+                  "reclaimed ids",
+                  copy -> copy.reclaimed().from(from, BATCH_BLOCKS)),
+          receiver);
     }
   }
 
@@ -165,7 +177,9 @@ public final class Remains {
           items = new ArrayList<>();
           bytes = 0;
         }
-        items.add(fromAny(partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
+        items.add(
+            fromAny(
+                partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
         bytes += items.getLast().bytes();
       }
       receiver.accept(items);
@@ -187,7 +201,8 @@ public final class Remains {
     return sound;
   }
 
-  private static <S, T> T fromAny(int partition, List<S> sources, String what, Function<S, T> read) {
+  private static <S, T> T fromAny(
+      int partition, List<S> sources, String what, Function<S, T> read) {
     String problem = "its table is damaged";
     for (S source : sources) {
       try {

@@ -1,6 +1,5 @@
 package winnow.database.store;
 
-import winnow.model.IdSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.objects.OldVersions;
 import winnow.database.store.segments.SegmentFiles;
 import winnow.database.store.segments.Space;
+import winnow.model.IdSet;
 import winnow.replica.RescueCalls;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.Damaged;

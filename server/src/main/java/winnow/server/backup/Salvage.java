@@ -1,7 +1,5 @@
 package winnow.server.backup;
 
-import winnow.platform.Folders;
-import winnow.model.IdSet;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import winnow.database.backup.Remains;
 import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
+import winnow.platform.Folders;
 import winnow.platform.disk.ReadOnlyDisk;
 import winnow.runtime.Disk;
 import winnow.server.node.NodeFolder;
@@ -42,7 +42,8 @@ public final class Salvage {
       return remains.read(
           attempt -> {
             if (!attempt.equals(remains) && Folders.exists(path)) {
-              throw new TransferFailure("salvage must begin again without that copy, which a pipe does not allow; write to a file");
+              throw new TransferFailure(
+                  "salvage must begin again without that copy, which a pipe does not allow; write to a file");
             }
             return ExportFile.write(path, binary, progress, file -> fill(file, attempt));
           });

@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
-import winnow.replica.stream.StreamCalls;
-import winnow.model.log.CollectorRecord;
-import winnow.model.message.LedgerCalls;
-import winnow.model.message.Outcome;
-import winnow.world.Wires;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +23,9 @@ import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Disk;
 import winnow.runtime.Promise;
@@ -140,11 +137,16 @@ class HistoryStoriesTest {
     story.commit(draft -> Arrays.stream(folder).skip(1).forEach(id -> draft.link(ROOT, id)));
     rewind.copyLedger("store-3");
     List<LedgerCalls.Submit> releases = new ArrayList<>();
-    story.world.wires().watch(message -> {
-      if (message.request() instanceof LedgerCalls.Submit submit && submit.record() instanceof CollectorRecord.Release) {
-        releases.add(submit);
-      }
-    });
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof LedgerCalls.Submit submit
+                  && submit.record() instanceof CollectorRecord.Release) {
+                releases.add(submit);
+              }
+            });
     story.unlink(ROOT, folder[0]);
     story.world.runUntil(() -> !releases.isEmpty());
     rewind.loseLedger();

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import winnow.database.store.Kinds;
-import winnow.runtime.Damaged;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +12,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Remains;
+import winnow.database.store.Kinds;
 import winnow.model.IdSet;
 import winnow.model.message.Order;
+import winnow.runtime.Damaged;
 import winnow.simulator.oracle.Life;
 import winnow.world.MemoryDisk;
 
@@ -60,7 +60,9 @@ class SalvageStoriesTest {
     Map<Long, String> found = objects(alone);
     assertThat(alone.lost().size()).isPositive();
     Map<Long, String> expected = new TreeMap<>(present);
-    alone.lost().forEach(id -> expected.put(id, story.oracle.graph().get(id).newest().refs() + "[]"));
+    alone
+        .lost()
+        .forEach(id -> expected.put(id, story.oracle.graph().get(id).newest().refs() + "[]"));
     assertThat(found).isEqualTo(expected);
 
     assertThat(objects(remains(damaged, stop("store-2")))).isEqualTo(present);
