@@ -2,7 +2,6 @@ package winnow.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +33,9 @@ final class BackupCommand extends TransferCommand {
       description = "How often it copies the whole database (1d, or --keep if that is shorter).")
   @Nullable Duration baseEvery;
 
-  @Option(names = "--once", description = "Stops as soon as it has every commit so far.")
+  @Option(
+      names = "--once",
+      description = "Stops once it has every commit so far, and any base that is due.")
   boolean once;
 
   @Override
@@ -44,7 +45,7 @@ final class BackupCommand extends TransferCommand {
     say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));
     if (once) {
       try (backup) {
-        backup.catchUpWithin(ChronoUnit.FOREVER.getDuration());
+        backup.finishOneRun();
       }
       sayStopped(backup);
       return;

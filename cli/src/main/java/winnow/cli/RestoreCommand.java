@@ -37,10 +37,12 @@ final class RestoreCommand extends TransferCommand {
     Visit cluster = checkOnly ? null : visit();
     Restore restore =
         new Restore(folder, at == null ? OptionalLong.empty() : OptionalLong.of(at), progress());
+    restore.notes().forEach(this::say);
     String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
     if (cluster == null) {
       say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
     } else {
+      say("Loading " + state + ".");
       restore.loadInto(cluster);
       say("Restored " + state + ". The index is being built.");
       say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");

@@ -125,6 +125,9 @@ class ContinuousBackupTest {
       rewrite(id, "in the log");
       catchUp(one, two);
     }
+    // With its copy, a damaged catalog does no harm.
+    Files.delete(folder.resolve("catalog-copy"));
+    Files.delete(other.resolve("catalog-copy"));
     List<Path> files = filesIn(folder);
     List<Path> foreign = filesIn(other);
     assertThat(files).anyMatch(file -> file.toString().endsWith("log-000000"));
@@ -225,7 +228,9 @@ class ContinuousBackupTest {
       awaitReclaimed(top + size - 1);
       catchUp(backup);
 
+      Files.writeString(Path.of(map + ".partial"), "left by a run that was interrupted");
       assertThat(command(restore).out()).contains("Restored 25,000 objects");
+      assertThat(command(restore).err()).contains(map + " exists");
     }
 
     Map<Long, Long> renamed =

@@ -1,6 +1,7 @@
 package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -62,6 +63,8 @@ class ForceRecoveryTest {
         assertThat(System.nanoTime()).as("the members have started").isLessThan(deadline);
       }
       cluster.up();
+      // Before any new commit, so that the new base begins below the lost TIDs.
+      assertThat(backUp()).contains("a new base is taken");
 
       assertThat(client.read(0).getRefsList()).containsExactly(kept);
       assertThat(client.read(lost).getState()).isEqualTo(StoredObject.State.ABSENT);
@@ -70,8 +73,10 @@ class ForceRecoveryTest {
       assertThat(client.status().getPauseReason()).contains("forced recovery");
       assertThat(Main.commandLine().execute("audit", "--dir", dir.toString())).isZero();
 
-      assertThat(backUp()).contains("a new base is taken");
+      backUp();
       assertThat(backedUp(OptionalLong.of(lostTid))).containsOnly(0L, kept, lost);
+      assertThatThrownBy(() -> backedUp(OptionalLong.of(lostTid + 1_000)))
+          .hasMessageContaining("may have lost commits");
       assertThat(backedUp(OptionalLong.empty())).hasSize(3).contains(kept).doesNotContain(lost);
     } finally {
       cluster.down();

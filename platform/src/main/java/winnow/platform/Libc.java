@@ -16,7 +16,9 @@ import java.util.List;
 
 /** The few Linux system calls that Java has no method for. */
 public final class Libc {
+  private static final int O_RDONLY = 0;
   private static final int O_WRONLY = 1;
+  private static final int FADV_DONTNEED = 4;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = 0x01 | 0x02;
   private static final int EINTR = 4;
   private static final int GROUP_AND_OTHERS = 0b000_111_111;
@@ -28,6 +30,8 @@ public final class Libc {
   private static final Call OPEN = new Call("open", ADDRESS, JAVA_INT);
   private static final Call FALLOCATE =
       new Call("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final Call FADVISE =
+      new Call("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final Call CLOSE = new Call("close", JAVA_INT);
   private static final Call STATX =
       new Call("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
@@ -49,6 +53,18 @@ public final class Libc {
       int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_WRONLY);
       try {
         FALLOCATE.make(arena, descriptor, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
+      } finally {
+        CLOSE.makeOnce(arena, descriptor);
+      }
+    }
+  }
+
+  /** Advises Linux to forget its copy of what is fsynced, so that the next read is of the disk. */
+  public static void dropFromPageCache(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_RDONLY);
+      try {
+        FADVISE.make(arena, descriptor, 0L, 0L, FADV_DONTNEED);
       } finally {
         CLOSE.makeOnce(arena, descriptor);
       }

@@ -2,19 +2,20 @@ package winnow.cli.operator;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.platform.Folders;
 import winnow.server.backup.continuous.Graft;
 import winnow.server.backup.continuous.Subtree;
+import winnow.server.backup.folder.Catalog;
 import winnow.v1.StoredObject;
 
 @Command(
@@ -57,15 +58,18 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     if (client.read(parent).getState() != StoredObject.State.PRESENT) {
       return screen.refuse("the parent " + parent + " is not an object in this database");
     }
+    if (map != null && Folders.exists(map)) {
+      return screen.refuse(map + " exists; give --map a new file");
+    }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
+    Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
     Subtree subtree =
-        screen.whileWaiting("reading the backup", () -> new Subtree(client, folder, tid, id));
-    writeMap(List.of(), StandardOpenOption.CREATE_NEW);
+        screen.whileWaiting(
+            "reading the backup", () -> new Subtree(client, folder, catalog, tid, id));
     Graft graft = new Graft(client, subtree);
-    long linked = screen.whileWaiting("committing", () -> graft.linkUnder(parent));
-    writeMap(
-        () -> graft.oldIds().mapToObj(old -> old + " " + graft.newId(old)).iterator(),
-        StandardOpenOption.APPEND);
+    long linked =
+        screen.whileWaiting("committing", () -> graft.linkUnder(parent, () -> draftMap(graft)));
+    nameMap();
 
     long top = graft.newId(id);
     screen.result(
@@ -89,13 +93,35 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
         : 1;
   }
 
-  private void writeMap(Iterable<String> lines, StandardOpenOption how) {
-    try {
-      if (map != null) {
-        Files.write(map, lines, how);
+  /** The new ids are nowhere else, so they are durable before the subtree is linked. */
+  private void draftMap(Graft graft) {
+    if (map != null) {
+      try (Writer lines = Files.newBufferedWriter(draft())) {
+        for (long old : graft.oldIds().toArray()) {
+          lines.write(old + " " + graft.newId(old) + "\n");
+        }
+        lines.flush();
+        Folders.sync(draft());
+        Folders.sync(Folders.parent(map));
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot write " + draft() + ": " + e, e);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + map + ": " + e, e);
     }
+  }
+
+  private void nameMap() {
+    if (map != null) {
+      try {
+        Files.move(draft(), map);
+        Folders.sync(Folders.parent(map));
+      } catch (IOException e) {
+        throw new UncheckedIOException(
+            "the subtree is linked, but " + draft() + " cannot be renamed: " + e, e);
+      }
+    }
+  }
+
+  private Path draft() {
+    return Path.of(map + ".partial");
   }
 }

@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.commons.compress.compressors.CompressorException;
@@ -41,9 +42,29 @@ public final class Compression {
     } catch (CompressorException e) {
       return file;
     }
+    InputStream packed =
+        kind.equals(CompressorStreamFactory.ZSTANDARD) ? withLastByteAlone(file) : file;
     return BY_EXTENSION.containsValue(kind)
-        ? new BufferedInputStream(STREAMS.createCompressorInputStream(kind, file), 1 << 16)
+        ? new BufferedInputStream(STREAMS.createCompressorInputStream(kind, packed), 1 << 16)
         : file;
+  }
+
+  /**
+   * zstd-jni takes a file for whole if a frame ended anywhere in its last read. When that read has
+   * one byte, the frame must end where the file does.
+   */
+  private static InputStream withLastByteAlone(InputStream file) {
+    return new PushbackInputStream(file) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int count = super.read(into, offset, length);
+        if (count > 1) {
+          count--;
+          unread(into[offset + count]);
+        }
+        return count;
+      }
+    };
   }
 
   /** Goes by the name's extension. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.database.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.Extent;
 import winnow.server.backup.folder.FrameReader;
 import winnow.server.backup.folder.FrameWriter;
@@ -31,8 +33,8 @@ class BackupFolderTest {
   /** A base at TID 10, whose log reaches 30. */
   @BeforeEach
   void open() {
-    folder = BackupFolder.open(path, 1, 4);
-    folder.beginBase(0, head(10));
+    folder = BackupFolder.open(path, 1, 4, _ -> {});
+    folder.beginAnew(head(10), 0);
     logThrough(30);
   }
 
@@ -55,15 +57,15 @@ class BackupFolderTest {
   @Test
   void aBaseThatIsUnderWayTakesNothingFromTheCoverageAndExpiresNothing() {
     scanned(0, 10);
-    folder.beginBase(30, head(30));
+    folder.beginBase();
     logThrough(60);
-    folder.expire(Long.MAX_VALUE);
+    folder.expire(_ -> true, () -> {});
     assertThat(coverage()).endsWith("TIDs 10 to 60");
 
     scanned(1, 45);
     assertThat(folder.catalog().sourcesOf(1, 44)).hasSize(2);
     assertThat(folder.catalog().sourcesOf(1, 45)).hasSize(1);
-    folder.expire(Long.MAX_VALUE);
+    folder.expire(_ -> true, () -> {});
     assertThat(coverage()).endsWith("TIDs 45 to 60");
   }
 
@@ -80,24 +82,107 @@ class BackupFolderTest {
   }
 
   @Test
-  void aScanGoesOnAfterItsLastWholeFrameWhereverItWasCut() throws IOException {
+  void aScanGoesOnAfterItsLastConfirmedFrameWhereverItWasCut() throws IOException {
     Path partial = path.resolve("objects.partial");
-    try (FrameWriter file = FrameWriter.unpublished(path, "objects", Extent.NONE)) {
-      List.of(1, 2, 3).forEach(next -> file.add(page(next)));
-    }
+    addConfirmed(Extent.NONE, 0);
     byte[] whole = Files.readAllBytes(partial);
 
     List<Piece> kept = new ArrayList<>();
     for (int length = 0; length <= whole.length; length++) {
       Files.write(partial, Arrays.copyOf(whole, length));
       kept.clear();
-      Extent sound = FrameReader.readUnpublished(path, "objects", kept::add);
-      try (FrameWriter file = FrameWriter.unpublished(path, "objects", sound)) {
-        List.of(1, 2, 3).stream().skip(kept.size()).forEach(next -> file.add(page(next)));
-      }
+      addConfirmed(FrameReader.readUnpublished(path, "objects", kept::add), kept.size());
       assertThat(partial).hasBinaryContent(whole);
     }
     assertThat(kept).hasSize(3);
+  }
+
+  @Test
+  void soundFramesThatNoFsyncHasConfirmedAreNotKept() {
+    Extent synced;
+    try (FrameWriter file = FrameWriter.unpublished(path, "objects", Extent.NONE)) {
+      file.add(page(1));
+      synced = file.sync();
+      file.confirm();
+      file.add(page(2));
+      file.add(new Piece.End());
+    }
+
+    List<Piece> kept = new ArrayList<>();
+    assertThat(FrameReader.readUnpublished(path, "objects", kept::add)).isEqualTo(synced);
+    assertThat(kept).map(piece -> ((Piece.Versions) piece).next()).containsExactly(1L);
+  }
+
+  @Test
+  void aFileThatDoesNotReadBackIsNotPublished() throws IOException {
+    try (FrameWriter file = FrameWriter.unpublished(path, "objects", Extent.NONE)) {
+      file.add(page(1));
+      flipByteBeforeTheEnd(path.resolve("objects.partial"), 1);
+
+      assertThatThrownBy(() -> file.publishChecked(() -> {})).hasMessageContaining("is damaged");
+    }
+    assertThat(path.resolve("objects")).doesNotExist();
+  }
+
+  @Test
+  void nothingExpiresInFavourOfABaseThatDoesNotReadBack() throws IOException {
+    scanned(0, 10);
+    folder.beginBase();
+    logThrough(60);
+    scanned(1, 45);
+    flipByteBeforeTheEnd(path.resolve(folder.catalog().stretches().get(1).objectsFile(2)), 10);
+
+    folder.expire(_ -> true, () -> {});
+
+    assertThat(coverage()).endsWith("TIDs 10 to 30");
+    assertThat(path.resolve(folder.catalog().stretches().getFirst().objectsFile(2))).exists();
+    assertThat(folder.catalog().sourcesOf(1, 60)).as("the sound base is tried").hasSize(2);
+  }
+
+  @Test
+  void expiryGoesThroughWhenTheCatalogsCopyCannotBeWritten() throws IOException {
+    scanned(0, 10);
+    Path oldest = path.resolve(folder.catalog().stretches().getFirst().folder());
+    folder.beginBase();
+    logThrough(60);
+    scanned(1, 45);
+    Files.createDirectory(path.resolve("catalog-copy.partial"));
+
+    folder.expire(_ -> true, () -> {});
+    assertThat(oldest).doesNotExist();
+
+    folder.inspect();
+    Files.delete(path.resolve("catalog"));
+    assertThat(Catalog.read(path).describeCoverage()).endsWith("TIDs 45 to 60");
+  }
+
+  @Test
+  void aScansFileThatIsCutAnywhereTakesItsTidsFromTheCoverage() throws IOException {
+    scanned(0, 10);
+    Stretch sound = folder.catalog().stretches().getFirst();
+    Path file = path.resolve(sound.objectsFile(3));
+    byte[] whole = Files.readAllBytes(file);
+    folder.inspect();
+    assertThat(coverage()).endsWith("TIDs 10 to 30");
+
+    for (int length = 0; length < whole.length; length++) {
+      folder.update(sound, _ -> sound);
+      Files.write(file, Arrays.copyOf(whole, length));
+      folder.inspect();
+      assertThat(coverage()).as("cut at %d", length).contains("damaged or missing");
+    }
+  }
+
+  @Test
+  void theTidsOfALostHistoryAreCoveredOnlyAsFarAsItWasBackedUp() {
+    scanned(0, 10);
+    folder.beginAnew(head(20), 50);
+    scanned(1, 20);
+    assertThat(coverage()).endsWith("TIDs 10 to 30, 20 to 20");
+
+    folder.beginBase();
+    logThrough(60);
+    assertThat(coverage()).endsWith("TIDs 10 to 30, 20 to 20, 50 to 60");
   }
 
   @Test
@@ -105,7 +190,8 @@ class BackupFolderTest {
     Path home = Files.createDirectory(path.resolve("home"));
     Path letter = Files.writeString(home.resolve("letter"), "");
 
-    assertThatThrownBy(() -> BackupFolder.open(home, 1, 4)).hasMessageContaining("is not empty");
+    assertThatThrownBy(() -> BackupFolder.open(home, 1, 4, _ -> {}))
+        .hasMessageContaining("is not empty");
     assertThat(home.toFile().list()).containsExactly(letter.getFileName().toString());
   }
 
@@ -114,7 +200,32 @@ class BackupFolderTest {
   }
 
   private void scanned(int index, long wholeFrom) {
-    folder.update(folder.catalog().stretches().get(index), it -> it.scanned(wholeFrom, 1));
+    Stretch stretch = folder.catalog().stretches().get(index);
+    Stream.concat(
+            Stream.of(0, 1, 2, 3).map(stretch::objectsFile), Stream.of(stretch.reclaimedFile()))
+        .forEach(
+            name -> {
+              try (FrameWriter file = FrameWriter.unpublished(path, name, Extent.NONE)) {
+                file.add(page(-1));
+                file.publishChecked(() -> {});
+              }
+            });
+    folder.update(stretch, it -> it.scanned(wholeFrom, 1, wholeFrom, 1));
+  }
+
+  private void addConfirmed(Extent kept, int pages) {
+    try (FrameWriter file = FrameWriter.unpublished(path, "objects", kept)) {
+      for (int next = pages + 1; next <= 3; next++) {
+        file.add(page(next));
+        file.confirm();
+      }
+    }
+  }
+
+  private static void flipByteBeforeTheEnd(Path file, int distance) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - distance] ^= 1;
+    Files.write(file, bytes);
   }
 
   private String coverage() {
@@ -122,7 +233,7 @@ class BackupFolderTest {
   }
 
   private static Stretch.Head head(long tid) {
-    return new Stretch.Head(tid, new BackupCalls.Place(tid, 0), 0);
+    return new Stretch.Head(tid, new BackupCalls.Place(tid, 0), 0, 0);
   }
 
   private static Piece page(long next) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -30,25 +31,38 @@ record BackedUpState(
   /** What one reading found. {@code lost} have an empty body in place of their own. */
   record Found(IdSet objects, IdSet reclaimed, IdSet lost) {}
 
-  static BackedUpState of(Path folder, OptionalLong at) {
-    Catalog catalog = Catalog.read(folder);
-    Catalog.Covered range =
-        (at.isEmpty()
-                ? catalog.newest()
-                : catalog.coverage().stream()
-                    .filter(it -> it.from() <= at.getAsLong() && at.getAsLong() <= it.through())
-                    .findFirst())
-            .orElseThrow(
-                () ->
-                    new TransferFailure(
-                        "the backup in %s cannot restore %s: %s"
-                            .formatted(
-                                folder,
-                                at.isEmpty() ? "anything" : "TID " + at.getAsLong(),
-                                catalog.describeCoverage())));
+  static BackedUpState of(Path folder, Catalog catalog, OptionalLong at) {
+    Stream<Catalog.Covered> ranges =
+        at.isEmpty()
+            ? catalog.listed().reversed().stream()
+            : Stream.concat(catalog.coverage().stream(), catalog.listed().stream())
+                .filter(it -> it.from() <= at.getAsLong() && at.getAsLong() <= it.through());
+    Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(folder, catalog, at));
     long tid = at.orElse(range.through());
-    return new BackedUpState(
-        folder, catalog, catalog.sourcesOf(range.index(), tid), tid, at.isEmpty());
+    List<Stretch> sources = catalog.sourcesOf(range.index(), tid, at.orElse(Long.MAX_VALUE));
+    return new BackedUpState(folder, catalog, sources, tid, at.isEmpty());
+  }
+
+  private static TransferFailure uncovered(Path folder, Catalog catalog, OptionalLong at) {
+    long tid = at.orElse(0);
+    boolean lost =
+        catalog.stretches().stream()
+            .anyMatch(it -> it.start().tid() < tid && tid < it.start().resumesAt());
+    return new TransferFailure(
+        "the backup in %s cannot restore %s: %s%s"
+            .formatted(
+                folder,
+                at.isEmpty() ? "anything" : "TID " + tid,
+                catalog.describeCoverage(),
+                lost
+                    ? ". The ledger may have lost commits around that TID. The highest covered TID"
+                        + " below it gives all of them that the backup has"
+                    : ""));
+  }
+
+  /** The stretches whose scans count. */
+  List<Stretch> scans() {
+    return sources.stream().filter(this::isNeeded).toList();
   }
 
   /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
@@ -56,9 +70,7 @@ record BackedUpState(
     Found found = new Found(new IdSet(), new IdSet(), new IdSet());
     Consumer<Piece> taker = piece -> receiver.accept(take(piece, found));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
-    sources.stream()
-        .filter(this::isNeeded)
-        .forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
+    scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
     for (Stretch stretch : sources.reversed()) {
       readLog(stretch, taker);
       if (stretch.hasObjects() && isNeeded(stretch)) {
@@ -88,7 +100,7 @@ record BackedUpState(
     }
   }
 
-  /** A later base that is not the first source was not done in time, and only its log counts. */
+  /** A later base that is not the first source is of no use here, and only its log counts. */
   private boolean isNeeded(Stretch stretch) {
     return !stretch.start().base() || stretch.equals(sources.getFirst());
   }

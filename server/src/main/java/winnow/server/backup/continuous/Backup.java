@@ -3,12 +3,15 @@ package winnow.server.backup.continuous;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import winnow.database.backup.Courier;
 import winnow.database.backup.TransferFailure;
 import winnow.database.ledger.BackupCalls;
@@ -24,11 +27,12 @@ import winnow.server.backup.folder.Stretch;
  * its folder fails. It takes no hold, so it may be killed at any moment.
  *
  * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
- * not wait for a base. One more deletes what has expired.
+ * not wait for a base. One more looks after the files, and deletes what has expired.
  */
 public final class Backup implements AutoCloseable {
   private static final Duration STEP = Duration.ofMillis(250);
   private static final Duration GLANCE = Duration.ofMillis(50);
+  private static final Duration INSPECT_EVERY = Duration.ofSeconds(10);
 
   /**
    * @param keep every state of this much of the past stays restorable
@@ -55,6 +59,8 @@ public final class Backup implements AutoCloseable {
   /** The position in the log from which its lag counts. */
   private long wholeAt;
 
+  private long inspectedNanos = System.nanoTime();
+
   /** Starts it. {@code notes} hears what an operator should know, on any thread. */
   public Backup(Visit cluster, Path path, Retention retention, Consumer<String> notes) {
     this.cluster = cluster;
@@ -62,18 +68,21 @@ public final class Backup implements AutoCloseable {
     this.notes = notes;
     int partitions = cluster.call(Courier::partitions);
     long founded = cluster.call(courier -> courier.cluster().topology().founded());
-    folder = BackupFolder.open(path, founded, partitions);
+    folder = BackupFolder.open(path, founded, partitions, notes);
     log = new LogTaker(cluster, folder, notes);
     scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
-    if (folder.catalog().stretches().isEmpty()) {
-      log.beginAnew();
+    try {
+      prepare();
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
     }
     threads =
         List.of(
             repeat("log", STEP, this::follow),
             repeat("bases", GLANCE, () -> scanNext(true)),
             repeat("gaps", GLANCE, () -> scanNext(false)),
-            repeat("expiry", STEP.multipliedBy(4), this::expire));
+            repeat("files", STEP.multipliedBy(4), this::tendFiles));
   }
 
   public Catalog catalog() {
@@ -96,6 +105,23 @@ public final class Backup implements AutoCloseable {
     return true;
   }
 
+  /** Catches up, finishes any base that is due or begun, and deletes what has expired. */
+  public void finishOneRun() {
+    Duration forever = ChronoUnit.FOREVER.getDuration();
+    catchUpWithin(forever);
+    // Only now is it known whether anything has changed, which a new base needs.
+    catchUpWithin(forever);
+    int last = catalog().stretches().getLast().start().number();
+    while (!ended.isDone()
+        && catalog().toScan().stream().anyMatch(it -> it.start().number() <= last)) {
+      Uninterruptibles.sleepUninterruptibly(GLANCE);
+    }
+    catchUpWithin(forever);
+    expire();
+    // Reading a base back may have found damage, which takes a new base to make up for.
+    catchUpWithin(forever);
+  }
+
   /** Waits until it is closed, or throws what ended it. */
   public void awaitEnd() {
     Visit.await(ended);
@@ -114,6 +140,16 @@ public final class Backup implements AutoCloseable {
             notes.accept(
                 "The body of object %d is damaged in every copy, and is backed up as empty."
                     .formatted(id)));
+  }
+
+  private void prepare() {
+    if (folder.catalog().stretches().isEmpty()) {
+      log.beginAnew();
+    } else if (folder.isFull()) {
+      // Any other write would end this run before it could make room.
+      expire();
+    }
+    folder.inspect();
   }
 
   private boolean follow() {
@@ -137,13 +173,14 @@ public final class Backup implements AutoCloseable {
   }
 
   private void beginBaseIfDue() {
-    List<Stretch> stretches = folder.catalog().stretches();
-    Stretch last = stretches.getLast();
-    Stretch base = stretches.reversed().stream().filter(it -> it.start().base()).findFirst().get();
-    boolean changed = !last.equals(base) || !base.log().isEmpty();
-    long ageMs = System.currentTimeMillis() - base.start().begunMs();
-    if (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis()) {
-      folder.beginBase(last.head().through(), last.head());
+    List<Stretch> recent = folder.catalog().sinceLastBase();
+    Stretch base = recent.getFirst();
+    boolean changed = recent.size() > 1 || !base.log().isEmpty();
+    // A base that began while the time of day was ahead must not put off the next.
+    long ageMs = Math.abs(System.currentTimeMillis() - base.start().begunMs());
+    if (recent.stream().anyMatch(Stretch::damaged)
+        || (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis())) {
+      folder.beginBase();
     }
   }
 
@@ -152,9 +189,34 @@ public final class Backup implements AutoCloseable {
     return false;
   }
 
-  private boolean expire() {
-    folder.expire(System.currentTimeMillis() - retention.keep().toMillis());
+  private synchronized boolean tendFiles() {
+    if (System.nanoTime() - inspectedNanos >= INSPECT_EVERY.toNanos()) {
+      folder.inspect();
+      inspectedNanos = System.nanoTime();
+    }
+    expire();
     return false;
+  }
+
+  /** A base is old only if the time of day and the ledger's clock, which cannot jump, agree. */
+  private synchronized void expire() {
+    long keepMs = retention.keep().toMillis();
+    long nowMs = System.currentTimeMillis();
+    Set<Stretch.Start> old =
+        catalog().stretches().stream()
+            .skip(1)
+            .filter(it -> it.start().base() && it.isScanned() && nowMs - it.scannedMs() >= keepMs)
+            .filter(it -> ageOnTheLedgersClockMs(it) >= keepMs)
+            .map(Stretch::start)
+            .collect(Collectors.toSet());
+    folder.expire(it -> old.contains(it.start()), this::requireRunning);
+  }
+
+  /** Format 1 has no reading of that clock, and the ledger gives a lower bound instead. */
+  private long ageOnTheLedgersClockMs(Stretch base) {
+    return base.scan().marker() == 0
+        ? cluster.askLedger(new LedgerCalls.GetAge(base.wholeFrom())).ageMs()
+        : cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs() - base.scan().clockMs();
   }
 
   /** A turn returns whether the next should follow at once. */

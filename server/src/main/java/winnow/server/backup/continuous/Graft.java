@@ -45,8 +45,12 @@ public final class Graft {
     oldIds = subtree.members.toArray();
   }
 
-  /** Returns the TID at which the parent refers to the new top. */
-  public long linkUnder(long parent) {
+  /**
+   * Returns the TID at which the parent refers to the new top.
+   *
+   * @param onceNumbered is run when the new ids are known, and before anything is linked
+   */
+  public long linkUnder(long parent, Runnable onceNumbered) {
     long from = client.status().getTid();
     AddHoldRequest hold =
         AddHoldRequest.newBuilder()
@@ -61,6 +65,7 @@ public final class Graft {
       var _ =
           timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
       createEmpty();
+      onceNumbered.run();
       subtree.state.read(this::write);
       send();
       tid = client.operator().relink(newId(subtree.top), parent);

@@ -7,11 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import winnow.database.backup.TransferFailure;
 import winnow.database.feed.ChangePage;
 import winnow.database.feed.FeedCalls;
 import winnow.database.ledger.BackupCalls;
 import winnow.database.store.BulkCalls;
 import winnow.model.Ids;
+import winnow.model.PositionsSeen;
+import winnow.model.Topology;
 import winnow.model.message.LedgerCalls;
 import winnow.server.backup.Visit;
 import winnow.server.backup.Workers;
@@ -28,6 +31,9 @@ import winnow.server.backup.folder.Stretch;
  * <p>A step counts only if the TID at which it began is still inside the window when it ends. Then
  * no version has expired, and an object that a store left out is among the step's reclaimed ids.
  * Otherwise the log starts afresh in a new stretch, whose scan makes up for the gap.
+ *
+ * <p>It also counts only if the ledger, asked last of all, has kept every position that it rests
+ * on. Otherwise a new base is taken.
  */
 record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
   private static final int IDS_A_STEP = 32_768;
@@ -38,27 +44,47 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
   void beginAnew() {
-    folder.beginBase(0, headAt(news(BackupCalls.Place.NOWHERE)));
+    BackupCalls.News news = news(BackupCalls.Place.NOWHERE);
+    // With no commit since a recovery, the newest commit is from before the TIDs that were lost.
+    long resumesAt =
+        cluster.call(
+            courier -> {
+              PositionsSeen seen = new PositionsSeen();
+              seen.add(news.newest().end());
+              if (courier.verify(seen) != LedgerCalls.Continuity.KEPT) {
+                throw new TransferFailure("an import or a recovery of the ledger is under way");
+              }
+              return courier.cluster().topology().gaps().stream()
+                  .mapToLong(Topology.Gap::before)
+                  .max()
+                  .orElse(0);
+            });
+    folder.beginAnew(headAt(news), resumesAt);
   }
 
   /** Returns whether it has reached {@code newest}. */
   boolean step(LedgerCalls.Newest newest) {
     Stretch stretch = folder.catalog().stretches().getLast();
     Stretch.Head head = stretch.head();
+    PositionsSeen seen = new PositionsSeen();
+    seen.add(head.position());
+    seen.add(newest.end());
+    folder.catalog().toScan().forEach(it -> it.scan().seen().forEach(seen::add));
     if (head.through() == newest.lastCommit() && isEmpty(news(head.place()))) {
-      return true;
+      return isKept(seen, true);
     }
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
     List<Stretch.LogFile> log = withRoom(stretch);
     Stretch.LogFile last = log.removeLast();
     try (FrameWriter file =
         FrameWriter.after(folder.path(), stretch.logFile(log.size()), last.durable())) {
-      commits.ifPresent(them -> copyVersions(them, file));
+      commits.ifPresent(them -> copyVersions(them, file, seen));
       BackupCalls.News news = news(head.place());
-      if (news.link() == BackupCalls.Link.BROKEN) {
-        notes.accept("The database was recovered to an earlier state, so a new base is taken.");
-        beginAnew();
-      } else if (commits.isEmpty() || news.newest().oldestSnapshot() > head.through()) {
+      seen.add(news.newest().end());
+      if (!isKept(seen, news.link() != BackupCalls.Link.BROKEN)) {
+        return false;
+      }
+      if (commits.isEmpty() || news.newest().oldestSnapshot() > head.through()) {
         notes.accept(
             "The commits after TID %d are out of reach. Catching up.".formatted(head.through()));
         folder.beginCatchingUp(headAt(news));
@@ -75,7 +101,21 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
     }
   }
 
-  /** The next commits, unless they are out of reach. */
+  /** If the history is not the one that the backup has followed, it begins anew. */
+  private boolean isKept(PositionsSeen seen, boolean linked) {
+    LedgerCalls.Continuity continuity = cluster.call(courier -> courier.verify(seen));
+    if (linked && continuity == LedgerCalls.Continuity.KEPT) {
+      return true;
+    }
+    beginAnew();
+    notes.accept(
+        continuity == LedgerCalls.Continuity.IMPORTED
+            ? "The database was imported, so a new base is taken."
+            : "The database was recovered to an earlier state, so a new base is taken.");
+    return false;
+  }
+
+  /** The next commits up to {@code newest}, which names their history, unless out of reach. */
   private Optional<List<ChangePage.Change>> commits(long after, LedgerCalls.Newest newest) {
     List<ChangePage.Change> commits = new ArrayList<>();
     long ids = 0;
@@ -86,8 +126,10 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
         return Optional.empty();
       }
       for (ChangePage.Change commit : page.commitsAfter(through)) {
-        commits.add(commit);
-        ids += 1 + commit.written().length;
+        if (commit.tid() <= newest.lastCommit()) {
+          commits.add(commit);
+          ids += 1 + commit.written().length;
+        }
       }
       if (page.through() <= through) {
         // The leader has gone back, as after a forced recovery. The step's news will say so.
@@ -99,7 +141,7 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
   }
 
   /** An object's versions go to the file in the order of their TIDs. */
-  private void copyVersions(List<ChangePage.Change> commits, FrameWriter file) {
+  private void copyVersions(List<ChangePage.Change> commits, FrameWriter file, PositionsSeen seen) {
     Map<Integer, Wanted> wanted = new TreeMap<>();
     int partitions = folder.catalog().partitions();
     for (ChangePage.Change commit : commits) {
@@ -116,15 +158,16 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
     Workers.each(
         shares.size(),
         Workers.READERS,
-        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file));
+        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file, seen));
   }
 
-  private void copyShare(int partition, Wanted wanted, FrameWriter file) {
+  private void copyShare(int partition, Wanted wanted, FrameWriter file, PositionsSeen seen) {
     while (!wanted.ids().isEmpty()) {
       BulkCalls.Written answer =
           cluster.askStore(
               new BulkCalls.GetWritten(
                   partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
+      seen.add(answer.position());
       file.add(new Piece.Versions(answer.versions(), answer.lost(), 0));
       Backup.noteLost(answer.lost(), notes);
       wanted.ids().removeElements(0, answer.answered());
@@ -138,7 +181,7 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
     long now = System.currentTimeMillis();
     if (log.isEmpty()
         || log.getLast().durable().bytes() >= FILE_BYTES
-        || now - log.getLast().begunMs() >= FILE_MS) {
+        || Math.abs(now - log.getLast().begunMs()) >= FILE_MS) {
       log.add(new Stretch.LogFile(stretch.head().through(), now, Extent.NONE));
     }
     return log;
@@ -159,6 +202,6 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
   /** The place is never before the TID, so that losing the TID's history breaks the link. */
   private static Stretch.Head headAt(long through, BackupCalls.News news) {
     var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
-    return new Stretch.Head(through, place, news.newest().nextId());
+    return new Stretch.Head(through, place, news.newest().nextId(), news.newest().term());
   }
 }

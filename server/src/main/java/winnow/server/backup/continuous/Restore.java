@@ -1,6 +1,7 @@
 package winnow.server.backup.continuous;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -15,6 +16,7 @@ import winnow.server.backup.Import;
 import winnow.server.backup.Progress;
 import winnow.server.backup.Visit;
 import winnow.server.backup.folder.BadFile;
+import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.Stretch;
 
 /** A state in a backup whose files have all been checked, and which can be loaded. */
@@ -23,12 +25,13 @@ public final class Restore {
   private final Progress progress;
   private final BackedUpState.Found ids;
   private final IdSet dangling = new IdSet();
+  private final List<String> notes = new ArrayList<>();
   private long bytes;
 
   /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
   public Restore(Path folder, OptionalLong at, Progress progress) {
     this.progress = progress;
-    state = BackedUpState.of(folder, at);
+    state = BackedUpState.of(folder, Catalog.read(folder, notes::add), at);
     ids = state.read(this::note);
     dangling.removeAll(ids.objects());
   }
@@ -53,6 +56,11 @@ public final class Restore {
   /** The ids that are referred to and missing, as they were in the database. */
   public long[] dangling() {
     return dangling.toArray();
+  }
+
+  /** What an operator should know about the folder, although it does not harm this state. */
+  public List<String> notes() {
+    return List.copyOf(notes);
   }
 
   public String describeCoverage() {

@@ -1,10 +1,12 @@
 package winnow.server.backup.continuous;
 
 import java.util.function.Consumer;
+import winnow.database.backup.Pass;
 import winnow.database.backup.Passes;
 import winnow.database.backup.TransferFailure;
-import winnow.database.ledger.BackupCalls;
 import winnow.database.store.BulkCalls;
+import winnow.model.Position;
+import winnow.model.message.LedgerCalls;
 import winnow.platform.Folders;
 import winnow.server.backup.Visit;
 import winnow.server.backup.Workers;
@@ -18,28 +20,43 @@ import winnow.server.backup.folder.Stretch;
 /**
  * Takes a stretch's scan, or goes on with one that was interrupted.
  *
+ * <p>The catalog learns where the stores stood before a file keeps what they gave. So a scan counts
+ * only if all its runs read the history that the ledger has at its end, and that the log follows.
+ *
  * @param goOn is run before each call to a store, and throws if the backup has been stopped
  */
 record ScanTaker(Visit cluster, BackupFolder folder, Consumer<String> notes, Runnable goOn) {
+  private static final long CONFIRM_EVERY_NANOS = 2_000_000_000;
+
   void take(Stretch stretch) {
+    Pass pass = stretch.pass();
+    stretch.scan().seen().forEach(pass.seen()::add);
     int partitions = folder.catalog().partitions();
     if (stretch.hasObjects()) {
-      Workers.each(partitions, Workers.READERS, partition -> copyObjects(stretch, partition));
+      Workers.each(partitions, Workers.READERS, partition -> copyObjects(stretch, pass, partition));
     }
     long marker = cluster.call(Passes::mark);
-    var onlyHistory = new BackupCalls.Place(stretch.head().place().position(), Long.MAX_VALUE);
-    BackupCalls.News news = cluster.askLedger(new BackupCalls.GetNews(onlyHistory));
-    if (news.link() == BackupCalls.Link.BROKEN) {
-      throw new TransferFailure("the database was recovered to an earlier state during a scan");
-    }
+    LedgerCalls.Newest newest = cluster.askLedger(new LedgerCalls.GetNewest());
     // No version that was replaced after this has expired, and nothing reachable here is reclaimed.
-    long wholeFrom = Math.max(stretch.start().tid(), news.newest().oldestSnapshot());
+    long wholeFrom = Math.max(stretch.start().tid(), newest.oldestSnapshot());
     try (FrameWriter file =
         FrameWriter.unpublished(folder.path(), stretch.reclaimedFile(), Extent.NONE)) {
       cluster.readReclaimed(marker, ids -> file.add(new Piece.Reclaimed(wholeFrom, ids)));
-      file.publish();
+      file.publishChecked(goOn);
     }
-    folder.update(stretch, it -> it.scanned(wholeFrom, System.currentTimeMillis()));
+    long clockMs = cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs();
+    pass.seen().add(new Position(marker, newest.term()));
+    pass.seen().add(newest.end());
+    pass.seen().add(folder.catalog().stretches().getLast().head().position());
+    if (cluster.call(courier -> courier.verify(pass.seen())) != LedgerCalls.Continuity.KEPT) {
+      throw new TransferFailure("the database's history changed during a scan");
+    }
+    folder.update(
+        stretch,
+        it -> {
+          requireWanted(it);
+          return it.scanned(wholeFrom, System.currentTimeMillis(), marker, clockMs);
+        });
     if (stretch.start().base()) {
       notes.accept("A base is done. It restores the TIDs from %d on.".formatted(wholeFrom));
     } else if (wholeFrom > stretch.start().after()) {
@@ -49,7 +66,7 @@ record ScanTaker(Visit cluster, BackupFolder folder, Consumer<String> notes, Run
     }
   }
 
-  private void copyObjects(Stretch stretch, int partition) {
+  private void copyObjects(Stretch stretch, Pass pass, int partition) {
     String name = stretch.objectsFile(partition);
     if (Folders.exists(folder.path().resolve(name))) {
       return;
@@ -59,15 +76,32 @@ record ScanTaker(Visit cluster, BackupFolder folder, Consumer<String> notes, Run
         FrameReader.readUnpublished(
             folder.path(), name, piece -> next[0] = ((Piece.Versions) piece).next());
     try (FrameWriter file = FrameWriter.unpublished(folder.path(), name, kept)) {
+      long confirmedNanos = System.nanoTime();
       while (next[0] >= 0) {
         goOn.run();
-        BulkCalls.Objects page =
-            cluster.call(courier -> stretch.pass().read(courier, partition, next[0]));
+        requireWanted(stretch);
+        BulkCalls.Objects page = cluster.call(courier -> pass.read(courier, partition, next[0]));
         file.add(new Piece.Versions(page.versions(), page.lost(), page.next()));
         Backup.noteLost(page.lost(), notes);
         next[0] = page.next();
+        if (next[0] >= 0 && System.nanoTime() - confirmedNanos >= CONFIRM_EVERY_NANOS) {
+          saveSeen(stretch, pass);
+          file.confirm();
+          confirmedNanos = System.nanoTime();
+        }
       }
-      file.publish();
+      saveSeen(stretch, pass);
+      file.publishChecked(goOn);
+    }
+  }
+
+  private void saveSeen(Stretch stretch, Pass pass) {
+    folder.update(stretch, it -> it.scanning(pass.seen().bounds()));
+  }
+
+  private void requireWanted(Stretch stretch) {
+    if (folder.catalog().toScan().stream().noneMatch(it -> it.start().equals(stretch.start()))) {
+      throw new TransferFailure("a new base takes the place of a scan");
     }
   }
 }

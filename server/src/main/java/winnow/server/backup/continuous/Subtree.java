@@ -5,14 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import winnow.client.WinnowClient;
 import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
 import winnow.server.backup.folder.Catalog;
-import winnow.server.backup.folder.FrameReader;
-import winnow.server.backup.folder.Piece;
-import winnow.server.backup.folder.Stretch;
 import winnow.server.backup.reach.ScratchGraph;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
@@ -31,10 +27,13 @@ public final class Subtree {
   private long shared;
 
   /** Without a TID, it takes the last state before the top was reclaimed. It changes nothing. */
-  public Subtree(WinnowClient client, Path folder, OptionalLong at, long top) {
+  public Subtree(WinnowClient client, Path folder, Catalog catalog, OptionalLong at, long top) {
     this.top = top;
     requireReclaimed(client.read(top));
-    state = BackedUpState.of(folder, at.isPresent() ? at : lastWith(folder, top));
+    state =
+        at.isPresent()
+            ? BackedUpState.of(folder, catalog, at)
+            : new LastStateWith(folder, catalog, top).find();
     try (ScratchGraph graph = new ScratchGraph()) {
       Object turn = new Object();
       BackedUpState.Found ids =
@@ -66,39 +65,6 @@ public final class Subtree {
   /** The members whose body was damaged in every copy, and is empty in the backup. */
   public long[] lost() {
     return lost.toArray();
-  }
-
-  /** The TID just before the backup first saw an id reclaimed. Empty if it never has. */
-  private static OptionalLong lastWith(Path folder, long id) {
-    LongArrayList found = new LongArrayList();
-    for (Stretch stretch : Catalog.read(folder).stretches().reversed()) {
-      for (int i = stretch.log().size() - 1; i >= 0; i--) {
-        int before = found.size();
-        FrameReader.readBackwards(
-            folder,
-            stretch.logFile(i),
-            stretch.log().get(i).durable(),
-            ifReclaimed(id, gone -> found.add(gone.after())));
-        if (found.size() > before) {
-          // The log has an id only once, so the older files need not be read.
-          return found.longStream().min();
-        }
-      }
-      long after = stretch.start().after();
-      if (stretch.isScanned() && after != 0) {
-        FrameReader.readWhole(
-            folder, stretch.reclaimedFile(), ifReclaimed(id, _ -> found.add(after)));
-      }
-    }
-    return found.longStream().min();
-  }
-
-  private static Consumer<Piece> ifReclaimed(long id, Consumer<Piece.Reclaimed> action) {
-    return piece -> {
-      if (piece instanceof Piece.Reclaimed gone && gone.ids().contains(id)) {
-        action.accept(gone);
-      }
-    };
   }
 
   private void walk(WinnowClient client, ScratchGraph graph, IdSet inBackup) {

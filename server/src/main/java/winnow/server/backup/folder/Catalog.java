@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -14,34 +16,51 @@ import java.util.stream.IntStream;
  * @param stretches oldest first; the first is a base
  */
 public record Catalog(long founded, int partitions, List<Stretch> stretches) {
-  static final String FILE = "catalog";
-
   /** The TIDs that can be restored from the stretch at an index, both ends included. */
   public record Covered(int index, long from, long through) {}
 
   public static Catalog read(Path folder) {
-    List<Piece> pieces = new ArrayList<>();
-    FrameReader.readWhole(folder, FILE, pieces::add);
-    if (pieces.size() == 1 && pieces.getFirst() instanceof Piece.Contents(Catalog catalog)) {
-      return catalog;
-    }
-    throw new BadFile(folder.resolve(FILE), "is not a backup's catalog");
+    return read(folder, _ -> {});
   }
 
-  /** Oldest first. */
+  /** {@code notes} hears if the catalog is damaged, and its copy is taken. */
+  public static Catalog read(Path folder, Consumer<String> notes) {
+    return CatalogFiles.read(folder, notes);
+  }
+
+  /** Oldest first, and without what needs a damaged stretch. */
   public List<Covered> coverage() {
+    return coverage(Stretch::damaged);
+  }
+
+  /**
+   * Also what needs a damaged stretch. A restore checks each file, and may not need the bad one.
+   */
+  public List<Covered> listed() {
+    return coverage(_ -> false);
+  }
+
+  private List<Covered> coverage(Predicate<Stretch> unusable) {
     List<Covered> covered = new ArrayList<>();
     long floor = Long.MAX_VALUE;
     for (int i = 0; i < stretches.size(); i++) {
       Stretch stretch = stretches.get(i);
       long own = stretch.isScanned() ? stretch.wholeFrom() : Long.MAX_VALUE;
-      if (stretch.start().after() == 0) {
+      if (unusable.test(stretch)) {
+        floor = Long.MAX_VALUE;
+      } else if (stretch.start().after() == 0) {
         floor = own;
       } else {
         // A base is a second way to the same TIDs. Any other scan fills a gap, and is needed.
         floor = stretch.start().base() ? Math.min(floor, own) : Math.max(floor, own);
       }
       long from = Math.max(floor, stretch.start().tid());
+      if (from < stretch.start().resumesAt()) {
+        if (from == stretch.start().tid()) {
+          covered.add(new Covered(i, from, from));
+        }
+        from = stretch.start().resumesAt();
+      }
       if (from <= stretch.head().through()) {
         covered.add(new Covered(i, from, stretch.head().through()));
       }
@@ -62,41 +81,71 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
       joined.add(new Covered(next.index(), from, next.through()));
     }
     return joined.isEmpty()
-        ? "it covers no TID yet, because its first base is not done"
+        ? stretches.stream().anyMatch(Stretch::damaged)
+            ? "it covers no TID, because files are damaged or missing, and no later base is done"
+            : "it covers no TID yet, because its first base is not done"
         : joined.stream()
             .map(range -> range.from() + " to " + range.through())
             .collect(Collectors.joining(", ", "it covers the TIDs ", ""));
   }
 
-  /** The stretches that make a TID which the one at an index covers: a base, and all after it. */
+  /**
+   * The stretches that make a TID which the one at an index covers: a base, and all after it.
+   *
+   * <p>A base lacks all that was reclaimed before its scan ended. So for a TID from before that end
+   * an earlier base is taken, if one leads here. A damaged base is taken only if no other does.
+   */
   public List<Stretch> sourcesOf(int index, long tid) {
-    int first = index;
-    while (!isBaseFor(stretches.get(first), tid)) {
-      first--;
+    return sourcesOf(index, tid, tid);
+  }
+
+  /** The same, for one who needs no object that was reclaimed by {@code orphansAt}. */
+  public List<Stretch> sourcesOf(int index, long tid, long orphansAt) {
+    List<Stretch> best = List.of();
+    for (int i = index; i >= 0; i--) {
+      Stretch stretch = stretches.get(i);
+      boolean whole = stretch.isScanned() && stretch.wholeFrom() <= tid;
+      if (stretch.damaged() && !best.isEmpty()) {
+        break;
+      }
+      if (stretch.start().base() && whole) {
+        best = stretches.subList(i, index + 1);
+        if (!stretch.damaged() && stretch.reclaimedThrough() <= orphansAt) {
+          break;
+        }
+      }
+      if (stretch.start().after() == 0 || (!stretch.start().base() && !whole)) {
+        break;
+      }
     }
-    return stretches.subList(first, index + 1);
+    return best;
   }
 
   /** The bases, or the other stretches, whose scans are to be done, in this order. */
   public List<Stretch> toScan(boolean bases) {
-    return current().stream().filter(it -> !it.isScanned() && it.start().base() == bases).toList();
+    return toScan().stream().filter(it -> it.start().base() == bases).toList();
+  }
+
+  public List<Stretch> toScan() {
+    return current().stream().filter(it -> !it.isScanned() && !it.damaged()).toList();
+  }
+
+  /** The newest base, and the stretches after it. */
+  public List<Stretch> sinceLastBase() {
+    return sinceLast(it -> it.start().base());
   }
 
   /** The stretches of the database's present history. The scans of others can never be done. */
   List<Stretch> current() {
-    int first =
-        IntStream.range(0, stretches.size())
-            .filter(i -> stretches.get(i).start().after() == 0)
-            .max()
-            .orElse(0);
-    return stretches.subList(first, stretches.size());
+    return sinceLast(it -> it.start().after() == 0);
   }
 
-  /** Without the stretches that are needed only for states from before a time of day. */
-  public Catalog expired(long beforeMs) {
-    for (int i = stretches.size() - 1; i > 0; i--) {
+  /** Without the stretches that are needed only for states from before an old base. */
+  Catalog expired(Predicate<Stretch> isOld) {
+    int pending = toScan().isEmpty() ? stretches.size() : stretches.indexOf(toScan().getFirst());
+    for (int i = pending - 1; i > 0; i--) {
       Stretch base = stretches.get(i);
-      if (base.start().base() && base.isScanned() && base.scannedMs() <= beforeMs) {
+      if (base.start().base() && base.isScanned() && !base.damaged() && isOld.test(base)) {
         Catalog rest = with(stretches.subList(i, stretches.size()));
         if (rest.newest().isPresent()) {
           return rest;
@@ -110,7 +159,12 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
     return new Catalog(founded, partitions, List.copyOf(others));
   }
 
-  private static boolean isBaseFor(Stretch stretch, long tid) {
-    return stretch.start().base() && stretch.isScanned() && stretch.wholeFrom() <= tid;
+  private List<Stretch> sinceLast(Predicate<Stretch> kind) {
+    int first =
+        IntStream.range(0, stretches.size())
+            .filter(i -> kind.test(stretches.get(i)))
+            .max()
+            .orElse(0);
+    return stretches.subList(first, stretches.size());
   }
 }

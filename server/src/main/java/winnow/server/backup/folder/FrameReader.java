@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import winnow.model.codec.Malformed;
+import winnow.platform.Libc;
 import winnow.runtime.Network;
 
 /** Reads one of a backup's files, and hands over only frames that are sound and belong there. */
@@ -21,6 +22,8 @@ public final class FrameReader implements AutoCloseable {
   /** What has been passed. */
   private Extent read = new Extent(Frames.FIRST, 0);
 
+  private int version;
+
   private FrameReader(Path path, String name) {
     this.path = path;
     this.name = name;
@@ -31,35 +34,86 @@ public final class FrameReader implements AutoCloseable {
     }
   }
 
+  private static FrameReader open(Path folder, String name) {
+    String actual = LocalDigits.find(folder, name);
+    return new FrameReader(folder.resolve(actual), actual);
+  }
+
   /** A file that was published, in order. */
   public static void readWhole(Path folder, String name, Consumer<Piece> receiver) {
-    try (FrameReader reader = new FrameReader(folder.resolve(name), name)) {
+    try (FrameReader reader = open(folder, name)) {
+      reader.readToEnd(receiver);
+    }
+  }
+
+  /** Reads a file that has its end from the disk itself. {@code goOn} may throw, to give up. */
+  static void readBack(Path path, String name, Runnable goOn) {
+    try (FrameReader reader = new FrameReader(path, name)) {
+      dropFromPageCache(path);
+      reader.readToEnd(_ -> goOn.run());
+    }
+  }
+
+  static void dropFromPageCache(Path path) {
+    try {
+      Libc.dropFromPageCache(path);
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  /** Checks that a published file is there, and ends as it should. It reads only a few bytes. */
+  static void requireEnded(Path folder, String name) {
+    try (FrameReader reader = open(folder, name)) {
       reader.passLabel();
-      for (Piece piece = reader.next(); !(piece instanceof Piece.End); piece = reader.next()) {
-        receiver.accept(piece);
+      long last = reader.size() - Frames.HEAD_BYTES - Frames.PIECE.encode(new Piece.End()).length;
+      if (reader.headAt(last).length() > reader.size() - last
+          || !(reader.pieceAt(last) instanceof Piece.End)) {
+        throw new BadFile(reader.path, "was cut short");
       }
     }
   }
 
-  /** The sound start of a file that was not published, without any end. It may be nothing. */
+  /** The same for a file of the log. */
+  static void requireLength(Path folder, String name, Extent durable) {
+    try (FrameReader reader = open(folder, name)) {
+      reader.passLabel();
+      if (reader.size() < durable.bytes()) {
+        throw new BadFile(reader.path, "was cut short");
+      }
+    }
+  }
+
+  /**
+   * The start of an unpublished file that an fsync has confirmed. It may be nothing. Sound frames
+   * after it prove nothing: when an fsync fails, Linux keeps the lost pages in its cache.
+   *
+   * @param receiver gets the last piece before each {@link Piece.Synced}
+   */
   public static Extent readUnpublished(Path folder, String name, Consumer<Piece> receiver) {
-    Extent sound = Extent.NONE;
+    Extent confirmed = Extent.NONE;
     try (FrameReader reader = new FrameReader(FrameWriter.partial(folder, name), name)) {
       reader.passLabel();
-      for (Piece piece = reader.next(); !(piece instanceof Piece.End); piece = reader.next()) {
-        receiver.accept(piece);
-        sound = reader.read;
+      Piece last = reader.next();
+      while (!(last instanceof Piece.End)) {
+        Extent through = reader.read;
+        Piece piece = reader.next();
+        if (piece instanceof Piece.Synced) {
+          receiver.accept(last);
+          confirmed = through;
+        }
+        last = piece;
       }
     } catch (BadFile e) {
       // This is where the writer was killed.
     }
-    return sound;
+    return confirmed;
   }
 
   /** A file of the log, newest frame first. Whatever follows its durable part is passed over. */
   public static void readBackwards(
       Path folder, String name, Extent durable, Consumer<Piece> receiver) {
-    try (FrameReader reader = new FrameReader(folder.resolve(name), name)) {
+    try (FrameReader reader = open(folder, name)) {
       reader.passLabel();
       LongArrayList offsets = new LongArrayList();
       while (reader.read.bytes() < durable.bytes()) {
@@ -84,12 +138,27 @@ public final class FrameReader implements AutoCloseable {
     }
   }
 
+  private void readToEnd(Consumer<Piece> receiver) {
+    passLabel();
+    for (Piece piece = next(); !(piece instanceof Piece.End); piece = next()) {
+      receiver.accept(piece);
+    }
+  }
+
+  private long size() {
+    try {
+      return file.size();
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
   private void passLabel() {
     if (!Arrays.equals(bytesAt(0, Frames.SIGNATURE.length), Frames.SIGNATURE)) {
       throw new BadFile(path, "is damaged, or is not a file of a backup");
     }
-    int version = Byte.toUnsignedInt(bytesAt(Frames.SIGNATURE.length, 1)[0]);
-    if (version != Frames.VERSION) {
+    version = Byte.toUnsignedInt(bytesAt(Frames.SIGNATURE.length, 1)[0]);
+    if (version < 1 || version > Frames.VERSION) {
       throw new BadFile(
           path, "has format %d, and this version reads %d".formatted(version, Frames.VERSION));
     }
@@ -117,7 +186,7 @@ public final class FrameReader implements AutoCloseable {
       throw damaged(offset);
     }
     try {
-      return Frames.PIECE.decode(bytes);
+      return Frames.decode(bytes, version);
     } catch (Malformed e) {
       throw damaged(offset);
     }

@@ -52,12 +52,22 @@ public final class FrameWriter implements AutoCloseable {
 
   /** Goes on after a file's durable part. */
   public static FrameWriter after(Path folder, String name, Extent kept) {
-    return new FrameWriter(folder.resolve(name), name, kept);
+    String actual = kept.bytes() == 0 ? name : LocalDigits.find(folder, name);
+    return new FrameWriter(folder.resolve(actual), actual, kept);
   }
 
-  /** For a file that gets its name only with {@link #publish}. */
+  /**
+   * For a file that gets its name only with {@link #publish}.
+   *
+   * @param kept what {@link FrameReader#readUnpublished} has found
+   */
   public static FrameWriter unpublished(Path folder, String name, Extent kept) {
-    return new FrameWriter(partial(folder, name), name, kept);
+    FrameWriter file = new FrameWriter(partial(folder, name), name, kept);
+    if (!file.isNew) {
+      // The old mark may have been in the page cache alone, so it is written again.
+      file.add(new Piece.Synced());
+    }
+    return file;
   }
 
   static Path partial(Path folder, String name) {
@@ -86,11 +96,36 @@ public final class FrameWriter implements AutoCloseable {
     }
   }
 
+  /** Makes all that was added durable, and marks the place, so that the next run can go on here. */
+  public void confirm() {
+    sync();
+    add(new Piece.Synced());
+  }
+
   /** Ends the file, and durably gives it its name, in place of any earlier file. */
-  public void publish() {
+  void publish() {
+    end();
+    rename();
+  }
+
+  /** The same, once it has been read back from the disk. {@code goOn} may throw, to give up. */
+  public void publishChecked(Runnable goOn) {
+    end();
+    FrameReader.readBack(path, name, goOn);
+    rename();
+  }
+
+  private void end() {
     add(new Piece.End());
     try {
       file.force(false);
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  private void rename() {
+    try {
       Path named = path.resolveSibling(Path.of(name).getFileName());
       Files.move(path, named, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(Folders.parent(path));

@@ -28,4 +28,8 @@ public sealed interface Piece {
 
   @Tag(4)
   record Contents(Catalog catalog) implements Piece {}
+
+  /** In a scan's file: an fsync has confirmed all that comes before. */
+  @Tag(5)
+  record Synced() implements Piece {}
 }

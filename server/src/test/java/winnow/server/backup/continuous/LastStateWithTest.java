@@ -1,0 +1,102 @@
+package winnow.server.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.database.ledger.BackupCalls;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.Extent;
+import winnow.server.backup.folder.FrameWriter;
+import winnow.server.backup.folder.Piece;
+import winnow.server.backup.folder.Stretch;
+
+/** A draft is reclaimed while a second base, which began at TID 30, is under way. */
+class LastStateWithTest {
+  private static final long DRAFT = 7;
+
+  @TempDir Path path;
+
+  private BackupFolder folder;
+
+  @BeforeEach
+  void open() {
+    folder = BackupFolder.open(path, 1, 1, _ -> {});
+    folder.beginAnew(head(10), 0);
+    scan(0, 10, 11, false);
+    log(30, draftAt(20));
+    folder.beginBase();
+  }
+
+  @AfterEach
+  void close() {
+    folder.close();
+  }
+
+  @Test
+  void whatWentDuringAGapComesBackAsOfThatGap() {
+    log(50, draftAt(40));
+    folder.beginCatchingUp(head(80));
+    scan(2, 80, 90, true);
+    scan(1, 80, 95, true);
+
+    BackedUpState state = new LastStateWith(path, folder.catalog(), DRAFT).find();
+
+    assertThat(state.tid()).isEqualTo(50);
+    assertThat(state.read(_ -> {}).objects().contains(DRAFT)).isTrue();
+  }
+
+  @Test
+  void whatWentJustBeforeTheBaseEndedIsStillInTheStatesBefore() {
+    log(70, new Piece.Reclaimed(60, IdSet.of(DRAFT)));
+    scan(1, 55, 65, true);
+
+    BackedUpState atDetach = BackedUpState.of(path, folder.catalog(), OptionalLong.of(58));
+    BackedUpState last = new LastStateWith(path, folder.catalog(), DRAFT).find();
+
+    assertThat(atDetach.read(_ -> {}).objects().contains(DRAFT)).isTrue();
+    assertThat(last.tid()).isEqualTo(60);
+    assertThat(last.read(_ -> {}).objects().contains(DRAFT)).isTrue();
+  }
+
+  private void log(long through, Piece piece) {
+    Stretch last = folder.catalog().stretches().getLast();
+    try (FrameWriter file = FrameWriter.after(path, last.logFile(0), Extent.NONE)) {
+      file.add(piece);
+      var listed = new Stretch.LogFile(last.start().tid(), 0, file.sync());
+      folder.update(last, it -> it.logged(head(through), List.of(listed)));
+    }
+  }
+
+  private void scan(int index, long wholeFrom, long marker, boolean draftHasGone) {
+    Stretch stretch = folder.catalog().stretches().get(index);
+    publish(stretch.objectsFile(0), new Piece.Versions(List.of(), new IdSet(), -1));
+    publish(
+        stretch.reclaimedFile(),
+        new Piece.Reclaimed(wholeFrom, draftHasGone ? IdSet.of(DRAFT) : new IdSet()));
+    folder.update(stretch, it -> it.scanned(wholeFrom, 1, marker, 1));
+  }
+
+  private void publish(String name, Piece piece) {
+    try (FrameWriter file = FrameWriter.unpublished(path, name, Extent.NONE)) {
+      file.add(piece);
+      file.publishChecked(() -> {});
+    }
+  }
+
+  private static Piece draftAt(long tid) {
+    var item = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
+    return new Piece.Versions(List.of(new BulkCalls.Version(item, tid, 0)), new IdSet(), 0);
+  }
+
+  private static Stretch.Head head(long tid) {
+    return new Stretch.Head(tid, new BackupCalls.Place(tid, 0), 0, 0);
+  }
+}

@@ -1,0 +1,179 @@
+package winnow.server.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.model.Position;
+import winnow.model.message.LedgerCalls;
+import winnow.server.backup.Visit;
+import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.Catalog;
+import winnow.server.backup.folder.Stretch;
+import winnow.testkit.TestCluster;
+
+/** A backup doubts its clock, its files and its positions. Each test begins with one base. */
+class BackupProofsTest {
+  @TempDir static Path scratch;
+
+  private static TestCluster live;
+  private static Visit visit;
+
+  @TempDir Path path;
+
+  private final List<String> notes = new CopyOnWriteArrayList<>();
+
+  @BeforeAll
+  static void start() {
+    live = TestCluster.throwaway(scratch, TestCluster.smallest());
+    visit = live.visit();
+  }
+
+  @AfterAll
+  static void stop() {
+    visit.close();
+    live.close();
+  }
+
+  @BeforeEach
+  void takeABase() {
+    commit();
+    runOnce(Backup.Retention.STANDARD);
+    notes.clear();
+  }
+
+  @Test
+  void aTimeOfDayThatJumpsDeletesNothing() {
+    long first = catalog().coverage().getFirst().from();
+    commit();
+    runOnce(new Backup.Retention(Duration.ofDays(7), Duration.ZERO));
+    // To the backup, this is the same as a clock that is now eight days ahead.
+    long earlier = System.currentTimeMillis() - Duration.ofDays(8).toMillis();
+    withFolder(
+        folder ->
+            folder.update(
+                catalog().stretches().get(1),
+                it ->
+                    it.scanned(it.wholeFrom(), earlier, it.scan().marker(), it.scan().clockMs())));
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(restore(OptionalLong.of(first)).tid()).isEqualTo(first);
+  }
+
+  @Test
+  void oneRunFinishesTheBaseThatIsDueAndDeletesWhatHasExpired() {
+    Path oldest = path.resolve(catalog().stretches().getFirst().folder());
+    commit();
+
+    runOnce(new Backup.Retention(Duration.ZERO, Duration.ZERO));
+
+    assertThat(oldest).doesNotExist();
+    assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(newest().lastCommit());
+  }
+
+  @Test
+  void aMissingFileIsNamedAndANewBaseIsTaken() throws IOException {
+    Path file = path.resolve(catalog().stretches().getFirst().objectsFile(0));
+    Files.delete(file);
+    long tid = commit();
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(notes).anyMatch(note -> note.startsWith(file + " is missing"));
+    assertThat(restore(OptionalLong.of(tid)).tid()).isEqualTo(tid);
+  }
+
+  @Test
+  void aDamagedCatalogIsNamedAndItsCopyTakesItsPlace() throws IOException {
+    Files.writeString(path.resolve("catalog"), "damaged");
+    assertThat(restore(OptionalLong.empty()).notes()).singleElement().asString().contains("copy");
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(restore(OptionalLong.empty()).notes()).isEmpty();
+  }
+
+  @Test
+  void commitsThatWereFetchedFromALostHistoryDoNotJoinTheLog() {
+    Stretch before = catalog().stretches().getLast();
+    commit();
+    LedgerCalls.Newest now = newest();
+    var lost =
+        new LedgerCalls.Newest(
+            now.position(),
+            now.lastCommit(),
+            now.oldestSnapshot(),
+            now.nextId(),
+            0,
+            0,
+            false,
+            0,
+            now.term() + 1);
+
+    withFolder(folder -> new LogTaker(visit, folder, notes::add).step(lost));
+
+    assertThat(catalog().stretches().getFirst()).isEqualTo(before);
+    assertThat(catalog().stretches().getLast().start().after()).isZero();
+    assertThat(notes).singleElement().asString().contains("recovered to an earlier state");
+  }
+
+  @Test
+  void aScanThatOnceReadALostHistoryIsNeverDone() {
+    var lost = new Position(newest().position(), newest().term() + 1);
+    withFolder(
+        folder -> {
+          folder.beginBase();
+          folder.update(catalog().stretches().getLast(), it -> it.scanning(List.of(lost)));
+          ScanTaker scans = new ScanTaker(visit, folder, notes::add, () -> {});
+          assertThatThrownBy(() -> scans.take(catalog().stretches().getLast()))
+              .hasMessageContaining("history changed");
+        });
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(catalog().stretches()).map(Stretch::isScanned).containsExactly(true, false, true);
+  }
+
+  private void runOnce(Backup.Retention retention) {
+    try (Backup backup = new Backup(visit, path, retention, notes::add)) {
+      backup.finishOneRun();
+    }
+  }
+
+  private void withFolder(Consumer<BackupFolder> action) {
+    try (BackupFolder folder =
+        BackupFolder.open(path, catalog().founded(), catalog().partitions(), notes::add)) {
+      action.accept(folder);
+    }
+  }
+
+  private Catalog catalog() {
+    return Catalog.read(path);
+  }
+
+  private Restore restore(OptionalLong at) {
+    return new Restore(path, at, (_, _, _) -> {});
+  }
+
+  private static LedgerCalls.Newest newest() {
+    return visit.askLedger(new LedgerCalls.GetNewest());
+  }
+
+  private static long commit() {
+    return live.client().update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
+  }
+}
