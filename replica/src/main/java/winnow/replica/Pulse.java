@@ -46,6 +46,7 @@ final class Pulse {
 
   /** Each beat goes on its own, so that a lost one does not delay the next. */
   void start() {
+    network.serve(Heartbeat.GetIncarnation.class, _ -> new Heartbeat.Incarnation(incarnation));
     loop.repeat(Heartbeat.INTERVAL_MS, () -> loop.fork(this::beat));
   }
 

@@ -98,4 +98,9 @@ public record Heartbeat(
 
   /** A figure that the node keeps since it started. */
   public record Counter(String name, long value) {}
+
+  /** Asks a node which of its starts this is. */
+  public record GetIncarnation() implements Request<Incarnation> {}
+
+  public record Incarnation(long value) {}
 }

@@ -3,9 +3,11 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.partition.CopyCalls;
@@ -26,6 +28,32 @@ class HealthStoriesTest {
     assertThatThrownBy(
             () -> story.world.run(story.client.loop(), () -> story.client.explain(Story.ROOT)))
         .hasMessageContaining("every collector with partition 0 is down");
+  }
+
+  @Test
+  void theStatusIsNotHealthyOnTheLastWordOfANodeThatHasSinceBeenEmptied() {
+    story.folder(20, 100);
+    for (Role role : List.of(Role.STORE, Role.LEDGER, Role.COLLECTOR)) {
+      story.rest.await("health", () -> story.client.status().healthy());
+      String leader = story.fleet.quorum().leader().orElseThrow();
+      Node node =
+          story.fleet.nodes(role).stream()
+              .filter(it -> !it.name().equals(leader))
+              .findFirst()
+              .orElseThrow();
+      story
+          .world
+          .wires()
+          .drop(
+              it ->
+                  it.from().equals(node.name()) && it.request() instanceof LedgerCalls.Heartbeats);
+
+      node.wipe();
+      node.start();
+
+      assertThat(story.status().healthy()).as("healthy, with %s emptied", node.name()).isFalse();
+      story.world.wires().heal();
+    }
   }
 
   @Test

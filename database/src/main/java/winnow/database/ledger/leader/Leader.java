@@ -47,6 +47,7 @@ public final class Leader {
   private final LedgerState state;
   private final Peers peers;
   private final Roster roster;
+  private final RollCall rollCall;
   private final OpenSweeps sweeps;
   private final Admission admission;
   private final ReadAnswers reads;
@@ -130,6 +131,7 @@ public final class Leader {
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new Roster(loop);
+    rollCall = new RollCall(loop, host.network(loop), roster);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
     sweeps =
@@ -303,11 +305,19 @@ public final class Leader {
         : state.history().at(request.clockMs());
   }
 
+  /** In a fiber. Operators empty the next disk once it is healthy, so that is checked afresh. */
   private Status status() {
+    Status heard = status(List.of());
+    return heard.healthy()
+        ? status(rollCall.unconfirmed(() -> StatusReport.holders(state.topology(), roster, peers)))
+        : heard;
+  }
+
+  private Status status(List<String> unconfirmed) {
     steward.recordAnalysis();
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
     return new StatusReport(state, roster, peers, listed)
-        .build(lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
+        .build(unconfirmed, lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
   }
 }

@@ -47,12 +47,31 @@ final class StatusReport {
     topology = state.topology();
   }
 
+  /** The nodes on which health depends: the ledger's members, and those with partitions. */
+  static List<Member> holders(Topology topology, Roster roster, Peers peers) {
+    Stream<Member> members =
+        roster.up().stream()
+            .map(Heartbeat::member)
+            .filter(node -> peers.ledgers().contains(node.address()));
+
+    Stream<Topology.Node> placed =
+        Stream.of(Role.STORE, Role.COLLECTOR)
+            .flatMap(role -> topology.placement(role).stream())
+            .flatMapToInt(IntStream::of)
+            .distinct()
+            .mapToObj(topology.nodes()::get);
+    return Stream.concat(members, placed.map(Topology.Node::member)).toList();
+  }
+
+  /** {@code unconfirmed} is what a {@link RollCall} found. */
   Status build(
+      List<String> unconfirmed,
       Lags lags,
       Optional<String> windowStopped,
       List<InUseCalls.Sighting> inUse,
       Status.Backup backup) {
     findUnhealthy();
+    note("nodes that have just stopped or restarted", unconfirmed.stream());
     boolean healthy = blockers.isEmpty();
     findWhatHoldsBackReclaiming();
     note(
