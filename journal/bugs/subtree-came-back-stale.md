@@ -12,4 +12,4 @@ a base's end, `Catalog.sourcesOf` takes an earlier base if one leads there.
 
 **Cost.** Such a restore reads one more stretch's log.
 
-**Test.** `LastStateWithTest`.
+**Test.** `BackedUpStateTest`.

@@ -24,7 +24,7 @@ final class RestoreCommand extends TransferCommand {
   @Option(
       names = "--at",
       paramLabel = "TID",
-      description = "The state to restore. Without it, the newest.")
+      description = "The state to restore. Without it, the newest, or that of an interrupted run.")
   @Nullable Long at;
 
   @Option(
@@ -35,8 +35,14 @@ final class RestoreCommand extends TransferCommand {
   @Override
   public void run() {
     Visit cluster = checkOnly ? null : visit();
-    Restore restore =
-        new Restore(folder, at == null ? OptionalLong.empty() : OptionalLong.of(at), progress());
+    OptionalLong tid = OptionalLong.empty();
+    if (at != null) {
+      tid = OptionalLong.of(at);
+    } else if (cluster != null) {
+      tid = Restore.interruptedIn(cluster, folder);
+      tid.ifPresent(it -> say("Finishing the interrupted restore of TID " + it + "."));
+    }
+    Restore restore = new Restore(folder, tid, progress());
     restore.notes().forEach(this::say);
     String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
     if (cluster == null) {

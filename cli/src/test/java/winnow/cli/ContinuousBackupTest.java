@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
+import winnow.database.backup.TransferFailure;
+import winnow.server.backup.Progress;
 import winnow.server.backup.Visit;
 import winnow.server.backup.continuous.Backup;
 import winnow.server.backup.continuous.Restore;
@@ -151,6 +154,35 @@ class ContinuousBackupTest {
       }
       assertThat(command(restore).exitCode()).isZero();
       assertThat(fresh.client().read(id).getData()).isEqualTo(text("in the log"));
+    }
+  }
+
+  @Test
+  void anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused() {
+    long id = child(0, "as it was");
+    backUpOnce();
+    try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
+        Visit visit = fresh.visit()) {
+      Progress interrupter =
+          (step, _, _) -> {
+            if (step.equals("loading")) {
+              throw new TransferFailure("interrupted");
+            }
+          };
+      Restore first = new Restore(folder, OptionalLong.empty(), interrupter);
+      assertThatThrownBy(() -> first.loadInto(visit)).hasMessageContaining("interrupted");
+      rewrite(id, "newer");
+      backUpOnce();
+
+      Path target = fresh.local().dir();
+      assertThat(command("restore", "--dir", target, "--from", folder).out())
+          .contains("Restored 2 objects as of TID " + first.tid());
+      assertThat(fresh.client().read(id).getData()).isEqualTo(text("as it was"));
+
+      Object[] graft = {"restore-subtree", id, "--under", 0, "--from", folder, "--dir", target};
+      assertThat(command(graft).err()).contains("another database");
+      assertThat(command(ObjectArrays.concat(graft, "--restored-from-it")).err())
+          .contains("has not been reclaimed");
     }
   }
 

@@ -53,6 +53,11 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       description = "A new file, which gets each old id and its new id on a line.")
   @Nullable Path map;
 
+  @Option(
+      names = "--restored-from-it",
+      description = "Takes the backup of the database that this one was restored from.")
+  boolean restoredFromIt;
+
   @Override
   int run(WinnowClient client, Screen screen) {
     if (client.read(parent).getState() != StoredObject.State.PRESENT) {
@@ -63,6 +68,12 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
+    if (catalog.founded() != client.status().getFounded() && !restoredFromIt) {
+      return screen.refuse(
+          folder
+              + " holds the backup of another database, whose ids may mean other objects. If this"
+              + " database was restored from that one, add --restored-from-it");
+    }
     Subtree subtree =
         screen.whileWaiting(
             "reading the backup", () -> new Subtree(client, folder, catalog, tid, id));

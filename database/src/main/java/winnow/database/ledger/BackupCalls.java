@@ -4,7 +4,7 @@ import winnow.model.IdSet;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 
-/** What a continuous backup tells and asks the ledger's leader. */
+/** What a continuous backup, or a restore, tells and asks the ledger's leader. */
 public final class BackupCalls {
   private BackupCalls() {}
 
@@ -30,8 +30,14 @@ public final class BackupCalls {
     BROKEN
   }
 
-  /** {@code reclaimedInAll} counts the objects up to the last of {@code reclaimed}. */
-  public record News(Link link, IdSet reclaimed, long reclaimedInAll, LedgerCalls.Newest newest) {}
+  /**
+   * The answer to {@link GetNews}.
+   *
+   * @param reclaimedInAll counts the objects up to the last of {@code reclaimed}
+   * @param openLoad the name of the import or restore that is under way, or 0
+   */
+  public record News(
+      Link link, IdSet reclaimed, long reclaimedInAll, LedgerCalls.Newest newest, long openLoad) {}
 
   /**
    * For the status.

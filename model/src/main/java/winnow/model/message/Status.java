@@ -82,9 +82,10 @@ public record Status(
    *
    * @param tid the newest that it can restore, or 0
    * @param lagMs how long it has lacked a commit, or 0
+   * @param founded names the database, as the catalog of each of its backups does
    */
-  public record Backup(long tid, long lagMs) {
-    public static final Backup NONE = new Backup(0, 0);
+  public record Backup(long tid, long lagMs, long founded) {
+    public static final Backup NONE = new Backup(0, 0, 0);
   }
 
   /** One reason why reclaiming is paused. */

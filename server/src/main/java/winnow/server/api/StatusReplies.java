@@ -41,6 +41,7 @@ final class StatusReplies {
             .setSetsKeptByUse(status.setsKeptByUse())
             .setBackupTid(status.backup().tid())
             .setBackupLagMs(status.backup().lagMs())
+            .setFounded(status.backup().founded())
             .setLeader(status.leader());
     status.nodes().stream()
         .map(StatusReplies::node)

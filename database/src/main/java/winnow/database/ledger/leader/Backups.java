@@ -68,7 +68,8 @@ final class Backups {
         !isInHistory(since.position())
             ? Link.BROKEN
             : knownAfter == since.reclaimed() ? Link.WHOLE : Link.FORGOTTEN;
-    return new BackupCalls.News(link, ids, inAll, state.newest());
+    LedgerState.Import load = state.lastImport();
+    return new BackupCalls.News(link, ids, inAll, state.newest(), load.open() ? load.load() : 0);
   }
 
   Request.Done hear(BackupCalls.Report report) {
@@ -78,13 +79,15 @@ final class Backups {
 
   /** The lag is worked out here, so that it grows when the backup has died. */
   Status.Backup describe() {
+    long founded = state.topology().founded();
     if (last == null) {
-      return Status.Backup.NONE;
+      return new Status.Backup(0, 0, founded);
     }
     boolean current = last.tid() >= state.newest().lastCommit();
     return new Status.Backup(
         last.tid(),
-        current ? 0 : Math.max(1, state.history().ageMs(last.position(), state.clockMs())));
+        current ? 0 : Math.max(1, state.history().ageMs(last.position(), state.clockMs())),
+        founded);
   }
 
   private boolean isInHistory(long position) {

@@ -13,6 +13,7 @@ import winnow.server.backup.Workers;
 import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.FrameReader;
 import winnow.server.backup.folder.Piece;
+import winnow.server.backup.folder.RescuedBodies;
 import winnow.server.backup.folder.Stretch;
 
 /**
@@ -36,7 +37,7 @@ record BackedUpState(
         at.isEmpty()
             ? catalog.listed().reversed().stream()
             : Stream.concat(catalog.coverage().stream(), catalog.listed().stream())
-                .filter(it -> it.from() <= at.getAsLong() && at.getAsLong() <= it.through());
+                .filter(it -> it.has(at.getAsLong()));
     Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(folder, catalog, at));
     long tid = at.orElse(range.through());
     List<Stretch> sources = catalog.sourcesOf(range.index(), tid, at.orElse(Long.MAX_VALUE));
@@ -74,6 +75,7 @@ record BackedUpState(
     for (Stretch stretch : sources.reversed()) {
       readLog(stretch, taker);
       if (stretch.hasObjects() && isNeeded(stretch)) {
+        RescuedBodies.read(folder, stretch, taker);
         Workers.each(
             catalog.partitions(),
             THREADS,

@@ -1,5 +1,6 @@
 package winnow.server.backup.continuous;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import winnow.database.backup.TransferFailure;
+import winnow.database.ledger.BackupCalls;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.server.backup.Import;
@@ -34,6 +36,21 @@ public final class Restore {
     state = BackedUpState.of(folder, Catalog.read(folder, notes::add), at);
     ids = state.read(this::note);
     dangling.removeAll(ids.objects());
+  }
+
+  /**
+   * The TID that an interrupted restore of this database was loading into the cluster, if any.
+   *
+   * <p>Its state can finish that load, whatever the backup has taken since. It has the same
+   * versions as the newest state had then, and at most some more orphans.
+   */
+  public static OptionalLong interruptedIn(Visit cluster, Path folder) {
+    Catalog catalog = Catalog.read(folder);
+    long load = cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE)).openLoad();
+    long tid = load ^ mask(catalog);
+    return load != 0 && catalog.listed().stream().anyMatch(range -> range.has(tid))
+        ? OptionalLong.of(tid)
+        : OptionalLong.empty();
   }
 
   public long tid() {
@@ -72,11 +89,10 @@ public final class Restore {
     state.read(receiver);
   }
 
-  /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
+  /** Loads it, or finishes a load of the same TID that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
-    long name = (state.catalog().founded() * 31 + tid()) * 31 + objects();
-    Import load = Import.begin(cluster, name, newest.place().position());
+    Import load = Import.begin(cluster, tid() ^ mask(state.catalog()), newest.place().position());
     try {
       send(load);
       load.finish(
@@ -89,6 +105,11 @@ public final class Restore {
           "%s. The restore is incomplete: run it again, or restore into another new cluster"
               .formatted(e.getMessage()));
     }
+  }
+
+  /** A load is named by its TID under this mask, so that the next run can read the TID back. */
+  private static long mask(Catalog catalog) {
+    return HashCommon.murmurHash3(catalog.founded());
   }
 
   private synchronized void note(List<BulkCalls.Item> items) {

@@ -154,7 +154,10 @@ public final class BackupFolder implements AutoCloseable {
     Catalog before = catalog;
     Stretch base = before.expired(isOld).stretches().getFirst();
     if (!base.equals(before.stretches().getFirst())) {
-      markIfFails(base, () -> files(base).readBack(goOn));
+      RescuedBodies bodies = new RescuedBodies();
+      markIfFails(base, () -> files(base).readBack(bodies::noteLost, goOn));
+      List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
+      bodies.save(path, base, older.stream().map(this::files).toList(), goOn);
       dropBefore(base);
     }
     int first = catalog.stretches().getFirst().start().number();

@@ -17,7 +17,11 @@ import java.util.stream.IntStream;
  */
 public record Catalog(long founded, int partitions, List<Stretch> stretches) {
   /** The TIDs that can be restored from the stretch at an index, both ends included. */
-  public record Covered(int index, long from, long through) {}
+  public record Covered(int index, long from, long through) {
+    public boolean has(long tid) {
+      return from <= tid && tid <= through;
+    }
+  }
 
   public static Catalog read(Path folder) {
     return read(folder, _ -> {});

@@ -46,11 +46,11 @@ public final class FrameReader implements AutoCloseable {
     }
   }
 
-  /** Reads a file that has its end from the disk itself. {@code goOn} may throw, to give up. */
-  static void readBack(Path path, String name, Runnable goOn) {
+  /** Reads a file that has its end from the disk itself. */
+  static void readBack(Path path, String name, Consumer<Piece> receiver) {
     try (FrameReader reader = new FrameReader(path, name)) {
       dropFromPageCache(path);
-      reader.readToEnd(_ -> goOn.run());
+      reader.readToEnd(receiver);
     }
   }
 

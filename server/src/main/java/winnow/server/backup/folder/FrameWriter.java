@@ -111,7 +111,7 @@ public final class FrameWriter implements AutoCloseable {
   /** The same, once it has been read back from the disk. {@code goOn} may throw, to give up. */
   public void publishChecked(Runnable goOn) {
     end();
-    FrameReader.readBack(path, name, goOn);
+    FrameReader.readBack(path, name, _ -> goOn.run());
     rename();
   }
 

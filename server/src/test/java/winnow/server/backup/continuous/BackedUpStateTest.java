@@ -3,6 +3,7 @@ package winnow.server.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
@@ -18,8 +19,8 @@ import winnow.server.backup.folder.FrameWriter;
 import winnow.server.backup.folder.Piece;
 import winnow.server.backup.folder.Stretch;
 
-/** A draft is reclaimed while a second base, which began at TID 30, is under way. */
-class LastStateWithTest {
+/** What states have of a draft of TID 20. A second base has begun at TID 30. */
+class BackedUpStateTest {
   private static final long DRAFT = 7;
 
   @TempDir Path path;
@@ -66,6 +67,27 @@ class LastStateWithTest {
     assertThat(last.read(_ -> {}).objects().contains(DRAFT)).isTrue();
   }
 
+  @Test
+  void aBodyThatTheDatabaseHasLostOutlivesTheStretchesThatHadIt() {
+    for (long tid : List.of(40L, 50L)) {
+      log(tid, new Piece.Reclaimed(tid - 1, new IdSet()));
+      int index = folder.catalog().stretches().size() - 1;
+      scan(index, tid, tid, false);
+      var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
+      publish(
+          folder.catalog().stretches().get(index).objectsFile(0),
+          new Piece.Versions(List.of(new BulkCalls.Version(empty, 20, 0)), IdSet.of(DRAFT), -1));
+      folder.expire(_ -> true, () -> {});
+      assertThat(folder.catalog().stretches()).hasSize(1);
+      folder.beginBase();
+    }
+
+    List<BulkCalls.Item> items = new ArrayList<>();
+    BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
+    assertThat(state.read(items::addAll).lost().isEmpty()).isTrue();
+    assertThat(items).map(BulkCalls.Item::body).containsExactly(new byte[] {1});
+  }
+
   private void log(long through, Piece piece) {
     Stretch last = folder.catalog().stretches().getLast();
     try (FrameWriter file = FrameWriter.after(path, last.logFile(0), Extent.NONE)) {
@@ -92,7 +114,7 @@ class LastStateWithTest {
   }
 
   private static Piece draftAt(long tid) {
-    var item = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
+    var item = new BulkCalls.Item(DRAFT, new long[0], new byte[] {1});
     return new Piece.Versions(List.of(new BulkCalls.Version(item, tid, 0)), new IdSet(), 0);
   }
 

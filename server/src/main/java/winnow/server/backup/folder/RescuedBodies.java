@@ -1,0 +1,87 @@
+package winnow.server.backup.folder;
+
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdSet;
+import winnow.platform.Folders;
+
+/**
+ * A body that the database has lost is empty in later bases, and an older stretch may hold its last
+ * sound copy. Before that stretch is deleted, the body moves to a file of the base that stays.
+ */
+public final class RescuedBodies {
+  private record Key(long id, long version) {
+    Key(BulkCalls.Version of) {
+      this(of.item().id(), of.version());
+    }
+  }
+
+  /** Keeps a failed write from passing for damage in the file that is being read. */
+  private static final class WriteFailed extends RuntimeException {
+    final BadFile problem;
+
+    WriteFailed(BadFile problem) {
+      this.problem = problem;
+    }
+  }
+
+  private final Set<Key> wanted = new HashSet<>();
+
+  RescuedBodies() {}
+
+  /** They take the place of the same versions in the base's other files. Usually there are none. */
+  public static void read(Path folder, Stretch base, Consumer<Piece> receiver) {
+    if (Folders.exists(folder.resolve(fileOf(base)))) {
+      FrameReader.readWhole(folder, fileOf(base), receiver);
+    }
+  }
+
+  /** Takes each piece of the base's scan. */
+  void noteLost(Piece piece) {
+    if (piece instanceof Piece.Versions page) {
+      page.versions().stream().filter(it -> isLost(page, it)).map(Key::new).forEach(wanted::add);
+    }
+  }
+
+  /** {@code goOn} may throw, to give up. */
+  void save(Path folder, Stretch base, List<StretchFiles> older, Runnable goOn) {
+    if (wanted.isEmpty()) {
+      return;
+    }
+    try (FrameWriter file = FrameWriter.unpublished(folder, fileOf(base), Extent.NONE)) {
+      for (StretchFiles files : older) {
+        files.readWhatIsSound(piece -> copyWanted(piece, file, goOn));
+      }
+      file.publishChecked(goOn);
+    } catch (WriteFailed e) {
+      throw e.problem;
+    }
+  }
+
+  private void copyWanted(Piece piece, FrameWriter file, Runnable goOn) {
+    goOn.run();
+    if (piece instanceof Piece.Versions page) {
+      for (BulkCalls.Version version : page.versions()) {
+        if (!isLost(page, version) && wanted.remove(new Key(version))) {
+          try {
+            file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
+          } catch (BadFile e) {
+            throw new WriteFailed(e);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isLost(Piece.Versions page, BulkCalls.Version version) {
+    return page.lost().contains(version.item().id()) && version.item().body().length == 0;
+  }
+
+  private static String fileOf(Stretch base) {
+    return base.folder() + "/rescued";
+  }
+}
