@@ -1,5 +1,7 @@
 # Counting one commit's orphans together
 
+[sweep-questions.md](sweep-questions.md) has since put the question in the log, and made the count go on where the search stops.
+
 **Problem.** With a limit of 5,000, one commit that dropped a folder's 19,800 children was reclaimed unasked: its candidates lie in every
 partition, in jobs of 2,048, and the limit applied to each sweep. A sweep that did wait held its slot and its condemned set, bystanders included, and its
 approval lived in the leader's memory under a name that changed at each retry.

@@ -36,7 +36,8 @@ final class Neighbours {
 
   record GetLinks(int partition, Viewpoint view, IdSet ids, boolean up) implements Request<Links> {}
 
-  record Links(IdSet ids) {}
+  /** {@code left} are those of the request that it did not get to, since others were wide. */
+  record Links(IdSet ids, IdSet left) {}
 
   private final Scout scout;
   private final LongConsumer beforeRead;
@@ -99,10 +100,10 @@ final class Neighbours {
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       IdSet batch = rest.take(scout.limits().followRows());
       beforeRead.accept(batch.size());
-      scout
-          .copies()
-          .askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))
-          .forEach(reply -> found.addAll(reply.ids()));
+      for (Links reply : scout.copies().askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))) {
+        found.addAll(reply.ids());
+        rest.addAll(reply.left());
+      }
     }
     return found;
   }
@@ -129,14 +130,19 @@ final class Neighbours {
   private static Links links(Replica replica, Index index, GetLinks request) {
     Reading reading = new Reading(replica, index, request.view());
     IdSet found = new IdSet();
-    for (long id : request.ids().toArray()) {
+    IdSet left = request.ids().copy();
+    long links = 0;
+    for (long id = left.next(0); id >= 0 && links < index.limits().condemnIds(); id = left.next(id)) {
+      left.remove(id);
       Row row = reading.findIfAnalysed(id);
       if (row != null && request.up()) {
+        links += row.referrers().count();
         reading.referrers(row, found::add);
       } else if (row != null) {
+        links += row.referents().count();
         reading.referents(row, found::add);
       }
     }
-    return new Links(found);
+    return new Links(found, left);
   }
 }

@@ -180,6 +180,9 @@ final class Confirm {
     node.due = row.due();
     node.rank = row.rank();
     node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row, scout) : node.isInUse());
+    if (node.isStart && !ofCandidates && row.anchor() == Anchor.USED) {
+      findings.referentUsedAt = Math.max(findings.referentUsedAt, row.used());
+    }
     tryReferrers(node, 1);
   }
 

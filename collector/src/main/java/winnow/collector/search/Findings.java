@@ -30,6 +30,9 @@ final class Findings {
   /** While it counts: the members' referents that a descent did not take by itself. */
   final IdSet notTaken = new IdSet();
 
+  /** The last use that has kept a referent of the members whose lead is dead, or 0. */
+  long referentUsedAt;
+
   /** Whether the members are counted against the sweep limit, so that none should be missed. */
   boolean counted;
 

@@ -31,7 +31,7 @@ final class LocalWalk {
   private final IdSet left = new IdSet();
   private final LongArrayList pairs = new LongArrayList();
 
-  /** Rows with several referrers, not all of them known to be dead so far. */
+  /** Rows that are in use, or have several referrers, not all of them known to be dead so far. */
   private final Long2ObjectLinkedOpenHashMap<Row> shared = new Long2ObjectLinkedOpenHashMap<>();
 
   /** Whether edges to other blocks are reported too, so that they come back sorted. */
@@ -66,8 +66,7 @@ final class LocalWalk {
     }
     for (Row row : shared.values()) {
       pairs.add(row.id());
-      // An object in use is its own lead, so that nobody tries to confirm it.
-      pairs.add(isInUse(row) ? row.id() : row.lead());
+      pairs.add(row.lead());
     }
     IdBits known = trail.visited();
     IdSet onward = next.without(known);
@@ -193,7 +192,7 @@ final class LocalWalk {
     if (row == null || row.lead() == Ids.ROOT) {
       return;
     }
-    if (isInUse(row)) {
+    if (Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
       shared.put(id, row);
       return;
     }
@@ -207,10 +206,6 @@ final class LocalWalk {
     shared.remove(id);
     markAsDead(row);
     reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
-  }
-
-  private boolean isInUse(Row row) {
-    return Anchor.of(row, request.view().horizon()) != Anchor.NONE;
   }
 
   /**

@@ -80,6 +80,16 @@ public final class Search {
     return referents.without(findings.members);
   }
 
+  /** Whether a bounded search has left some of the members' referents undecided. */
+  public boolean hasLeftOut() {
+    return !findings.leftOut.without(findings.members).isEmpty();
+  }
+
+  /** The last use that has kept something which may otherwise die with the members, or 0. */
+  public long referentUsedAt() {
+    return findings.referentUsedAt;
+  }
+
   /** Candidates that were kept because they were used lately. Each must be named in a Suspect. */
   public IdSet suspects() {
     return findings.suspects;
@@ -121,7 +131,7 @@ public final class Search {
       return candidates.size() <= limits.quickRows()
           && confirmInBatches(candidates).isEmpty()
           && extend(limits.quickRows())
-          && findings.leftOut.without(findings.members).isEmpty();
+          && !hasLeftOut();
     }
     IdSet undecided = confirmInBatches(candidates);
     return extend(Extend.UNBOUNDED) && exhaust(undecided).isEmpty();

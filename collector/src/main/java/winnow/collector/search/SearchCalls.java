@@ -151,7 +151,7 @@ public final class SearchCalls {
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
    *     referrers that the partition took to be dead without knowing it
    * @param left those of the request that it did not get to, because others had too many references
-   * @param pairs along orphans: an object with several referrers and its lead, or twice one in use.
+   * @param pairs along orphans: an object that has several referrers or is in use, and its lead.
    *     Along paths: a referent and its parent, or twice an object whose referents are too many to
    *     list
    */

@@ -1,5 +1,6 @@
 package winnow.collector.sweep;
 
+import winnow.collector.index.Row;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,9 +18,13 @@ import winnow.runtime.Unavailable;
 /**
  * Looks briefly at candidates a tenth of the way into their window, to find the few that lead to a
  * large set. It condemns and settles nothing: every candidate still gets its turn when it is due.
+ *
+ * <p>A set that has been used since its detach is due with that use, so it is looked at again a
+ * tenth of a window after the use.
  */
 final class EarlyProbe {
   private final Replica replica;
+  private final Index index;
   private final CandidateQueue queue;
   private final Scouts scouts;
   private final Limits limits;
@@ -27,8 +32,14 @@ final class EarlyProbe {
   /** By due TID: what has been taken from the queue and not yet looked at. */
   private final NavigableMap<Long, IdSet> unseen = new TreeMap<>();
 
+  /** By the TID of the use that kept them, or something below them. None is here twice. */
+  private final NavigableMap<Long, IdSet> postponed = new TreeMap<>();
+
+  private final IdSet allPostponed = new IdSet();
+
   EarlyProbe(Replica replica, Index index, Scouts scouts) {
     this.replica = replica;
+    this.index = index;
     this.scouts = scouts;
     queue = index.queue();
     limits = index.limits();
@@ -43,6 +54,7 @@ final class EarlyProbe {
       unseen.headMap(replica.time().floor(), true).clear();
       if (unseen.isEmpty()) {
         unseen.putAll(queue.offerEarly(replica.time().earlyFloor(), limits.sweepCandidates()));
+        takeUpPostponed();
       }
       if (unseen.isEmpty()) {
         return;
@@ -56,31 +68,60 @@ final class EarlyProbe {
     queue.withdrawOffers();
   }
 
-  /** Halves the commits until each that leads to much is alone. */
+  /** Halves the commits until each that may lead to much is alone. */
   private void probe(List<Long> commits, Consumer<Job> onLarge) {
     IdSet candidates = new IdSet();
     commits.forEach(commit -> candidates.addAll(unseen.getOrDefault(commit, new IdSet())));
-    if (mayBeLarge(candidates, commits.getLast())) {
-      if (commits.size() > 1) {
-        Lists.partition(commits, Math.ceilDiv(commits.size(), 2))
-            .forEach(half -> probe(half, onLarge));
-      } else {
-        onLarge.accept(Job.early(candidates, commits.getFirst()));
-      }
+    Scout scout = scouts.forProbe(commits.getLast());
+    Search search = new Search(scout);
+    boolean large = mayBeLarge(candidates, scout, search);
+    if (commits.size() > 1 && (large || search.referentUsedAt() != 0)) {
+      Lists.partition(commits, Math.ceilDiv(commits.size(), 2))
+          .forEach(half -> probe(half, onLarge));
+    } else if (large) {
+      onLarge.accept(Job.early(candidates, commits.getFirst()));
+    } else {
+      postponeWhatUsesKeep(candidates, search);
     }
     commits.forEach(unseen::remove);
   }
 
-  private boolean mayBeLarge(IdSet candidates, long due) {
+  private void postponeWhatUsesKeep(IdSet candidates, Search search) {
+    for (long id : search.suspects().and(candidates).toArray()) {
+      Row row = index.row(id);
+      if (row != null) {
+        postpone(id, row.used());
+      }
+    }
+    if (search.referentUsedAt() != 0) {
+      candidates.and(search.members()).forEach(id -> postpone(id, search.referentUsedAt()));
+    }
+  }
+
+  private void postpone(long id, long use) {
+    if (allPostponed.add(id)) {
+      postponed.computeIfAbsent(use, _ -> new IdSet()).add(id);
+    }
+  }
+
+  private void takeUpPostponed() {
+    NavigableMap<Long, IdSet> ready = postponed.headMap(replica.time().earlyFloor(), true);
+    ready.values().forEach(allPostponed::removeAll);
+    ready
+        .tailMap(Math.min(replica.time().floor(), replica.time().earlyFloor()), false)
+        .forEach((use, ids) -> unseen.computeIfAbsent(use, _ -> new IdSet()).addAll(ids));
+    ready.clear();
+  }
+
+  private boolean mayBeLarge(IdSet candidates, Scout scout, Search search) {
     int large = limits.early().objects();
     if (candidates.size() >= large) {
       return true;
     }
-    Scout scout = scouts.forProbe(due);
-    Search search = new Search(scout);
     try {
       return !search.confirm(candidates).isEmpty()
           || !search.extend(large)
+          || search.hasLeftOut()
           || search.members().size() >= large;
     } finally {
       scouts.payFor(scout, candidates.size(), -Replica.LAZY_MS);

@@ -1,5 +1,6 @@
 package winnow.collector.sweep;
 
+import java.util.function.BooleanSupplier;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ final class Reclamation {
   private final Replica replica;
   private final SweepRecord.Close close;
   private final Steps steps;
+  private final BooleanSupplier anyTopUnused;
   private final Inquiry inquiry;
   private final boolean large;
   private long outlastedBy;
@@ -56,7 +58,8 @@ final class Reclamation {
    */
   private long repairAllowanceMs;
 
-  Reclamation(Scout scout, SweepRecord.Close close, Steps steps) {
+  Reclamation(Scout scout, SweepRecord.Close close, Steps steps, BooleanSupplier anyTopUnused) {
+    this.anyTopUnused = anyTopUnused;
     this.scout = scout;
     this.close = close;
     this.steps = steps;
@@ -70,10 +73,11 @@ final class Reclamation {
   Result finish() {
     while (scout.isEarly()) {
       scout.checkStillWanted();
+      boolean topWasUnused = anyTopUnused.getAsBoolean();
       if (!isWorthKeeping()) {
         return giveUp();
       }
-      awaitNextLook();
+      awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());
     }
     while (true) {
       scout.checkStillWanted();
@@ -85,7 +89,7 @@ final class Reclamation {
     }
   }
 
-  /** The commit whose use kept most of an early set, which was therefore given up; or 0. */
+  /** The commit whose use kept the tops or most of an early set, which was therefore given up; or 0. */
   long outlastedBy() {
     return outlastedBy;
   }
@@ -95,10 +99,14 @@ final class Reclamation {
    * sweep has taken over still refers to members, but will be gone when they are due.
    */
   private boolean isWorthKeeping() {
-    Evidence evidence = inquiry.gather(now());
+    Evidence evidence = inquiry.gather(present());
     steps.take(new SweepStep.Renew(evidence.bytes()));
     IdSet tops = close.handover().tops();
-    if (evidence.members() == 0 || (!tops.isEmpty() && tops.without(evidence.used()).isEmpty())) {
+    if (evidence.members() == 0) {
+      return false;
+    }
+    if (!tops.isEmpty() && tops.without(evidence.used()).isEmpty()) {
+      outlastedBy = Search.lastUse(scout.with(present()), tops);
       return false;
     }
     IdSet unfit = evidence.used().copy();
@@ -112,11 +120,11 @@ final class Reclamation {
     return true;
   }
 
-  private void awaitNextLook() {
+  private void awaitNextLook(BooleanSupplier isUrgent) {
     long pauseMs =
         Math.max(LEAST_LOOK_PAUSE_MS, (close.dueMs() - replica.time().clockMs()) / LOOKS);
     for (long until = replica.loop().millis() + pauseMs;
-        scout.isEarly() && replica.loop().millis() < until; ) {
+        scout.isEarly() && replica.loop().millis() < until && !isUrgent.getAsBoolean(); ) {
       scout.checkStillWanted();
       replica.loop().sleep(FLOOR_CHECK_MS);
     }
@@ -255,6 +263,11 @@ final class Reclamation {
 
   private void noteSealLifted() {
     longestSealMs = Math.max(longestSealMs, replica.loop().millis() - sealedAtMs);
+  }
+
+  /** Reads that also see every use that this copy knows of. */
+  private Viewpoint present() {
+    return now().at(Math.max(steps.newest(), replica.position()));
   }
 
   /** Reads that see the set's newest record. */

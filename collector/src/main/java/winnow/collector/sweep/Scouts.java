@@ -36,15 +36,18 @@ record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUs
     long leftMs =
         replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {due})).leftMs()[0];
     var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
+    return make(view, newName(), due, anyUnused(candidates, due));
+  }
+
+  /** Tells whether any of this partition's candidates is still unused since the horizon. */
+  BooleanSupplier anyUnused(IdSet candidates, long horizon) {
     long[] unused = {candidates.next(0)};
-    BooleanSupplier anyUnused =
-        () -> {
-          while (unused[0] >= 0 && !isUnused(unused[0], due)) {
-            unused[0] = candidates.next(unused[0] + 1);
-          }
-          return unused[0] >= 0;
-        };
-    return make(view, newName(), due, anyUnused);
+    return () -> {
+      while (unused[0] >= 0 && !isUnused(unused[0], horizon)) {
+        unused[0] = candidates.next(unused[0] + 1);
+      }
+      return unused[0] >= 0;
+    };
   }
 
   Scout forProbe(long due) {

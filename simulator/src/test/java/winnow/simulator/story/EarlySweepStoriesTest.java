@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
@@ -76,6 +77,65 @@ class EarlySweepStoriesTest {
     assertThat(counted("objects_spared")).isZero();
     story.settle();
     assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  void aSetThatIsLinkedAgainLeavesTheStatusAtOnce() {
+    detachAndPrepare();
+    story.link(ROOT, folder[0]);
+    story.world.runFor(1_500);
+
+    assertThat(story.status().sweeps()).isEmpty();
+  }
+
+  @Test
+  void itIsListedThoughItHangsFromAFolderWithParentPointers() {
+    long project = story.newId();
+    long[] more = story.newIds(100);
+    story.commit(
+        draft -> {
+          draft.create(project).create(more).link(ROOT, project).link(project, folder[0]);
+          draft.unlink(ROOT, folder[0]);
+          Arrays.stream(more).forEach(id -> draft.link(folder[0], id).link(id, folder[0]));
+        });
+    story.world.runFor(2 * GRACE_MS);
+    long detach = story.unlink(ROOT, project);
+    story.world.runFor(GRACE_MS / 5);
+
+    assertListed(1 + folder.length + more.length, detach);
+  }
+
+  @Test
+  void itIsListedATenthOfAWindowAfterItsTopWasSaved() {
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(1_000);
+    long save = story.commit(draft -> draft.write(folder[0]));
+    story.world.runFor(GRACE_MS / 5);
+
+    assertListed(folder.length, save);
+  }
+
+  @Test
+  void itIsListedAgainAfterALaterSaveOfItsTop() {
+    detachAndPrepare();
+    long save = story.commit(draft -> draft.write(folder[0]));
+    story.world.runFor(GRACE_MS / 5);
+
+    assertListed(folder.length, save);
+  }
+
+  @Test
+  void itIsListedThoughAFolderBelowItsTopWasSaved() {
+    long project = story.newId();
+    story.commit(
+        draft -> draft.create(project).link(ROOT, project).link(project, folder[0]).unlink(ROOT, folder[0]));
+    story.world.runFor(2 * GRACE_MS);
+    story.unlink(ROOT, project);
+    story.world.runFor(1_000);
+    long save = story.commit(draft -> draft.write(folder[0]));
+    story.world.runFor(GRACE_MS / 5);
+
+    assertListed(1 + folder.length, save);
   }
 
   @Test
@@ -177,6 +237,12 @@ class EarlySweepStoriesTest {
     story.world.runFor(1_000);
 
     assertThat(story.present(folder)).isEmpty();
+  }
+
+  private void assertListed(long objects, long horizon) {
+    assertThat(story.status().sweeps())
+        .extracting(Status.Sweep::objects, Status.Sweep::horizon)
+        .containsExactly(tuple(objects, horizon));
   }
 
   private long detachAndPrepare() {

@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
@@ -239,6 +240,44 @@ class SweepQuestionStoriesTest {
     story.order(new Order.Approve(accident));
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.present(large)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/rebuild-merged-commits.md", withExceptions = AssertionError.class)
+  void smallDetachesThatARebuildOvertakesNeedNoApproval() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    Arrays.stream(tops).forEach(top -> story.unlink(ROOT, top));
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(tops)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/count-stops-on-a-long-dead-chain.md", withExceptions = AssertionError.class)
+  void whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted() {
+    story.order(new Order.SetSweepLimit(150));
+    long[] chain = story.newIds(100);
+    story.commit(
+        draft -> {
+          draft.create(chain);
+          for (int i = 0; i < chain.length; i++) {
+            draft.link(i == 0 ? ROOT : chain[i - 1], chain[i]);
+          }
+        });
+    long[] project = project(2, 100);
+    story.link(chain[chain.length - 1], project[1]);
+    story.unlink(ROOT, chain[0]);
+    long dropped = story.unlink(ROOT, project[0]);
+    for (int saves = 0; saves < 4; saves++) {
+      story.commit(draft -> draft.write(chain[0]));
+      story.world.runFor(Story.GRACE_MS / 2);
+    }
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(project)).as("reclaimed unasked").hasSize(project.length);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
   }
 
   /** A project under the root, and then its folders. */

@@ -1,0 +1,44 @@
+# The sweep limit's question is a fact in the log
+
+**Problem.** The limit failed open in six ways, with two causes. It kept no memory of what it had asked. And it counted with the sweep's own search, which may keep whatever it likes:
+that is safe for deleting, and makes a count too low.
+
+## What the log holds
+
+| option | verdict, by reasoning |
+| --- | --- |
+| The commit alone | The gate cannot tell whose orphans a set holds, so it would have to trust the collector |
+| The whole set | Over 500 million ids by default, on every ledger member, for as long as the operator takes |
+| **The commit's detached candidates, its tops** | Chosen. The gate keeps the tops out of every set, and the safety rule already keeps all that a non-member reaches |
+
+Sweeps take what the tops reach out of their set after the search. Making the tops anchors would spare that work, but needs a flag in the rows, which a rebuild loses.
+
+## Counting
+
+| option | verdict, by reasoning |
+| --- | --- |
+| A running total that releases hand on | Up to the limit is lost before anyone is asked |
+| A mode of the search that ignores ranks and uses | It touches every walk, and the claims of early sets would park it |
+| A separate count of everything | Reads each member again, from one coordinator |
+| **The search, and then a plain walk from whatever it kept** | Chosen. Usually all of that is reachable, and the walk is a few rows |
+
+The walk treats a row's last dropped reference as present if a later commit dropped it. Without that, each document with a parent pointer that was deleted shortly before a large detach would count all of it.
+A question is never withdrawn on that ground, only once the root reaches the top.
+
+## What it costs
+
+Nothing here has been timed.
+
+- Two new records, and the tops of each question in the ledger's state.
+- Each partition asks the ledger for the terms every 10 s, even when it is idle.
+- Only while the limit can bind: up to 64 more reads for each live candidate and each survivor, shared within a sweep; one more read of each member of a spread search; and, past the limit, another where several commits meet.
+- An operator who relinks only an inner folder must approve the rest, however small it is.
+
+## What the oracle found
+
+With the rule in the oracle, the old code failed 9 of the first 600 seeds. The new code first failed 2 of 3,000. In both, a commit had created objects inside a set that was being asked about, and one new top
+that nothing referred to went. The others were held by that question. We kept this, since each upload into a waiting folder would otherwise be a question of its own, and the oracle now says so.
+
+The first review of the questions never ran, because it compared the loop's clock, which may be negative, with 0.
+
+**What is left.** [A long dead chain](bugs/count-stops-on-a-long-dead-chain.md), and [commits that a rebuild overtakes](bugs/rebuild-merged-commits.md). A job that waits still holds its partition's cursor.
