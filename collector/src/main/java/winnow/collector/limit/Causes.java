@@ -172,7 +172,8 @@ public record Causes(
       }
     }
     // A row remembers only its last drops, and may be a candidate of any commit before those.
-    commits.addAll(index.queue().dueCommitsOf(present, forgottenThrough));
+    commits.addAll(
+        index.queue().dueCommitsOf(present, Math.min(forgottenThrough, request.view().horizon())));
     List<Cause> groups = new ArrayList<>();
     index
         .queue()

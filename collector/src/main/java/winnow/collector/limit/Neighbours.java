@@ -100,7 +100,8 @@ final class Neighbours {
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       IdSet batch = rest.take(scout.limits().followRows());
       beforeRead.accept(batch.size());
-      for (Links reply : scout.copies().askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))) {
+      for (Links reply :
+          scout.copies().askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))) {
         found.addAll(reply.ids());
         rest.addAll(reply.left());
       }
@@ -132,7 +133,9 @@ final class Neighbours {
     IdSet found = new IdSet();
     IdSet left = request.ids().copy();
     long links = 0;
-    for (long id = left.next(0); id >= 0 && links < index.limits().condemnIds(); id = left.next(id)) {
+    for (long id = left.next(0);
+        id >= 0 && links < index.limits().condemnIds();
+        id = left.next(id)) {
       left.remove(id);
       Row row = reading.findIfAnalysed(id);
       if (row != null && request.up()) {

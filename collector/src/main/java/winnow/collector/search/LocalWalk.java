@@ -66,7 +66,8 @@ final class LocalWalk {
     }
     for (Row row : shared.values()) {
       pairs.add(row.id());
-      pairs.add(row.lead());
+      // Another copy may not have a newer row yet. As its own lead, it is never confirmed.
+      pairs.add(row.used() > request.view().position() ? row.id() : row.lead());
     }
     IdBits known = trail.visited();
     IdSet onward = next.without(known);

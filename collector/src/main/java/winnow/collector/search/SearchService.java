@@ -66,7 +66,8 @@ public final class SearchService {
   }
 
   private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view, boolean claimed) {
-    Row row = reading.find(id);
+    // A search that ignores uses passes objects newer than its position, which this copy may lack.
+    Row row = view.horizon() > view.position() ? reading.findIfAnalysed(id) : reading.find(id);
     if (row == null) {
       return reading.isReclaimed(id)
           ? bare(id, Anchor.RECLAIMED, Rank.BOTTOM, false)

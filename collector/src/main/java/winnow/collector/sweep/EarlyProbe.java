@@ -1,6 +1,5 @@
 package winnow.collector.sweep;
 
-import winnow.collector.index.Row;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
+import winnow.collector.index.Row;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;

@@ -1,7 +1,7 @@
 package winnow.collector.sweep;
 
-import java.util.function.BooleanSupplier;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.reading.Viewpoint;
@@ -89,7 +89,9 @@ final class Reclamation {
     }
   }
 
-  /** The commit whose use kept the tops or most of an early set, which was therefore given up; or 0. */
+  /**
+   * The commit whose use kept the tops or most of an early set, which was therefore given up; or 0.
+   */
   long outlastedBy() {
     return outlastedBy;
   }

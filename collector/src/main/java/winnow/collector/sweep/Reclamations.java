@@ -150,7 +150,12 @@ final class Reclamations {
     BooleanSupplier isOpen =
         () -> replica.reclaimed().openSet(set.sweep()).filter(set::equals).isPresent();
     Steps steps = new Steps(replica, set.sweep(), set.newestRecord());
-    Reclamation reclamation = new Reclamation(scouts.forSet(close, isOpen), close, steps, scouts.anyUnused(close.handover().tops(), close.horizon()));
+    Reclamation reclamation =
+        new Reclamation(
+            scouts.forSet(close, isOpen),
+            close,
+            steps,
+            scouts.anyUnused(close.handover().tops(), close.horizon()));
     boolean givenUp = false;
     while (isOpen.getAsBoolean() && replica.leads()) {
       try {

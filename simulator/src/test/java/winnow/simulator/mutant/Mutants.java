@@ -101,7 +101,9 @@ final class Mutants {
           new Mutant(
               "floor_at_horizon",
               never(GATE, "sweep.set.horizon() > log.floor()"),
-              drop(RECLAMATION, "awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());"),
+              drop(
+                  RECLAMATION,
+                  "awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());"),
               swap(RECLAMATION, "while (scout.isEarly()) {", "if (scout.isEarly()) {")),
           new Mutant(
               "sets_saved",

@@ -1,10 +1,10 @@
 package winnow.simulator.story;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
@@ -128,7 +128,12 @@ class EarlySweepStoriesTest {
   void itIsListedThoughAFolderBelowItsTopWasSaved() {
     long project = story.newId();
     story.commit(
-        draft -> draft.create(project).link(ROOT, project).link(project, folder[0]).unlink(ROOT, folder[0]));
+        draft ->
+            draft
+                .create(project)
+                .link(ROOT, project)
+                .link(project, folder[0])
+                .unlink(ROOT, folder[0]));
     story.world.runFor(2 * GRACE_MS);
     story.unlink(ROOT, project);
     story.world.runFor(1_000);

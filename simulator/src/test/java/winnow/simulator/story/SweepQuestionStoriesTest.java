@@ -1,6 +1,5 @@
 package winnow.simulator.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls;
@@ -243,7 +243,9 @@ class SweepQuestionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/rebuild-merged-commits.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/rebuild-merged-commits.md",
+      withExceptions = AssertionError.class)
   void smallDetachesThatARebuildOvertakesNeedNoApproval() {
     story.order(new Order.SetSweepLimit(10));
     long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
@@ -255,7 +257,9 @@ class SweepQuestionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/count-stops-on-a-long-dead-chain.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/count-stops-on-a-long-dead-chain.md",
+      withExceptions = AssertionError.class)
   void whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted() {
     story.order(new Order.SetSweepLimit(150));
     long[] chain = story.newIds(100);
