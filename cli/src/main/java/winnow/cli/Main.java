@@ -90,7 +90,12 @@ public final class Main {
 
   public static void main(String[] args) {
     try {
-      System.exit(commandLine().execute(args));
+      int exitCode = commandLine().execute(args);
+      if (System.out.checkError()) {
+        System.err.println("winnow: the output could not be written. The command may have acted.");
+        exitCode = Math.max(exitCode, CommandLine.ExitCode.SOFTWARE);
+      }
+      System.exit(exitCode);
     } catch (OutOfMemoryError e) {
       System.err.printf(
           "winnow: %,d MiB of memory were too little. Give it more, as with WINNOW_JAVA_OPTS=-Xmx16g.%n",

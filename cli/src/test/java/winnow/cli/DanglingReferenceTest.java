@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.client.WinnowClient;
 import winnow.model.IdSet;
 import winnow.server.backup.Import;
 import winnow.server.backup.Visit;
 import winnow.testkit.TestCluster;
+import winnow.v1.ExplainReply;
 import winnow.v1.ReferrersRequest;
 
 /** The runbook's repair, for a reference that a program's own import has left dangling. */
@@ -26,12 +28,7 @@ class DanglingReferenceTest {
         Visit visit = cluster.visit()) {
       WinnowClient client = cluster.client();
       Path dir = cluster.local().dir();
-      Import load = Import.begin(visit, 1, 0);
-      Import.Writer writer = load.writer();
-      writer.add(0, new long[] {7}, new byte[0]);
-      writer.add(7, new long[] {MISSING}, new byte[0]);
-      writer.flush();
-      load.finish(2, 9, new IdSet());
+      load(visit);
 
       await(
           "the first audit pauses reclaiming",
@@ -53,6 +50,30 @@ class DanglingReferenceTest {
       client.status().getPausesList().forEach(pause -> client.operator().resume(pause.getId()));
       assertThat(summaryAfterTheBuild(client)).endsWith("is being kept.");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/explain-calls-a-dangling-id-reachable.md",
+      withExceptions = AssertionError.class)
+  void theMissingObjectIsExplainedAsAbsent(@TempDir Path folder) {
+    try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
+        Visit visit = cluster.visit()) {
+      load(visit);
+      WinnowClient client = cluster.client();
+      await("the index is audited", () -> client.status().getPauseReason().contains("audit"));
+
+      assertThat(client.explain(MISSING).getFate()).isEqualTo(ExplainReply.Fate.ABSENT);
+    }
+  }
+
+  private static void load(Visit visit) {
+    Import load = Import.begin(visit, 1, 0);
+    Import.Writer writer = load.writer();
+    writer.add(0, new long[] {7}, new byte[0]);
+    writer.add(7, new long[] {MISSING}, new byte[0]);
+    writer.flush();
+    load.finish(2, 9, new IdSet());
   }
 
   /** The promise is suspended for a window after each build of the index. */

@@ -50,6 +50,7 @@ class FormatsTest {
   @TempDir static Path scratch;
 
   private final Path dir;
+  private final boolean knowsAges;
 
   /** By id, without versions. It is read from the JSON export, and by none of Winnow's code. */
   private final Map<Long, StoredObject> expected = new TreeMap<>();
@@ -57,6 +58,7 @@ class FormatsTest {
   FormatsTest(Path zip) throws IOException {
     dir = Files.createTempDirectory(scratch, "cluster");
     Fixture.unpack(zip, dir);
+    knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
     ObjectMapper json = new ObjectMapper();
     for (String line : Files.readAllLines(dir.resolve(Fixture.JSON_LINES))) {
       expect(json.readTree(line));
@@ -85,6 +87,8 @@ class FormatsTest {
       assertHolds(client, expected);
       assertIndexed(client);
       assertRemembers(client);
+      assertThat(client.explain(RECLAIMED).getSummary())
+          .contains(knowsAges ? "(about " : "(before the upgrade)");
       AuditReply audit = client.operator().audit();
       assertThat(audit.getExamplesList()).isEmpty();
       assertThat(audit.getReachable()).isEqualTo(audit.getObjects() - 2);

@@ -7,6 +7,7 @@ import static winnow.cli.Programs.CHECKOUT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,21 @@ class ReleaseTest {
     } finally {
       assertThat(run("winnow/winnow", "down", "--dir", dir).succeeded())
           .contains("Stopped 4 nodes");
+    }
+  }
+
+  @Test
+  void theUpgradeStepsAreInTheArchive() {
+    assertThat(folder.resolve("winnow/CHANGELOG.md")).content().contains("To upgrade");
+  }
+
+  @Test
+  void aCommandWhoseOutputIsLostFails() throws Exception {
+    for (String command : List.of("--version", "credentials --dir=lost")) {
+      Result result = run("sh", "-c", "winnow/winnow " + command + " >/dev/full");
+
+      assertThat(result.exit()).isOne();
+      assertThat(result.output()).contains("output could not be written");
     }
   }
 

@@ -17,6 +17,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import winnow.testkit.Time;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class WebPageTest {
@@ -119,6 +120,134 @@ class WebPageTest {
         .containsExactly(cluster.file.gateways().getFirst());
   }
 
+  @Test
+  void aTokenOfSpacesIsRefused() {
+    type("token", "   ");
+
+    awaitText("sign-in-error", "without spaces");
+    assertThat(browser.findElement(By.id("cluster")).isDisplayed()).isFalse();
+  }
+
+  @Test
+  void aLateRefusalOfAWrongTokenLeavesTheRightOne() {
+    whenFetched("if (reply.status === 401) await new Promise(resume => window.deliver = resume);");
+    type("token", "wrong");
+    awaitScript("return !!window.deliver");
+
+    type("token", cluster.file.applicationToken());
+    browser.executeScript("window.deliver()");
+
+    awaitText("nodes", "store-1");
+  }
+
+  @Test
+  void anOutageIsSaidInWordsAndLeavesAGapInTheCharts() {
+    signIn();
+    awaitScript("return document.querySelector('polyline')?.points.length > 1");
+
+    whenFetched("if (window.cut) throw new TypeError('Failed to fetch');");
+    browser.executeScript("window.cut = true");
+    awaitText("blockers", "cannot be reached");
+    Time.sleep(Duration.ofSeconds(4));
+    browser.executeScript("window.cut = false");
+
+    awaitScript("return document.querySelector('svg').querySelectorAll('polyline').length > 1");
+    awaitText("charts", "erasure");
+  }
+
+  @Test
+  void aGatewayThatFallsSilentIsNotShownAsWell() {
+    signIn();
+
+    whenFetched("await new Promise(() => {});");
+
+    awaitText("summary", "figures below are old");
+  }
+
+  @Test
+  void theColourFollowsTheVerdict() {
+    whenStatusArrives(
+        "Object.assign(status, {summary: 'It is at risk.', promiseKept: true, blockers: []});");
+    type("token", cluster.file.applicationToken());
+    awaitText("summary", "It is at risk.");
+
+    assertThat(browser.findElement(By.id("verdict")).getDomAttribute("class")).contains("at-risk");
+  }
+
+  @Test
+  void diskUseDoesNotFallWhenANodeStopsReporting() {
+    whenStatusArrives(
+        """
+        status.nodes = status.nodes.slice(0, 2);
+        status.nodes.forEach(node => node.counters = {disk_used_bytes: '1048576'});
+        if (window.silent) Object.assign(status.nodes[0], {up: false, counters: {}});
+        """);
+    type("token", cluster.file.applicationToken());
+    awaitText("charts", "now 2.0 MiB");
+
+    browser.executeScript("window.silent = true");
+    awaitText("nodes", "down");
+
+    assertThat(textOf("charts")).doesNotContain("now 1.0 MiB");
+  }
+
+  @Test
+  void anAnswerStaysSelectedIsAskedForAgainAndGoesWithItsToken() {
+    signIn();
+    whenFetched(
+        """
+        if (url.endsWith('explain')) {
+          window.asked = (window.asked ?? 0) + 1;
+          return Response.json({fate: 'RECLAIMED', summary: 'It went.', path: []});
+        }
+        """);
+    type("object", "7");
+    awaitText("explanation", "It went.");
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.getElementById('story')); window.asked = 0");
+
+    awaitScript("return window.asked > 1");
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("It went.");
+
+    browser.executeScript("sessionStorage.setItem('token', 'of-another-database')");
+    awaitText("sign-in-error", "not one of this cluster's");
+    signIn();
+    assertThat(textOf("explanation")).isEmpty();
+  }
+
+  private void signIn() {
+    type("token", cluster.file.applicationToken());
+    awaitText("nodes", "store-1");
+  }
+
+  /** Runs the script on each {@code reply} to a {@code url}, before the page gets it. */
+  private void whenFetched(String script) {
+    browser.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (url, options) => {
+          const reply = await real(url, options);
+          %s
+          return reply;
+        };
+        """
+            .formatted(script));
+  }
+
+  private void whenStatusArrives(String script) {
+    whenFetched(
+        "if (reply.ok) { const status = await reply.json(); %s return Response.json(status); }"
+            .formatted(script));
+  }
+
+  private void awaitScript(String script) {
+    SharedCluster.await(script, () -> Boolean.TRUE.equals(browser.executeScript(script)));
+  }
+
+  private String textOf(String id) {
+    return browser.findElement(By.id(id)).getText();
+  }
+
   private void type(String id, String text) {
     WebElement field = browser.findElement(By.id(id));
     SharedCluster.await(id + " shows", field::isDisplayed);
@@ -126,7 +255,6 @@ class WebPageTest {
   }
 
   private void awaitText(String id, String text) {
-    SharedCluster.await(
-        id + " says " + text, () -> browser.findElement(By.id(id)).getText().contains(text));
+    SharedCluster.await(id + " says " + text, () -> textOf(id).contains(text));
   }
 }

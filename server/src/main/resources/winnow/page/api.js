@@ -8,7 +8,7 @@
  * @typedef {{name: string, floor: string, remainingMs: string}} Hold
  * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
- *   commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
+ *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[]}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
  *   formerParent?: string}} Explanation
@@ -29,13 +29,18 @@ async function call(token, name, request) {
   if (!/^[!-~]+$/.test(token)) {
     throw new WrongToken("a token is printable ASCII without spaces");
   }
-  const response = await fetch(`v1/${name}`, {
-    method: "POST",
-    headers: { Authorization: `Bearer ${token}` },
-    body: JSON.stringify(request),
-    signal: AbortSignal.timeout(PATIENCE_MS),
-  });
-  const reply = await response.json();
+  let response, reply;
+  try {
+    response = await fetch(`v1/${name}`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${token}` },
+      body: JSON.stringify(request),
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
+    reply = await response.json();
+  } catch (cause) {
+    throw new Error("The gateway that served this page cannot be reached.", { cause });
+  }
   if (!response.ok) {
     throw response.status === 401 ? new WrongToken(reply.message) : new Error(reply.message);
   }

@@ -14,6 +14,9 @@ const LEFT = 62;
 const TOP = 6;
 const BOTTOM = HEIGHT - 16;
 
+/** Nothing is known of the time between two statuses that are further apart. */
+export const GAP_MS = 3000;
+
 /** @param {"commits" | "objectsReclaimed"} field @returns {Series} */
 const rate = (field) => (now, before) =>
   (Math.max(0, Number(now.status[field]) - Number(before.status[field])) * 1000) /
@@ -32,6 +35,7 @@ const CHARTS = [
       analysis: level("analysisLagMs"),
       reclaim: level("reclaimLagMs"),
       purge: level("purgeLagMs"),
+      erasure: level("erasureLagMs"),
     },
   },
   { title: "Disk use, all nodes", format: bytes, series: { now: (now) => now.diskBytes } },
@@ -68,11 +72,22 @@ function draw(chart, samples) {
   );
   const legend = element("div", "legend");
   lines.forEach(({ name, values }, index) => {
-    const points = values.map((value, i) => [
-      WIDTH - ((end - shown[i].at) / span) * (WIDTH - LEFT),
-      BOTTOM - (value / highest) * (BOTTOM - TOP),
-    ]);
-    plot.append(shape("polyline", { class: `series-${index}`, points: points.join(" ") }));
+    /** @type {number[][][]} */
+    const runs = [[]];
+    values.forEach((value, i) => {
+      if (shown[i].at - samples[i].at > GAP_MS) {
+        if (runs[runs.length - 1].length > 1) runs.push([]);
+        else runs[runs.length - 1] = [];
+      } else {
+        runs[runs.length - 1].push([
+          WIDTH - ((end - shown[i].at) / span) * (WIDTH - LEFT),
+          BOTTOM - (value / highest) * (BOTTOM - TOP),
+        ]);
+      }
+    });
+    plot.append(
+      ...runs.map((run) => shape("polyline", { class: `series-${index}`, points: run.join(" ") })),
+    );
     const latest = values.length ? chart.format(values[values.length - 1]) : "…";
     legend.append(element("span", `series-${index}`, `${name} ${latest}`));
   });

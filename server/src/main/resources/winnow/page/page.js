@@ -1,8 +1,8 @@
 // The status page: polls the gateway that served it, and explains objects.
 
 import * as api from "./api.js";
-import { charts } from "./charts.js";
-import { byId, bytes, count, element, time } from "./text.js";
+import { charts, GAP_MS } from "./charts.js";
+import { byId, bytes, count, element, time, update } from "./text.js";
 
 const POLL_MS = 1000;
 const EXPLAIN_AGAIN_MS = 2000;
@@ -10,6 +10,8 @@ const MOST_SAMPLES = 1800;
 
 /** @type {import("./charts.js").Sample[]} */
 const samples = [];
+/** What each node last reported. A new leader has heard nothing from one that is down. */
+const usedBytes = /** @type {Map<string, number>} */ (new Map());
 let newestQuestion = 0;
 
 const token = () => sessionStorage.getItem("token");
@@ -22,30 +24,52 @@ const reason = (error) => (error instanceof Error ? error.message : String(error
 
 async function poll() {
   const given = token();
+  const silence = setTimeout(showOld, GAP_MS, "The gateway has not answered yet.");
   try {
-    if (given) show(await api.status(given));
+    const status = given === null ? null : await api.status(given);
+    if (status && given === token()) show(status);
   } catch (error) {
-    if (error instanceof api.WrongToken) {
+    if (!(error instanceof api.WrongToken)) {
+      showOld(reason(error));
+    } else if (given === token()) {
       sessionStorage.removeItem("token");
       byId("sign-in-error").textContent = error.message;
-    } else {
-      showVerdict("broken", "No status: the figures below are old.", [reason(error)]);
+      forget();
     }
   }
+  clearTimeout(silence);
   byId("sign-in").hidden = token() !== null;
   byId("cluster").hidden = token() === null;
   setTimeout(poll, POLL_MS);
 }
 
+/** @param {string} why */
+function showOld(why) {
+  showVerdict("broken", "No status: the figures below are old.", [why]);
+}
+
+/** The next token may be another database's. */
+function forget() {
+  samples.length = 0;
+  usedBytes.clear();
+  newestQuestion++;
+  showExplanation({ fate: "", summary: "", path: [] });
+  ["facts", "charts", "nodes", "sweeps", "holds"].forEach((id) => update(id));
+  showVerdict("at-risk", "No status yet.", []);
+}
+
 /** @param {api.Status} status */
 function show({ nodes, ...status }) {
-  const mood = !status.promiseKept ? "broken" : status.blockers.length ? "at-risk" : "";
+  const mood = !status.promiseKept ? "broken" : status.summary.includes("at risk") ? "at-risk" : "";
   showVerdict(mood, status.summary, status.blockers);
   byId("facts").textContent =
     `grace window ${time(status.graceMs)} · ${status.partitions} partitions · ` +
     `${count(status.commits)} commits`;
 
-  const diskBytes = nodes.reduce((sum, node) => sum + usedBytes(node), 0);
+  for (const { name, counters } of nodes) {
+    if ("disk_used_bytes" in counters) usedBytes.set(name, Number(counters.disk_used_bytes));
+  }
+  const diskBytes = nodes.reduce((sum, node) => sum + (usedBytes.get(node.name) ?? 0), 0);
   samples.push({ at: performance.now(), status, diskBytes });
   samples.splice(0, samples.length - MOST_SAMPLES);
   byId("charts").replaceChildren(...charts(samples));
@@ -56,7 +80,7 @@ function show({ nodes, ...status }) {
     node.address,
     nodeState(node, status.leader),
     node.copies ? `${node.serving} of ${node.copies}` : "",
-    bytes(usedBytes(node)),
+    usedBytes.has(node.name) ? bytes(usedBytes.get(node.name) ?? 0) : "not known",
     bytes(node.freeBytes),
   ]);
   fill("sweeps", ["sweep", "objects", "due for", "state"], status.sweeps, (sweep) => [
@@ -77,12 +101,9 @@ function show({ nodes, ...status }) {
 /** @param {string} mood @param {string} summary @param {string[]} details */
 function showVerdict(mood, summary, details) {
   byId("verdict").className = `card ${mood}`;
-  byId("summary").textContent = summary;
-  byId("blockers").replaceChildren(...details.map((detail) => element("li", "", detail)));
+  update("summary", summary);
+  update("blockers", ...details.map((detail) => element("li", "", detail)));
 }
-
-/** @param {api.ClusterNode} node */
-const usedBytes = (node) => Number(node.counters.disk_used_bytes ?? 0);
 
 /** @param {api.ClusterNode} node */
 const isWell = (node) => node.up && !node.draining && node.serving === node.copies;
@@ -103,7 +124,8 @@ function nodeState(node, leader) {
 function fill(table, headings, items, cells) {
   /** @param {string} tag @param {(Node | string)[]} row */
   const line = (tag, row) => element("tr", "", ...row.map((cell) => element(tag, "", cell)));
-  byId(table).replaceChildren(
+  update(
+    table,
     line("th", items.length ? headings : ["none"]),
     ...items.map((item) => line("td", cells(item))),
   );
@@ -117,7 +139,7 @@ function explain(id) {
 }
 
 /**
- * An answer goes out of date, so it is asked for again until the object is gone.
+ * An answer goes out of date, so it is asked for again and again.
  * @param {string} id @param {number} question
  */
 async function keepExplaining(id, question) {
@@ -128,14 +150,15 @@ async function keepExplaining(id, question) {
   if (question !== newestQuestion) return;
 
   showExplanation(answer);
-  if (answer.fate !== "RECLAIMED") setTimeout(keepExplaining, EXPLAIN_AGAIN_MS, id, question);
+  setTimeout(keepExplaining, EXPLAIN_AGAIN_MS, id, question);
 }
 
 /** @param {api.Explanation} answer */
 function showExplanation({ fate, summary, path, omittedSteps, cutOff, formerParent }) {
   const known = cutOff !== undefined && formerParent !== undefined;
-  const undo = known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "";
-  byId("explanation").textContent = summary + undo;
+  // Apart, because the summary's ages change while the command is being copied.
+  update("story", summary);
+  update("undo", known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "");
 
   const steps = path.map(step);
   if (Number(omittedSteps ?? 0) > 0) {
@@ -164,6 +187,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem("token", input("token").value.trim());
   input("token").value = "";
   byId("sign-in-error").textContent = "";
+  forget();
 });
 byId("explain").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -13,6 +13,16 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+/**
+ * Gives the element these children, and leaves it alone if it has such, so that a selection lasts.
+ * @param {string} id @param {...(Node | string)} children
+ */
+export function update(id, ...children) {
+  const next = /** @type {HTMLElement} */ (byId(id).cloneNode());
+  next.append(...children);
+  if (!next.isEqualNode(byId(id))) byId(id).replaceChildren(...next.childNodes);
+}
+
 /** @param {number | string} value */
 export const count = (value) => Math.round(Number(value)).toLocaleString("en-US");
 

@@ -6,6 +6,7 @@ import winnow.database.feed.ChangePage;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.runtime.Loop;
@@ -54,7 +55,7 @@ public interface Database {
   long[] windowsLeftMs(long... tids);
 
   /** At least how long ago the log passed this TID, on its own clock. */
-  long ageMs(long tid);
+  LedgerCalls.Age age(long tid);
 
   /** A position that the log had passed so long ago, on its own clock. */
   long positionAgo(long ageMs);

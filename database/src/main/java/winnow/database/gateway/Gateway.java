@@ -105,8 +105,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public long ageMs(long tid) {
-    return refusing(() -> cluster.askLedger(new LedgerCalls.GetAge(tid)).ageMs());
+  public LedgerCalls.Age age(long tid) {
+    return refusing(() -> cluster.askLedger(new LedgerCalls.GetAge(tid)));
   }
 
   @Override

@@ -82,8 +82,8 @@ public final class LedgerCalls {
   /** Asks how long ago the log passed this TID, on its own clock. */
   public record GetAge(long tid) implements Request<Age> {}
 
-  /** It may be up to a tenth too low. */
-  public record Age(long ageMs) {}
+  /** It may be up to a tenth too low or, if it is not {@code known}, any amount. */
+  public record Age(long ageMs, boolean known) {}
 
   /** Asks how much is left of the windows that began at these TIDs. */
   public record GetWindows(long[] tids) implements Request<Windows> {}

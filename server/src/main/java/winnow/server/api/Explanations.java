@@ -8,6 +8,7 @@ import winnow.model.Ids;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Status;
 import winnow.v1.ExplainReply;
 
@@ -131,7 +132,8 @@ final class Explanations {
 
   /** A TID is no time of day: once a leader's clock has been ahead, TIDs stay ahead. */
   private String moment(long tid) {
-    return tid + " (about " + span(database.ageMs(tid)) + " ago)";
+    LedgerCalls.Age age = database.age(tid);
+    return tid + (age.known() ? " (about " + span(age.ageMs()) + " ago)" : " (before the upgrade)");
   }
 
   private static String span(long millis) {

@@ -47,9 +47,12 @@ public final class NodeJvm {
     return command;
   }
 
-  /** Whether this command line is that of the node in the folder. A pid alone may be reused. */
+  /**
+   * Whether this command line is that of the node in the folder. A pid alone may be reused, and the
+   * program's path changes when the JDK is updated.
+   */
   public static boolean runs(String commandLine, Path dir) {
-    return commandLine.contains("/bin/java " + marker(dir) + " --add-exports");
+    return commandLine.contains(" " + marker(dir) + " --add-exports");
   }
 
   /** Comes first, because the JDK shows only the start of another process's command line. */

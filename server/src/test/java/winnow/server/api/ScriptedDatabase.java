@@ -24,6 +24,7 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
@@ -192,8 +193,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public long ageMs(long tid) {
-    return 0;
+  public LedgerCalls.Age age(long tid) {
+    return new LedgerCalls.Age(0, true);
   }
 
   @Override

@@ -17,6 +17,7 @@ import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 import winnow.runtime.Unavailable;
 
 /** Every orphan that waits is in the preview, or the preview says that it is incomplete. */
@@ -144,6 +145,14 @@ class PreviewStoriesTest {
 
     assertThat(answers).isPositive();
     assertThat(objects(wholePreview())).isEqualTo(21);
+  }
+
+  @Test
+  void aSetInsideItsWindowHasNotBeenDueForAnyTime() {
+    story.unlink(ROOT, story.folder(DOCUMENTS, 1)[0]);
+    awaitCountedSet();
+
+    assertThat(story.status().sweeps()).extracting(Status.Sweep::ageMs).containsExactly(0L);
   }
 
   private void awaitCountedSet() {

@@ -194,8 +194,14 @@ final class Bench {
         () -> {
           long waited = Time.since(start).toMillis();
           StatusReply status = cluster.client().status();
-          return status.getAnalysedTid() >= tid && status.getReclaimLagMs() <= waited;
+          return hasCaughtUp(status, tid, waited);
         });
+  }
+
+  /** Under a pause nothing is settled, however long one waits. */
+  static boolean hasCaughtUp(StatusReply status, long tid, long waitedMs) {
+    return status.getAnalysedTid() >= tid
+        && (status.getPausesCount() > 0 || status.getReclaimLagMs() <= waitedMs);
   }
 
   /**

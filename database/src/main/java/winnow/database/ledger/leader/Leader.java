@@ -295,7 +295,9 @@ public final class Leader {
   }
 
   private LedgerCalls.Age age(LedgerCalls.GetAge request) {
-    return new LedgerCalls.Age(state.history().ageMs(request.tid(), state.clockMs()));
+    return new LedgerCalls.Age(
+        state.history().ageMs(request.tid(), state.clockMs()),
+        state.history().covers(request.tid()));
   }
 
   private LedgerCalls.Moment moment(LedgerCalls.GetMoment request) {

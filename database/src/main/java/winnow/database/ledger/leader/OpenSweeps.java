@@ -124,14 +124,15 @@ final class OpenSweeps implements GateLog {
   private Status.Sweep describe(SweepGate.Listed listed) {
     OpenSet set = listed.set();
     IdSet tops = set.close().map(close -> close.handover().tops()).orElseGet(IdSet::new);
+    boolean due = set.horizon() <= floor();
     return new Status.Sweep(
         set.sweep(),
         set.members(),
-        listed.ageMs(),
+        due ? listed.ageMs() : 0,
         listed.sealed(),
         false,
         listed.bytes(),
-        set.horizon() <= floor() ? 0 : Math.max(1, dueMs(set.horizon()) - state.clockMs()),
+        due ? 0 : Math.max(1, dueMs(set.horizon()) - state.clockMs()),
         set.horizon(),
         tops.size(),
         Math.max(0, tops.next(0)));

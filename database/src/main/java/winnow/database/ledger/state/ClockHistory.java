@@ -38,6 +38,13 @@ public final class ClockHistory {
     return covering == samples.size() ? 0 : nowMs - samples.get(covering).clockMs();
   }
 
+  /** False for what a release that kept no samples wrote, whose age may be any. */
+  public boolean covers(long position) {
+    return !samples.isEmpty()
+        && (position >= samples.getFirst().position()
+            || samples.getFirst().clockMs() <= SPACING_MS);
+  }
+
   void tick(long position, long clockMs) {
     if (!samples.isEmpty() && clockMs - samples.getLast().clockMs() < SPACING_MS) {
       return;
