@@ -420,7 +420,8 @@ final class ToldMutants {
               "peersThatLagBehindItDoNotCostItAVersion",
               "WRONG_ANSWER"),
           new Told(
-              new Mutant("copy_has_caught_up", drop(FILLER, "replica.awaitPosition(position);")),
+              new Mutant(
+                  "copy_has_caught_up", drop(FILLER, "replica.awaitPosition(position.tid());")),
               COPIES,
               "itIsNotWholeBeforeItIsAsFarInTheLogAsItsPeersWere",
               "finished copies"),
