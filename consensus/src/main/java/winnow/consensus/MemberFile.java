@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,7 +14,9 @@ import winnow.platform.Folders;
 
 /** What a member records about itself beside Ratis's files. Thread-safe. */
 final class MemberFile {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int FIRST_WITH_CHECKSUM = 3;
+  private static final String CHECKSUM = "crc32c ";
 
   private final Path file;
   private final String clusterId;
@@ -32,17 +35,18 @@ final class MemberFile {
     if (!Folders.exists(file)) {
       return;
     }
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     Matcher fields =
         Pattern.compile(
                 "format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(member \\d+ of \\d+\n)?)?")
-            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+            .matcher(text);
     boolean readable = fields.lookingAt();
     if (readable && Integer.parseInt(fields.group(1)) > FORMAT) {
       throw new IllegalStateException(
           "%s has format %s and this version reads up to format %d; upgrade this node"
               .formatted(file, fields.group(1), FORMAT));
     }
-    if (!readable || fields.group(2) == null) {
+    if (!readable || fields.group(2) == null || !passesChecksum(text, fields)) {
       condition = Condition.DAMAGED;
       return;
     }
@@ -95,12 +99,25 @@ final class MemberFile {
     }
   }
 
+  /** An older file has none. A damaged epoch would spread to the others. */
+  private static boolean passesChecksum(String text, Matcher fields) {
+    return text.equals(withChecksum(fields.group()))
+        || (Integer.parseInt(fields.group(1)) < FIRST_WITH_CHECKSUM && !text.contains(CHECKSUM));
+  }
+
+  private static String withChecksum(String fields) {
+    return fields
+        + CHECKSUM
+        + Hashing.crc32c().hashString(fields, StandardCharsets.ISO_8859_1)
+        + "\n";
+  }
+
   private void write(Condition nextCondition, long nextEpoch) throws IOException {
     try (AtomicFileOutputStream out = new AtomicFileOutputStream(file.toFile())) {
       String text =
           "format %d\n%s\n%s\n%d\n%s\n"
               .formatted(FORMAT, clusterId, nextCondition, nextEpoch, seat);
-      out.write(text.getBytes(StandardCharsets.UTF_8));
+      out.write(withChecksum(text).getBytes(StandardCharsets.ISO_8859_1));
     }
     Folders.sync(Folders.parent(file));
     knowsItsSeat = true;

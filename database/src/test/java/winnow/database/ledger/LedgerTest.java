@@ -23,6 +23,7 @@ import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.Outcome.Reason;
+import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.runtime.Promise;
@@ -355,6 +356,21 @@ class LedgerTest {
     }
 
     assertThat(taken).isBetween(most / 2, most);
+  }
+
+  @Test
+  void aRunningMemberThatAppliesNothingShowsInTheErasureLag() {
+    ledger.world.runFor(60_000);
+    long before = ledger.ask(new Status.Get()).erasureLagMs();
+    Member member = new Member("ledger-2", Role.LEDGER, "other", "");
+    var stuck = new Heartbeat.Progress(Request.NODE, true, 1, 1, -100_000, -100_000);
+    ledger.ask(
+        new LedgerCalls.Heartbeats(
+            List.of(
+                new Heartbeat(
+                    member, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(stuck), List.of()))));
+
+    assertThat(ledger.ask(new Status.Get()).erasureLagMs()).isGreaterThan(before + 90_000);
   }
 
   private Propose write(long id, long... refs) {

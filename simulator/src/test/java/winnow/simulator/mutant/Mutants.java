@@ -289,7 +289,9 @@ final class Mutants {
                   "if (fresh != null) { throw e; }")),
           new Mutant(
               "request_ids_saved",
-              drop("database/ledger/state/LedgerTable", "requests.restore(row.entries());")),
+              drop(
+                  "database/ledger/state/RecentRequests",
+                  "addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);")),
           new Mutant(
               "confirmed_leader", drop("database/ledger/leader/ReadAnswers", "mandate.confirm();")),
           new Mutant(

@@ -7,7 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
+import winnow.database.gateway.Database;
+import winnow.database.gateway.Refusal;
+import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Notice;
 import winnow.model.message.StoreCalls;
@@ -61,5 +65,36 @@ class CommitPathStoriesTest {
     story.world.runFor(170_000);
 
     assertThat(elections[0]).as("each of three waits 8, 16 and 32 s").isBetween(1, 9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-validation-never-commits.md",
+      withExceptions = AssertionError.class)
+  void aCommitThatTakesHalfAMinuteToValidateIsMade() {
+    List<Api.Check> checks =
+        LongStream.iterate(1L << 30, id -> id + 1)
+            .filter(id -> Ids.partition(id, Story.PARTITIONS) == 0)
+            .limit(100_000)
+            .mapToObj(id -> new Api.Check(id, 0))
+            .toList();
+    var put = new Api.Put(story.newId(), 0, new long[0], new byte[0]);
+    var slow = new Api.Transaction("slow", List.of(put), checks);
+    story.fleet.dismissOracle();
+    story.world.wires().delay(it -> it.reply() instanceof StoreCalls.Inspected ? 4_000 : 0);
+    Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
+
+    String outcome =
+        story.world.call(
+            gateway.loop(),
+            () -> {
+              try {
+                return "made at " + gateway.commit(slow);
+              } catch (Refusal e) {
+                return e.getMessage();
+              }
+            });
+
+    assertThat(outcome).startsWith("made at");
   }
 }

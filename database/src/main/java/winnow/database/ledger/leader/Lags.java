@@ -61,9 +61,20 @@ final class Lags {
    */
   long logErasureMs() {
     long cut = state.cut().stores();
-    return state.newest().lastCommit() <= cut
-        ? 0
-        : Math.max(0, state.history().ageMs(cut, state.clockMs()) - state.clock().graceMs());
+    long ageMs =
+        state.newest().lastCommit() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
+    return Math.max(0, Math.max(ageMs, slowestMemberMs()) - state.clock().graceMs());
+  }
+
+  /** A member cuts its files only as far as it has applied the log. */
+  private long slowestMemberMs() {
+    return roster.up().stream()
+        .filter(node -> node.member().role() == Role.LEDGER)
+        .flatMap(node -> node.replicas().stream())
+        .filter(progress -> progress.position() > 0)
+        .mapToLong(progress -> state.clockMs() - progress.clockMs())
+        .max()
+        .orElse(0);
   }
 
   /** The stores whose erasure is more than this far behind, each with its reason. */
