@@ -76,9 +76,14 @@ public sealed interface LedgerRecord extends LogRecord {
   /**
    * How far the slowest index partition has come, so that a new leader knows it with every
    * collector down. The clock readings are as in a heartbeat.
+   *
+   * @param purgedMs the same for the stores' freeing of space, or 0 if it is not known
+   * @param erasedMs the same for their erasure
    */
   @Tag(47)
-  record Analysed(long position, long clockMs, long settledMs) implements LedgerRecord {}
+  record Analysed(
+      long position, long clockMs, long settledMs, @Since(3) long purgedMs, @Since(3) long erasedMs)
+      implements LedgerRecord {}
 
   /** The audit at {@code tid} ran to its end. {@code findings} is empty if it was clean. */
   @Tag(48)

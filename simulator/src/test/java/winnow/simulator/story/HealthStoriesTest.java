@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -109,7 +110,31 @@ class HealthStoriesTest {
 
     story.fleet.quorum().depose(0);
     story.world.runFor(30_000);
-    assertThat(story.status().purgeLagMs()).isBetween(25_000L, 65_000L);
+    assertThat(story.status().purgeLagMs()).isBetween(57_000L, 65_000L);
+  }
+
+  @Test
+  void aNewLeaderThatHasYetToHearOfTheSlowestStoreKnowsItsLags() {
+    story.unlink(Story.ROOT, story.folder(16, 300)[0]);
+    story.world.machine("store-1").setSlowestOffload(STALLED_DISK_MS);
+    story.world.runFor(60_000);
+    Status before = story.status();
+    assertThat(before.purgeLagMs()).isGreaterThan(50_000);
+    assertThat(before.erasureLagMs()).isGreaterThan(50_000);
+
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.from().equals("store-1")
+                    && message.request() instanceof LedgerCalls.Heartbeats);
+    story.fleet.quorum().depose(0);
+    story.runUntil(record -> record instanceof Notice.NewLeader);
+    Status after = story.status();
+
+    assertThat(after.purgeLagMs()).isGreaterThanOrEqualTo(before.purgeLagMs());
+    assertThat(after.erasureLagMs()).isGreaterThanOrEqualTo(before.erasureLagMs());
   }
 
   @Test

@@ -15,13 +15,20 @@ final class Lags {
   /** Reports are this old even when all is well. */
   static final long REPORT_AGE_MS = 1_500;
 
+  /** A new leader has heard by then from every store that is up. */
+  private static final long FIRST_REPORTS_MS = 3_000;
+
   private final LedgerState state;
   private final Roster roster;
   private final StoreErasure stores;
+  private final long beganMs;
+
+  /** Where the leader before this one last knew the stores to be. */
+  private final LedgerRecord.Analysed inherited;
 
   /**
    * For each partition, the log's clock up to which its slowest copy has freed space. With no copy
-   * to ask, that stays where it last was, or else where this term began.
+   * to ask, that stays where it last was, or else where the slowest was when this term began.
    */
   private final Int2LongOpenHashMap purgedMs = new Int2LongOpenHashMap();
 
@@ -29,7 +36,9 @@ final class Lags {
     this.state = state;
     this.roster = roster;
     stores = new StoreErasure(roster);
-    purgedMs.defaultReturnValue(state.clockMs());
+    beganMs = state.clockMs();
+    inherited = state.analysed();
+    purgedMs.defaultReturnValue(orTermsStart(inherited.purgedMs()));
   }
 
   long analysisMs() {
@@ -44,16 +53,14 @@ final class Lags {
     return lag(state.analysed().clockMs(), dueMs);
   }
 
-  /** Remembers where the stores are, in case they fall silent before the next status. */
-  void observe() {
-    purgeMs();
-    stores.observe(state.clockMs());
+  /** The log's clock up to which the running stores have erased. */
+  long erasedMs() {
+    return stores.observe(state.clockMs(), unheardMs(inherited.erasedMs()));
   }
 
   /** How long a body that should be gone has been left in a file of a running node. */
   long erasureMs() {
-    long nowMs = state.clockMs();
-    return Math.max(logErasureMs(), nowMs - stores.observe(nowMs));
+    return Math.max(logErasureMs(), state.clockMs() - erasedMs());
   }
 
   /**
@@ -79,14 +86,14 @@ final class Lags {
 
   /** The stores whose erasure is more than this far behind, each with its reason. */
   Stream<String> storesErasingLaterThan(long lagMs) {
-    stores.observe(state.clockMs());
+    erasedMs();
     return stores.behind(state.clockMs() - lagMs);
   }
 
   /** A copy counts from when it is open, whether it serves yet or not. */
   long purgeMs() {
     Topology topology = state.topology();
-    long worst = 0;
+    long worst = state.clockMs() - unheardMs(inherited.purgedMs());
     for (int partition = 0; partition < topology.partitions(); partition++) {
       long lag =
           open(topology.copies(Role.STORE, partition), partition)
@@ -97,6 +104,16 @@ final class Lags {
       worst = Math.max(worst, lag);
     }
     return worst;
+  }
+
+  /** Where a copy may be that this leader has not heard of: the slowest, while the term is new. */
+  private long unheardMs(long inheritedMs) {
+    boolean isNew = state.clockMs() - beganMs < FIRST_REPORTS_MS;
+    return isNew ? orTermsStart(inheritedMs) : state.clockMs();
+  }
+
+  private long orTermsStart(long inheritedMs) {
+    return inheritedMs == 0 ? beganMs : inheritedMs;
   }
 
   /** A copy that is empty, or is being replaced, has no clock. */

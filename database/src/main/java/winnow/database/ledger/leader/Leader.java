@@ -159,9 +159,10 @@ public final class Leader {
     Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
     imports = new Imports(sequencer, state, admission, sweeps);
-    steward = new Steward(sequencer, state, roster, founding);
-    histories = new Histories(sequencer, state, steward, term);
     lags = new Lags(state, roster);
+    steward = new Steward(sequencer, state, roster, lags, founding);
+    histories = new Histories(sequencer, state, steward, term);
+
     approvals = new AwaitedApprovals(sequencer, state, sweeps);
     setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
@@ -177,7 +178,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, steward::place);
     every(CUT_EVERY_MS, steward::cut);
-    every(CUT_EVERY_MS, lags::observe);
+
     every(CUT_EVERY_MS, setsInUse::forgetEnded);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
     every(CUT_EVERY_MS, wrongIndex::check);

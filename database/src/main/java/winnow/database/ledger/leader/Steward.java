@@ -20,10 +20,12 @@ final class Steward {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Roster roster;
+  private final Lags lags;
   private final Planner planner;
   private Promise<Boolean> placing = Promise.of(true);
 
-  Steward(Sequencer sequencer, LedgerState state, Roster roster, Founding founding) {
+  Steward(Sequencer sequencer, LedgerState state, Roster roster, Lags lags, Founding founding) {
+    this.lags = lags;
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
@@ -76,7 +78,9 @@ final class Steward {
         new LedgerRecord.Analysed(
             roster.slowest(topology, Role.COLLECTOR, Progress::position),
             roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
-            roster.slowest(topology, Role.COLLECTOR, this::settledMs));
+            roster.slowest(topology, Role.COLLECTOR, this::settledMs),
+            state.clockMs() - lags.purgeMs(),
+            lags.erasedMs());
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);
     }

@@ -27,8 +27,12 @@ final class StoreErasure {
     this.roster = roster;
   }
 
-  /** Takes in the newest heartbeats. Returns the log's clock that the slowest copy has reached. */
-  long observe(long clockMs) {
+  /**
+   * Takes in the newest heartbeats. Returns the log's clock that the slowest copy has reached.
+   *
+   * @param unheardMs where a copy may be that has not said
+   */
+  long observe(long clockMs, long unheardMs) {
     Map<Copy, Erased> heard = new HashMap<>();
     for (Heartbeat node : roster.up()) {
       if (node.member().role() != Role.STORE) {
@@ -36,7 +40,8 @@ final class StoreErasure {
       }
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
-        heard.put(copy, new Erased(erasedMs(copy, progress, clockMs), obstacle(progress)));
+        heard.put(
+            copy, new Erased(erasedMs(copy, progress, clockMs, unheardMs), obstacle(progress)));
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {
@@ -44,11 +49,11 @@ final class StoreErasure {
         heard.put(
             copy,
             new Erased(
-                lastKnownMs(copy, clockMs), "keeps a partition until its new copies are sound"));
+                lastKnownMs(copy, unheardMs), "keeps a partition until its new copies are sound"));
       }
     }
     copies = heard;
-    return heard.values().stream().mapToLong(Erased::throughMs).min().orElse(clockMs);
+    return heard.values().stream().mapToLong(Erased::throughMs).reduce(unheardMs, Math::min);
   }
 
   /** Each store that has not erased all that died before this time, with the reason. */
@@ -60,18 +65,18 @@ final class StoreErasure {
         .sorted();
   }
 
-  private long erasedMs(Copy copy, Heartbeat.Progress progress, long clockMs) {
+  private long erasedMs(Copy copy, Heartbeat.Progress progress, long clockMs, long unheardMs) {
     long erasedMs = progress.upkeep().erasedMs();
     if (erasedMs == Upkeep.UNKNOWN) {
-      return lastKnownMs(copy, clockMs);
+      return lastKnownMs(copy, unheardMs);
     }
     long reportAgeMs = clockMs - progress.clockMs();
     return reportAgeMs <= Lags.REPORT_AGE_MS ? erasedMs + reportAgeMs : erasedMs;
   }
 
-  private long lastKnownMs(Copy copy, long clockMs) {
+  private long lastKnownMs(Copy copy, long unheardMs) {
     Erased last = copies.get(copy);
-    return last == null ? clockMs : last.throughMs();
+    return last == null ? unheardMs : last.throughMs();
   }
 
   private static String obstacle(Heartbeat.Progress progress) {

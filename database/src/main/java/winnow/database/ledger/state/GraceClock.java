@@ -26,6 +26,7 @@ public final class GraceClock {
 
   private static final long MARKS_PER_WINDOW = 6_000;
   private static final long MAX_MARK_SPACING_MS = 60_000;
+  private static final int MOST_EXPIRED_MARKS = 2_048;
 
   /**
    * Everything through {@code tid} was committed by {@code clockMs} of the window's clock.
@@ -187,12 +188,26 @@ public final class GraceClock {
     time = tick;
     tickTid = tid;
     commitBeforeTick = lastCommit;
-    // The newest expired mark stays, for the floor to move to when a hold ends.
+    // Expired marks above a held floor stay, for the floor or a later hold to move to.
     Mark oldest = marks.remove();
-    while (!marks.isEmpty() && expired(marks.getFirst(), now)) {
+    while (!marks.isEmpty()
+        && marks.getFirst().tid() <= tick.floor()
+        && expired(marks.getFirst(), now)) {
       oldest = marks.remove();
     }
     marks.addFirst(oldest);
+    thinExpired(now);
+  }
+
+  /** If there are too many, every other one goes, but not the newest. */
+  private void thinExpired(long now) {
+    List<Mark> held = marks.stream().takeWhile(mark -> expired(mark, now)).toList();
+    if (held.size() > MOST_EXPIRED_MARKS) {
+      held.forEach(_ -> marks.remove());
+      for (int i = held.size() - 1; i >= 0; i -= 2) {
+        marks.addFirst(held.get(i));
+      }
+    }
   }
 
   Saved save() {

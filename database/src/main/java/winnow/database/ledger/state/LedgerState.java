@@ -98,7 +98,7 @@ public final class LedgerState {
             new Import(0, 0, false),
             Topology.unplaced(0, 0),
             new Cut(0, 0),
-            new Analysed(0, 0, 0),
+            new Analysed(0, 0, 0, 0, 0),
             new LastAudit(0, "", 0),
             List.of(),
             RecentOrders.Saved.START,
@@ -285,7 +285,9 @@ public final class LedgerState {
               new Analysed(
                   Math.max(analysed.position(), next.position()),
                   Math.max(analysed.clockMs(), next.clockMs()),
-                  Math.max(analysed.settledMs(), next.settledMs()));
+                  Math.max(analysed.settledMs(), next.settledMs()),
+                  next.purgedMs(),
+                  next.erasedMs());
       case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
       case LedgerRecord.Rebuilt built -> {
         if (built.marker() == rebuild.marker()) {

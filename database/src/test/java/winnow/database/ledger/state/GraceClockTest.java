@@ -21,6 +21,23 @@ class GraceClockTest {
   }
 
   @Test
+  void aHoldCanStartBetweenAHeldFloorAndTheWindow() {
+    GraceClock clock = new GraceClock(GraceClock.Saved.START);
+    clock.setGrace(1_000);
+    var hold = List.of(new LedgerRecord.Hold("job", 0, Long.MAX_VALUE, 0, true));
+    for (long tid = 10; tid <= 100_000; tid += 10) {
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), hold, 0), tid - 1, 0);
+    }
+
+    assertThat(clock.time().floor()).isZero();
+    assertThat(clock.floorKeeping(99_005).tid()).isBetween(98_990L, 99_005L);
+    assertThat(clock.floorKeeping(80_000).tid()).isBetween(79_900L, 80_000L);
+    assertThat(clock.save().marks()).hasSizeLessThan(2_100);
+    assertThat(clock.next(new GraceClock.Step(100, 0, true), List.of(), 0).floor())
+        .isEqualTo(99_900);
+  }
+
+  @Test
   void holdsTakeOnlyTheirOwnLengthOffAWait() {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
