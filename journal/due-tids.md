@@ -18,5 +18,7 @@ Having collectors report finished work for a second longer would have been exact
 
 **What the stricter oracle found next.** A build's `Suspect` records queue orphans whose window ended during the build, after the ledger had recorded that nothing was due (seed 272, and 1,049 with a second order during the build). The lag now runs from the end of the marker's window until the build is done.
 
+The mutant `release_keeps_due` fails seed 68, and `handovers_count` seed 1,064.
+
 **Costs.** A released row grows by a few bytes, and each save of a partition writes the floor's history, a few KB after a day. During a build that outlasts a window, the lag grows even if there is no orphan.
 The lag can still be too high: one set may mix tops of different ages, and what it releases counts from the oldest. `CascadeTest` checks that this does not go on under a load of versions that share parts.

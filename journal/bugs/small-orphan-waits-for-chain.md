@@ -9,4 +9,4 @@
 **What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all. A thorough set waits for the walk from a live object that it refers to.
 And a job stops trying after three candidates that meet an older walk, so an orphan behind three such candidates waits for that walk.
 
-**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`.
+**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`. `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds` is expected to fail.

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.collector.search.SearchCalls;
 import winnow.model.IdSet;
@@ -23,6 +24,8 @@ import winnow.model.log.CollectorRecord;
  * waiting.
  */
 class ProgressTest {
+  private static final String WAITS = "journal/bugs/small-orphan-waits-for-chain.md";
+
   private final Scene scene = new Scene();
   private final long holder = scene.plant(ROOT, 1, 1, false)[0];
 
@@ -63,6 +66,19 @@ class ProgressTest {
     assertThat(scene.counter("ranks_lowered")).as("the walk is still on its way").isZero();
     scene.settle();
     scene.assertIndexIsTheGraph();
+  }
+
+  @Test
+  @ExpectedToFail(value = WAITS, withExceptions = AssertionError.class)
+  void aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds() {
+    long[] folder = scene.plant(holder, 102, 101, true);
+    scene.edit().unlink(folder[1], folder[0]).commit();
+    liveList(20_000, i -> i % Scene.PARTITIONS, folder[1]);
+
+    scene.edit().unlink(holder, folder[0]).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 4_000);
+
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(101);
   }
 
   /** A request that read them all would time out, and so would every one that repeated it. */

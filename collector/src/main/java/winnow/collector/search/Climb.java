@@ -27,6 +27,12 @@ final class Climb {
 
   private static final int MORE_ROOM = 16;
 
+  /**
+   * Times the round trips after which a flood spreads. Giving up on hints costs a live chain a
+   * second reading.
+   */
+  private static final int HINT_PATIENCE = 64;
+
   private final Scout scout;
   private final Findings findings;
   private final long id;
@@ -84,7 +90,8 @@ final class Climb {
     do {
       // If it found too little room, the next walk asks for much more than that one needed.
       goal = ceiling.plus(-MORE_ROOM * visited.size() * visited.size());
-      if (flood(SearchCalls.Along.HINTS, this::onward)) {
+      alongHints();
+      if (halt == Halt.NONE) {
         overReferrers();
       }
     } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
@@ -97,6 +104,17 @@ final class Climb {
       case ROW_MISSING -> Verdict.UNKNOWN;
       case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
+  }
+
+  /** Only a flood over all referrers can jump, so a very long chain of hints is left to that. */
+  private void alongHints() {
+    long[] hopsLeft = {(long) HINT_PATIENCE * scout.limits().spreading().roundTrips()};
+    flood(
+        SearchCalls.Along.HINTS,
+        reply -> {
+          IdSet next = onward(reply);
+          return --hopsLeft[0] > 0 ? next : null;
+        });
   }
 
   private void overReferrers() {

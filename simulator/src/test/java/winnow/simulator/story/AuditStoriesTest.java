@@ -6,6 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -48,6 +49,22 @@ class AuditStoriesTest {
     story.world.runFor(10_000);
     assertThat(status().objectsReclaimed()).isEqualTo(2);
     assertThat(audit().missedOrphans()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/slow-shapes.md", withExceptions = AssertionError.class)
+  void aLongLiveListIsAuditedInFewRoundTrips() {
+    long hopMs = 10;
+    int links = 3_000;
+    story.treeWithParentPointers(links, 1);
+    story.world.runFor(2 * Story.GRACE_MS);
+    story.fleet.dismissOracle();
+    story.world.wires().delay(message -> message.reply() == null ? hopMs : 0);
+    long beganMs = story.world.millis();
+
+    audit();
+
+    assertThat((story.world.millis() - beganMs) / hopMs).as("round trips").isLessThan(links / 4);
   }
 
   @Test

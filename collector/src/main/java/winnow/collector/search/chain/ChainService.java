@@ -89,7 +89,14 @@ public final class ChainService {
   /** Most rows are leaves, from which a flood goes nowhere. */
   private static boolean goesOn(Row row, Along along) {
     var onward = along == Along.REFERRERS ? row.referrers() : row.referents();
-    return Arrays.stream(onward.inline()).anyMatch(id -> id != row.lead());
+    return Arrays.stream(onward.inline()).anyMatch(id -> id != row.lead())
+        || (along == Along.REFERRERS && isOneWayLink(row));
+  }
+
+  private static boolean isOneWayLink(Row row) {
+    return row.referrers().count() == 1
+        && row.referents().count() == 1
+        && !Arrays.equals(row.referrers().inline(), row.referents().inline());
   }
 
   /** A list that is linked both ways may be entered from either end, whatever its leads say. */
@@ -102,6 +109,9 @@ public final class ChainService {
       return row.referrers().count() == 1 ? referrers : new long[0];
     }
     long[] referents = row.referents().inline();
+    if (isOneWayLink(row)) {
+      return referents;
+    }
     long[] mutual =
         Arrays.stream(referrers).filter(id -> Arrays.binarySearch(referents, id) >= 0).toArray();
     return mutual.length == 2
