@@ -461,7 +461,7 @@ final class ToldMutants {
                   "evacuate_only_the_newest",
                   swap("database/store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
               "ChurnStoriesTest",
-              "oneThatIsRewrittenWhileItIsReadKeepsItsNewVersion",
+              "thoseRewrittenDuringAnyOfSeveralReadsKeepTheirNewVersions",
               "WRONG_ANSWER"),
           new Told(
               new Mutant(

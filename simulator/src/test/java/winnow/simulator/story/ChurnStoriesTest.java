@@ -5,6 +5,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.store.StoreTuning;
 import winnow.model.message.Order;
@@ -20,21 +21,24 @@ class ChurnStoriesTest {
       new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, EarlySweepStoriesTest.LIMITS));
   private final Node store = story.fleet.node("store-1");
   private final long[] survivors = story.folder(200, SIZE);
-  private final long restartedMs;
+  private long restartedMs;
 
   ChurnStoriesTest() {
     for (int i = 0; i < 5; i++) {
       story.unlink(ROOT, story.folder(13, 1 << 20)[0]);
     }
     story.settle();
-    StoreTuning usual = StoreTuning.STANDARD;
+    restartWith(StoreTuning.STANDARD.checking());
+  }
+
+  private void restartWith(StoreTuning.Checking checking) {
     story.world.tune(
         new StoreTuning(
             new StoreTuning.Planning(1, 4_096, 64, 70, 0),
             new StoreTuning.Purging(32_768, 1, 1, 256, 32, 3_600_000),
             new StoreTuning.Cleaning(250, 2_000, 65_536, 4_096, 2_048, 16 << 20, 1_000, 8, 256, 1),
             new StoreTuning.Reading(0, 0, 256 << 10, 4_096, 2 << 20),
-            usual.checking()));
+            checking));
     story.restart(List.of(store));
     restartedMs = story.world.millis();
   }
@@ -63,6 +67,29 @@ class ChurnStoriesTest {
 
     story.settle();
     assertThat(store.counter("store_evacuated_bytes")).isPositive();
+  }
+
+  /** The same with five slices, and commits that each write into all, so that some must meet. */
+  @Test
+  void thoseRewrittenDuringAnyOfSeveralReadsKeepTheirNewVersions() {
+    int rounds = 40;
+    restartWith(new StoreTuning.Checking(5_000, 512, (long) rounds * SIZE, 64, 2_000));
+    long[] ascending = Arrays.stream(survivors).skip(1).sorted().toArray();
+    runUntil(EVACUATION_MS - 1_000);
+    story.world.runUntil(() -> store.counter("store_evacuated_bytes") > 0);
+    store.machine().setSlowestOffload(500);
+    for (int round = 0; round < rounds; round++) {
+      long[] some =
+          IntStream.iterate(round, i -> i < ascending.length, i -> i + rounds)
+              .mapToLong(i -> ascending[i])
+              .toArray();
+      story.commit(SIZE, draft -> Arrays.stream(some).forEach(draft::write));
+      story.world.runFor(50);
+    }
+    store.machine().setSlowestOffload(2);
+
+    story.settle();
+    assertThat(store.counter("store_evacuated_bytes")).isGreaterThan((long) rounds * SIZE);
   }
 
   @Test
