@@ -119,6 +119,14 @@ class OrderStoriesTest {
   }
 
   @Test
+  void aHoldCannotStartAtATidThatIsYetToCome() {
+    long mistyped = 10 * story.oracle.position();
+
+    assertThatThrownBy(() -> give(ticket(), new Order.Hold("legal", 60_000, mistyped, false)))
+        .hasMessageContaining("has not been given out");
+  }
+
+  @Test
   void aTicketThatAnotherOrderHasUsedIsRefused() {
     Order.Ticket ticket = ticket();
     give(ticket, new Order.ReleaseHold("yesterday"));

@@ -246,6 +246,9 @@ final class Orders {
     require(
         !fromTid || order.from() >= clock.floor().oldestSnapshot(),
         "TID " + order.from() + " has left the grace window, so a hold cannot start there");
+    require(
+        order.from() <= state.position(),
+        "TID " + order.from() + " has not been given out, so a hold cannot start there");
     GraceClock.Floor floor = fromTid ? clock.floorKeeping(order.from()) : clock.floor();
     return new LedgerRecord.Hold(
         order.name(),
