@@ -132,7 +132,8 @@ final class Mutants {
               drop(
                   "collector/analyser/CommitAnalysis",
                   "writes.forEach(this::makeTopIfUnvisited);")),
-          new Mutant("queue_on_release", drop(INDEX, "queue.addReleased(tid, queued);")),
+          new Mutant(
+              "queue_on_release", drop(INDEX, "queue.addReleased(tid, queued, dueMs(dues));")),
           new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
           new Mutant(
               "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
