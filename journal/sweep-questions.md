@@ -39,6 +39,9 @@ Nothing here has been timed.
 With the rule in the oracle, the old code failed 9 of the first 600 seeds. The new code first failed 2 of 3,000. In both, a commit had created objects inside a set that was being asked about, and one new top
 that nothing referred to went. The others were held by that question. We kept this, since each upload into a waiting folder would otherwise be a question of its own, and the oracle now says so.
 
+A later seed showed a real gap. A commit dropped two references to its top, and the row remembered only the one from inside the set. So the commit looked like an edit inside a set that an earlier
+commit was being asked about, and went with that approval. A row now notes that it has forgotten a parent. `aCommitThatDropsTwoReferencesToItsTopNeedsItsOwnApproval` shows it.
+
 The first review of the questions never ran, because it compared the loop's clock, which may be negative, with 0.
 
 **What is left.** [A long dead chain](bugs/count-stops-on-a-long-dead-chain.md), and [commits that a rebuild overtakes](bugs/rebuild-merged-commits.md). A job that waits still holds its partition's cursor.

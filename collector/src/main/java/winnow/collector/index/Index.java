@@ -217,11 +217,9 @@ public final class Index {
                 + tid
                 + " dropped, or had one that it added");
       }
-      boolean dropped = use.referrers().dropped().length > 0;
       if (use.makesCandidate() && mayBeQueued(use.id())) {
         queued.add(use.id());
-        long parent = dropped ? use.referrers().dropped()[0] : LastDrop.NO_PARENT;
-        row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, parent));
+        row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
       }
       rows.put(row);
     }

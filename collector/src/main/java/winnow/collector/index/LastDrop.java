@@ -4,7 +4,7 @@ import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
- * The last reference that an object lost in a commit. Only explanations and the lag read it.
+ * The last reference that an object lost in a commit. It decides nothing about safety.
  *
  * @param commit 0 if the index knows of none
  * @param parent held the reference; {@link #NO_PARENT} if the commit created the object unlinked
@@ -19,8 +19,10 @@ public record LastDrop(long commit, long parent, long forgottenThrough, long rel
     this(commit, parent, forgottenThrough, 0);
   }
 
-  LastDrop replacedBy(long laterCommit, long laterParent) {
-    return new LastDrop(laterCommit, laterParent, Math.max(commit, forgottenThrough));
+  /** It keeps the first of the parents that the commit dropped it from, and forgets the others. */
+  LastDrop replacedBy(long laterCommit, long[] parents) {
+    long forgotten = parents.length > 1 ? laterCommit : Math.max(commit, forgottenThrough);
+    return new LastDrop(laterCommit, parents.length > 0 ? parents[0] : NO_PARENT, forgotten);
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */

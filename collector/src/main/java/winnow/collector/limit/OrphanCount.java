@@ -175,7 +175,7 @@ public final class OrphanCount {
       IdSet parents = new IdSet();
       for (Neighbours.Above top : neighbours.above(rest.take(neighbours.batchSize()))) {
         LastDrop drop = top.drop();
-        if (drop.commit() > commit && drop.forgottenThrough() >= commit) {
+        if (drop.commit() >= commit && drop.forgottenThrough() >= commit) {
           return true;
         }
         if (drop.commit() == commit && drop.parent() != LastDrop.NO_PARENT) {

@@ -24,15 +24,13 @@ final class LargeDetaches {
   private static final class Detach {
     final Set<Long> candidates;
     final Set<Long> orphans;
-    final boolean onlyCreated;
 
     /** The highest limit since its window ended; until then, the present one. */
     long allowed;
 
-    Detach(Set<Long> candidates, Set<Long> orphans, boolean onlyCreated, long allowed) {
+    Detach(Set<Long> candidates, Set<Long> orphans, long allowed) {
       this.candidates = candidates;
       this.orphans = orphans;
-      this.onlyCreated = onlyCreated;
       this.allowed = allowed;
     }
   }
@@ -55,9 +53,7 @@ final class LargeDetaches {
 
   void committed(long tid, Set<Long> candidates) {
     if (graph.lastOrphaned().size() > 1) {
-      boolean onlyCreated =
-          graph.lastOrphaned().stream().allMatch(id -> graph.get(id).at(tid - 1).isEmpty());
-      unapproved.put(tid, new Detach(candidates, graph.lastOrphaned(), onlyCreated, limit));
+      unapproved.put(tid, new Detach(candidates, graph.lastOrphaned(), limit));
     }
   }
 
@@ -139,7 +135,7 @@ final class LargeDetaches {
     Set<Long> left = new TreeSet<>(detach.orphans);
     left.retainAll(graph.reach(detach.candidates));
     left.removeAll(graph.reachIgnoringUnlinksAfter(commit, List.of(Ids.ROOT)));
-    if (detach.onlyCreated) {
+    if (left.stream().allMatch(id -> graph.get(id).at(commit - 1).isEmpty())) {
       topsEverAsked
           .headMap(commit)
           .values()

@@ -113,6 +113,32 @@ class SweepQuestionStoriesTest {
   }
 
   @Test
+  void aCommitThatDropsTwoReferencesToItsTopNeedsItsOwnApproval() {
+    story.order(new Order.SetSweepLimit(2));
+    long[] ids = story.newIds(3);
+    long top = ids[2];
+    long parent = story.child(ROOT);
+    story.commit(
+        draft ->
+            draft
+                .create(ids)
+                .link(parent, top)
+                .link(top, ids[0])
+                .link(top, ids[1])
+                .link(ids[1], top));
+    story.commit(draft -> draft.unlink(ids[1], top).link(ids[0], top));
+    story.world.runFor(Story.GRACE_MS / 4);
+    long dropped = story.commit(draft -> draft.unlink(parent, top).unlink(ids[0], top));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    waiting().stream()
+        .filter(sweep -> sweep.id() != dropped)
+        .forEach(sweep -> story.order(new Order.Approve(sweep.id())));
+
+    assertWaiting(dropped, 3);
+  }
+
+  @Test
   void nothingGoesWhileTheQuestionCannotBeLogged() {
     story.order(new Order.SetSweepLimit(5));
     long[] folder = story.folder(8, 1);
