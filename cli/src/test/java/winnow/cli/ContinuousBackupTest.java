@@ -163,6 +163,9 @@ class ContinuousBackupTest {
     backUpOnce();
     try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
         Visit visit = fresh.visit()) {
+      Path target = fresh.local().dir();
+      Path second = scratch.resolve("second");
+      assertThat(command("backup", "--once", "--dir", target, "--to", second).err()).isEmpty();
       Progress interrupter =
           (step, _, _) -> {
             if (step.equals("loading")) {
@@ -174,10 +177,14 @@ class ContinuousBackupTest {
       rewrite(id, "newer");
       backUpOnce();
 
-      Path target = fresh.local().dir();
+      assertThat(command("backup", "--once", "--dir", target, "--to", scratch.resolve("new")).err())
+          .contains("an import");
       assertThat(command("restore", "--dir", target, "--from", folder).out())
           .contains("Restored 2 objects as of TID " + first.tid());
       assertThat(fresh.client().read(id).getData()).isEqualTo(text("as it was"));
+      assertThat(command("backup", "--once", "--dir", target, "--to", second).out())
+          .contains("was imported");
+      assertThat(command("restore", "--check", "--from", second).out()).contains("for 2 objects");
 
       Object[] graft = {"restore-subtree", id, "--under", 0, "--from", folder, "--dir", target};
       assertThat(command(graft).err()).contains("another database");
