@@ -177,8 +177,8 @@ final class Gateways {
     private final Method<Q, R> method;
     private final Q request;
     private final long patienceMs;
-    private final long startNanos = System.nanoTime();
     private final CompletableFuture<R> result = new CompletableFuture<>();
+    private long startNanos = System.nanoTime();
     private long attemptMs;
     private int failures;
     private String cause = "";
@@ -217,6 +217,10 @@ final class Gateways {
       if (failure.getError() != Failure.Error.UNAVAILABLE) {
         fail(verdict(failure));
         return;
+      }
+      // A slow call's healthy wait must not use up the time for its repeats.
+      if (failures == 0 && patienceMs > 0) {
+        startNanos = System.nanoTime();
       }
       failures++;
       if (timedOut) {

@@ -2,95 +2,108 @@ package winnow.client;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import winnow.v1.CommitRequest;
 import winnow.v1.Write;
 
 /**
- * The manifest of an attachment that is being uploaded. Nothing reaches it yet, so only being
- * written keeps it and its chunks. A thread of its own rewrites it whenever the source is slow.
+ * The manifest of an attachment that is being uploaded. Nothing reaches it yet, so only being used
+ * keeps it and its chunks.
+ *
+ * <p>Whenever the source or a commit is slow, a timer uses it by creating an empty object that
+ * refers to it. That conflicts with no commit of chunks, and the timer waits for no answer, so a
+ * silent gateway does not hold up the next use.
  */
 final class UploadManifest implements AutoCloseable {
-  private static final int REWRITES_A_WINDOW = 4;
+  private static final int USES_A_WINDOW = 4;
 
   /** An operator may shorten the window, so it is asked for again at least this often. */
   private static final long MAX_PAUSE_MS = 5_000;
 
+  private static final long PAUSE_WHILE_WINDOW_UNKNOWN_MS = 100;
+  private static final int MOST_OPEN_CALLS = 16;
+
   private final WinnowClient client;
+  private final long id;
   private final Write.Builder manifest;
-  private final Thread refresher = new Thread(this::refreshUntilClosed, "winnow-attachment");
-  private long writtenNanos;
-  private boolean closed;
-  private @Nullable RuntimeException failure;
+  private final Semaphore questions = new Semaphore(MOST_OPEN_CALLS);
+  private final Semaphore uses = new Semaphore(MOST_OPEN_CALLS);
+
+  /** 0 until a gateway has told it. */
+  private volatile long windowMs;
+
+  private volatile long usedNanos;
+  private volatile boolean closed;
 
   UploadManifest(WinnowClient client) {
     this.client = client;
-    manifest = Write.newBuilder().setId(client.newId());
-    refresher.setDaemon(true);
+    id = client.newId();
+    manifest = Write.newBuilder().setId(id);
   }
 
   /** Commits chunks, of which more will follow. */
-  synchronized void append(List<Write> chunks) {
-    boolean first = manifest.getVersion() == 0;
-    commit(chunks);
-    if (first) {
-      refresher.start();
+  void append(List<Write> chunks) {
+    if (manifest.getVersion() == 0) {
+      usedNanos = System.nanoTime();
+      keepAlive();
     }
+    commit(chunks);
   }
 
   /** Commits the last chunks and the manifest's body, and returns its id. */
-  synchronized long finish(List<Write> chunks, ByteString body) {
-    close();
+  long finish(List<Write> chunks, ByteString body) {
     manifest.setData(body);
     commit(chunks);
-    return manifest.getId();
+    return id;
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     closed = true;
-    notifyAll();
   }
 
   private void commit(List<Write> chunks) {
-    if (failure != null) {
-      throw failure;
-    }
     chunks.forEach(chunk -> manifest.addRefs(chunk.getId()));
-    writtenNanos = System.nanoTime();
+    long sentNanos = System.nanoTime();
     manifest.setVersion(
         client.commit(CommitRequest.newBuilder().addAllWrites(chunks).addWrites(manifest).build()));
+    usedNanos = sentNanos;
   }
 
-  private void refreshUntilClosed() {
-    try {
-      while (refreshOrWait(client.status().getGraceMs() / REWRITES_A_WINDOW)) {
-        // Each turn asks for the window again.
-      }
-    } catch (InterruptedException e) {
-      fail(new IllegalStateException("the upload's refresher was interrupted", e));
-    } catch (RuntimeException e) {
-      fail(e);
-    }
-  }
-
-  /** Returns false once the upload has ended. */
-  private synchronized boolean refreshOrWait(long everyMs) throws InterruptedException {
-    long leftMs = everyMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - writtenNanos);
+  private void keepAlive() {
     if (closed) {
-      return false;
+      return;
     }
-    if (leftMs > 0) {
-      TimeUnit.MILLISECONDS.timedWait(this, Math.min(leftMs, MAX_PAUSE_MS));
-    } else {
-      commit(List.of());
+    begin(questions, () -> client.statusAsync().thenAccept(it -> windowMs = it.getGraceMs()));
+    long everyMs = windowMs / USES_A_WINDOW;
+    long pauseMs = everyMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - usedNanos);
+    if (everyMs == 0) {
+      pauseMs = PAUSE_WHILE_WINDOW_UNKNOWN_MS;
+    } else if (pauseMs <= 0) {
+      usedNanos = System.nanoTime();
+      begin(uses, () -> client.newIdAsync().thenCompose(this::createReferrer));
+      pauseMs = everyMs;
     }
-    return !closed;
+    CompletableFuture.delayedExecutor(
+            Math.min(pauseMs, MAX_PAUSE_MS), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(this::keepAlive);
   }
 
-  /** The upload throws it at its next commit. */
-  private synchronized void fail(RuntimeException cause) {
-    failure = cause;
+  private CompletableFuture<?> createReferrer(long referrer) {
+    return client.commitAsync(
+        CommitRequest.newBuilder()
+            .addWrites(Write.newBuilder().setId(referrer).addRefs(id))
+            .build());
+  }
+
+  /** If the manifest is lost because such calls fail, the upload's next commit says so. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void begin(Semaphore open, Supplier<CompletableFuture<?>> call) {
+    if (open.tryAcquire()) {
+      call.get().whenComplete((reply, failure) -> open.release());
+    }
   }
 }

@@ -42,12 +42,13 @@ public final class WinnowClient implements AutoCloseable {
   private static final long MAX_CONFLICT_PAUSE_MS = 200;
 
   private final Gateways gateways;
-  private final IdSupply ids = new IdSupply(this::allocateAsync);
+  private final IdSupply ids;
   private final String requestPrefix = UUID.randomUUID() + "/";
   private final AtomicLong requests = new AtomicLong();
 
   private WinnowClient(Builder settings) {
     this.gateways = new Gateways(settings);
+    this.ids = new IdSupply(this::allocateAsync, settings.timeout);
   }
 
   /** A client with the default settings. Gateways are URLs such as {@code http://host:7400}. */

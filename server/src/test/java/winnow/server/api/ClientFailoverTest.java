@@ -7,12 +7,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,7 @@ import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.WinnowGrpc;
@@ -112,6 +115,55 @@ class ClientFailoverTest {
         waiting.join();
         assertThat(restarted.database.commits).isNotEmpty();
       }
+    }
+  }
+
+  @Test
+  void aLongPollThatHasWaitedPastTheTimeoutStillMovesToAnotherGateway() throws Exception {
+    first.database.stall();
+    second.database.stall();
+    try (WinnowClient client =
+        WinnowClient.builder(List.of(first.url(), second.url()), TestGateway.APPLICATION)
+            .timeout(Duration.ofSeconds(2))
+            .connect()) {
+      ChangesRequest request = ChangesRequest.newBuilder().setAfter(5).setWaitMs(60_000).build();
+      var poll = CompletableFuture.supplyAsync(() -> client.changes(request));
+      Polling.await("the poll waits", () -> isWaitedOn(first) || isWaitedOn(second));
+      Thread.sleep(2_100);
+      (isWaitedOn(first) ? first : second).database.refusal =
+          new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
+      first.database.release();
+      second.database.release();
+
+      assertThat(poll.join().getTid()).isEqualTo(5);
+    }
+  }
+
+  private static boolean isWaitedOn(TestGateway gateway) {
+    return gateway.database.stalledCalls.availablePermits() > 0;
+  }
+
+  @Test
+  void anUploadIsKeptInUseWhileACommitOfItsChunksGetsNoAnswer() throws Exception {
+    first.database.stallBodies();
+    try (WinnowClient client = first.client()) {
+      var upload =
+          new FutureTask<>(
+              () -> client.attachments().write(new ByteArrayInputStream(new byte[5 << 20])));
+      Thread.startVirtualThread(upload);
+      List<Api.Transaction> commits = first.database.commits;
+      Polling.await(
+          "a commit without chunks arrives",
+          () -> commits.stream().anyMatch(commit -> commit.writes().size() == 1));
+      first.database.releaseBodies();
+
+      assertThat(upload)
+          .succeedsWithin(Duration.ofMinutes(1))
+          .satisfies(
+              manifest ->
+                  assertThat(commits)
+                      .filteredOn(commit -> commit.writes().size() == 1)
+                      .allMatch(commit -> commit.writes().getFirst().refs()[0] == manifest));
     }
   }
 

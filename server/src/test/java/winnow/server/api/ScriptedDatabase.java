@@ -36,6 +36,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
   final List<Order> orders = new CopyOnWriteArrayList<>();
   final Semaphore stalledCalls = new Semaphore(0);
+  volatile List<ChangePage.Change> changes = List.of();
   volatile Refusal refusal;
   volatile boolean storesAreDown;
   volatile Status status = status(0, true, "", List.of(), List.of());
@@ -43,6 +44,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final Map<Long, StoreCalls.Stored> objects = new HashMap<>();
   private volatile Promise<Boolean> gate = Promise.of(true);
+  private volatile Promise<Boolean> bodiesGate = Promise.of(true);
   private long nextId = Ids.FIRST;
   private long tid = 1;
 
@@ -66,6 +68,18 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
     var counters = List.of(new Heartbeat.Counter("rows", 9));
     var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters, new int[0]));
+    return status(lagMs, healthy, pause, windowsRestarted, auditFindings, holds, sweeps, nodes);
+  }
+
+  static Status status(
+      long lagMs,
+      boolean healthy,
+      String pause,
+      boolean windowsRestarted,
+      String auditFindings,
+      List<Status.Hold> holds,
+      List<Status.Sweep> sweeps,
+      List<Status.Node> nodes) {
     return new Status(
         7,
         6,
@@ -99,6 +113,15 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   /** Calls wait, until {@link #release}. */
   void stall() {
     gate = new Promise<>();
+  }
+
+  /** Only commits that carry a body wait, until {@link #releaseBodies}. */
+  void stallBodies() {
+    bodiesGate = new Promise<>();
+  }
+
+  void releaseBodies() {
+    execute(() -> bodiesGate.complete(true));
   }
 
   void release() {
@@ -145,12 +168,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ChangePage changes(long after, long limit, long waitMs) {
-    throw new UnsupportedOperationException("tested on a real cluster");
+    enter();
+    return new ChangePage(after, changes);
   }
 
   @Override
   public long commit(Api.Transaction transaction) {
     commits.add(transaction);
+    if (transaction.writes().stream().anyMatch(put -> put.body().length > 0)) {
+      bodiesGate.await();
+    }
     enter();
     tid++;
     for (Api.Put put : transaction.writes()) {
@@ -169,6 +196,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   /** Echoes its arguments. */
   @Override
   public IndexCalls.Referrers referrers(long id, long from, long limit) {
+    enter();
     return new IndexCalls.Referrers(tid, new long[] {id, from, limit});
   }
 
