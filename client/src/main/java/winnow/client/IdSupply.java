@@ -23,7 +23,9 @@ final class IdSupply {
     this.timeout = timeout;
   }
 
-  /** A fetch that an earlier caller began fails at that caller's timeout, so this one tries again. */
+  /**
+   * A fetch that an earlier caller began fails at that caller's timeout, so this one tries again.
+   */
   synchronized CompletableFuture<Long> next() {
     boolean waitsForEarlierFetch = next == end && coming != null && !coming.isDone();
     if (!waitsForEarlierFetch) {

@@ -11,7 +11,7 @@ import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 
 class IdSupplyTest {
-  private static final WinnowException TIMED_OUT =
+  private final WinnowException timedOut =
       new WinnowException(Failure.Error.UNAVAILABLE, "no answer");
 
   private final List<CompletableFuture<IdsReply>> fetches = new ArrayList<>();
@@ -22,7 +22,7 @@ class IdSupplyTest {
     CompletableFuture<Long> earlier = ids.next();
     CompletableFuture<Long> later = ids.next();
 
-    fetches.get(0).completeExceptionally(TIMED_OUT);
+    fetches.get(0).completeExceptionally(timedOut);
     assertThat(earlier).isCompletedExceptionally();
     assertThat(later).isNotDone();
 
@@ -36,7 +36,7 @@ class IdSupplyTest {
     assertThat(ids.next()).isNotDone();
     CompletableFuture<Long> later = ids.next();
 
-    fetches.get(0).completeExceptionally(TIMED_OUT);
+    fetches.get(0).completeExceptionally(timedOut);
 
     assertThat(later)
         .failsWithin(Duration.ofMinutes(1))

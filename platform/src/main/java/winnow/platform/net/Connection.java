@@ -64,6 +64,7 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<Message> im
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Handshake.Passed) {
       trusted = true;
+      ConnectionLimit.trust(context.channel());
       silentTicks = 0;
       outbox.open(context.channel());
     }

@@ -114,6 +114,7 @@ public final class Transport implements AutoCloseable {
             .group(threads.group())
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(ConnectionLimit.forMembers())
             .childHandler(
                 onNewChannel(
                     channel -> {

@@ -3,6 +3,7 @@ package winnow.platform.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -81,6 +82,25 @@ class MembersOnlyTest extends Calls {
     }
 
     assertThat(echo(hosts.start(), node.address(), "alive")).isEqualTo("alive");
+  }
+
+  @Test
+  void connectionsThatNeverBeginTheHandshakeMakeWayForMembers() throws IOException {
+    long neverMs = 3_600_000;
+    var settings =
+        new Transport.Settings(Hosts.freeAddress(), hosts.secret, Optional.empty(), neverMs);
+    Hosts.Node node = echoing(hosts.start(settings));
+
+    try (Closer sockets = Closer.create()) {
+      Socket oldest = sockets.register(connect(node));
+      oldest.setSoTimeout(30_000);
+      for (int i = 0; i < 1_024; i++) {
+        sockets.register(connect(node));
+      }
+
+      assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+      assertThat(echo(hosts.start(), node.address(), "alive")).isEqualTo("alive");
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Database;
+import winnow.server.api.clients.AcceptingThread;
 import winnow.server.api.clients.OtherRequests;
 
 /** A gateway's public port: gRPC, HTTP/JSON, monitoring and the web page. */
@@ -54,7 +55,7 @@ public final class ApiServer implements AutoCloseable {
 
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
     ServerBuilder builder =
-        transport(settings)
+        transport(settings, budget)
             .childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
     WebPage.serveOn(builder, others);
@@ -84,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
     bulk.close();
   }
 
-  private static ServerBuilder transport(Settings settings) {
+  private static ServerBuilder transport(Settings settings, Budget budget) {
     Tls tls = settings.tls();
     ServerBuilder server =
         Server.builder()
@@ -102,7 +103,7 @@ public final class ApiServer implements AutoCloseable {
             .requestAutoAbortDelayMillis(-1)
             .requestTimeout(Duration.ofMinutes(2))
             .idleTimeout(Duration.ofHours(1))
-            .maxNumConnections(Budget.maxConnections())
+            .bossGroupFactory(name -> new AcceptingThread(name, budget.maxConnections()))
             .http2MaxStreamsPerConnection(HTTP2_STREAMS)
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)

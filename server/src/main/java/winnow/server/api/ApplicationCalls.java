@@ -3,6 +3,7 @@ package winnow.server.api;
 import static winnow.database.gateway.RequestChecks.inRange;
 
 import com.google.protobuf.UnsafeByteOperations;
+import com.linecorp.armeria.common.HttpResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.IntToLongFunction;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
 import winnow.v1.Check;
@@ -40,6 +42,10 @@ final class ApplicationCalls {
   private final LargeCommits largeCommits;
   private final ReadMemory readMemory = new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
+  /** Apart from the reads', which must not wait behind calls to a collector that is down. */
+  private final ReadMemory referrersMemory =
+      new ReadMemory(Heap.ofThisJvm().part(4), System::nanoTime);
+
   ApplicationCalls(Lanes lanes, Bulk bulk) {
     this.lanes = lanes;
     this.bulk = bulk;
@@ -55,16 +61,26 @@ final class ApplicationCalls {
             WinnowGrpc.getVersionsMethod(),
             (request, exchange) -> read(request, false, exchange::encode)),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
-        Call.of(WinnowGrpc.getReferrersMethod(), this::referrers),
+        Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
-        Call.of(WinnowGrpc.getStatusMethod(), _ -> status()));
+        Call.holding(
+            WinnowGrpc.getStatusMethod(),
+            (_, exchange) ->
+                lanes
+                    .run(Database::status)
+                    .thenCompose(
+                        status ->
+                            exchange.encode(bytesOf(status), () -> StatusReplies.of(status)))));
   }
 
   CompletableFuture<StatusReply> status() {
     return lanes
         .run(Database::status)
-        .thenCompose(
-            status -> bulk.convert(status.nodes().size() * 1024L, () -> StatusReplies.of(status)));
+        .thenCompose(status -> bulk.convert(bytesOf(status), () -> StatusReplies.of(status)));
+  }
+
+  private static long bytesOf(Status status) {
+    return 1024L * status.nodes().size() + 256L * (status.holds().size() + status.sweeps().size());
   }
 
   private CompletableFuture<IdsReply> ids(IdsRequest request) {
@@ -128,7 +144,8 @@ final class ApplicationCalls {
         .thenApply(tid -> CommitReply.newBuilder().setTid(tid).build());
   }
 
-  private CompletableFuture<ReferrersReply> referrers(ReferrersRequest request) {
+  private CompletableFuture<HttpResponse> referrers(
+      ReferrersRequest request, Call.Exchange exchange) {
     long id = request.getId();
     long limit =
         request.getLimit() == 0 ? DEFAULT_REFERRERS : Integer.toUnsignedLong(request.getLimit());
@@ -137,9 +154,14 @@ final class ApplicationCalls {
         request.hasAfter()
             ? Math.min(inRange(request.getAfter(), "after"), Long.MAX_VALUE - 1) + 1
             : 0;
-    return lanes
-        .run(database -> database.referrers(id, from, limit))
-        .thenApply(ApplicationCalls::reply);
+    return referrersMemory.reserve(
+        Long.BYTES * Math.min(limit, Api.MAX_REFERRERS),
+        () ->
+            lanes
+                .run(database -> database.referrers(id, from, limit))
+                .thenCompose(
+                    page ->
+                        exchange.encode((long) Long.BYTES * page.ids().length, () -> reply(page))));
   }
 
   private CompletableFuture<ExplainReply> explain(ExplainRequest request) {

@@ -26,6 +26,7 @@ final class Budget {
   /** The heap for each call, each pipe and each connection, which take up to a quarter of this. */
   private static final int HEAP_BYTES_EACH = 24 << 10;
 
+  private final int maxConnections;
   private final int maxCalls;
   private final int maxPipes = withinHeap(MAX_PIPES);
   private final long maxBytes;
@@ -40,6 +41,11 @@ final class Budget {
   }
 
   Budget(int maxCalls, long maxBytes, ClientConnection.Patience patience) {
+    this(maxCalls, maxBytes, patience, withinHeap(MAX_CONNECTIONS));
+  }
+
+  Budget(int maxCalls, long maxBytes, ClientConnection.Patience patience, int maxConnections) {
+    this.maxConnections = maxConnections;
     this.patience = patience;
     this.maxCalls = maxCalls;
     this.maxBytes = maxBytes;
@@ -51,8 +57,8 @@ final class Budget {
     return new Budget(withinHeap(MAX_CALLS), Math.clamp(192L << 20, heap.part(8), heap.part(4)));
   }
 
-  static int maxConnections() {
-    return withinHeap(MAX_CONNECTIONS);
+  int maxConnections() {
+    return maxConnections;
   }
 
   static int maxOtherRequests() {
@@ -95,17 +101,21 @@ final class Budget {
     return bytes.get();
   }
 
-  /** What one call holds. Its steps run one after another. */
+  /** What one call holds. A stream may be closed while a lane prepares its next reply. */
   final class Share {
     private final AtomicInteger open;
     private long held;
+    private boolean closed;
 
     private Share(AtomicInteger open) {
       this.open = open;
     }
 
     /** The last quarter is reserved for small calls, so that uploads cannot crowd them out. */
-    void take(long more) {
+    synchronized void take(long more) {
+      if (closed) {
+        throw Rejection.unavailable("the call has ended");
+      }
       long limit = held + more > BULKY_BYTES ? maxBytes / 4 * 3 : maxBytes;
       if (held + more > limit) {
         throw Rejection.tooLarge(
@@ -120,17 +130,29 @@ final class Budget {
       held += more;
     }
 
-    void holdInstead(long other) {
-      giveBack();
-      take(other);
+    /** Holding less never fails, so a reply that was charged beforehand is not refused later. */
+    synchronized void holdInstead(long other) {
+      long before = held;
+      if (other <= before) {
+        bytes.addAndGet(other - before);
+        held = other;
+        return;
+      }
+      try {
+        take(other - before);
+      } catch (Rejection refused) {
+        giveBack();
+        throw refused;
+      }
     }
 
-    void giveBack() {
+    synchronized void giveBack() {
       bytes.addAndGet(-held);
       held = 0;
     }
 
-    void close() {
+    synchronized void close() {
+      closed = true;
       giveBack();
       open.decrementAndGet();
     }

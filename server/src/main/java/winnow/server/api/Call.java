@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.StatusRequest;
 
@@ -40,14 +41,24 @@ record Call(
       return context.eventLoop().withoutContext();
     }
 
-    CompletableFuture<HttpResponse> encode(Message message) {
-      return CompletableFuture.completedFuture(message)
-          .thenComposeAsync(
-              reply -> {
-                share.holdInstead(reply.getSerializedSize());
-                return bulk.convert(reply.getSerializedSize(), () -> encoding.reply(reply, share));
-              },
-              eventLoop());
+    /** For a reply that is small, or that was built within some other allowance. */
+    CompletableFuture<HttpResponse> encode(Message reply) {
+      return encode(reply.getSerializedSize(), () -> reply);
+    }
+
+    /**
+     * Charges {@code bytes} at once, on the caller's thread, and builds the reply only if there is
+     * room. So neither a reply nor what it is made from waits in a queue uncharged.
+     */
+    CompletableFuture<HttpResponse> encode(long bytes, Supplier<? extends Message> build) {
+      share.holdInstead(bytes);
+      return CompletableFuture.completedFuture(build)
+          .thenComposeAsync(_ -> bulk.convert(bytes, () -> encodeNow(build.get())), eventLoop());
+    }
+
+    private HttpResponse encodeNow(Message reply) {
+      share.holdInstead(reply.getSerializedSize());
+      return encoding.reply(reply, share);
     }
   }
 

@@ -20,6 +20,7 @@ final class ChangeCalls {
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int DEFAULT_STREAM_LIMIT = 10_000;
   private static final int DEFAULT_STREAM_WAIT_MS = 1_000;
+  private static final int BYTES_PER_COMMIT = 48;
   private static final long SHARED_FRAME_BYTES = 8 << 20;
 
   /** A part of the feed. The same TIDs always give the same commits. */
@@ -45,8 +46,7 @@ final class ChangeCalls {
             WinnowGrpc.getChangesMethod(),
             (request, exchange) ->
                 read(request, DEFAULT_LIMIT, 0)
-                    .thenApplyAsync(ChangeCalls::reply, exchange.eventLoop())
-                    .thenCompose(exchange::encode)),
+                    .thenCompose(page -> exchange.encode(bytesOf(page), () -> reply(page)))),
         Call.holding(
             WinnowGrpc.getFollowChangesMethod(),
             (request, exchange) -> CompletableFuture.completedFuture(follow(request, exchange))));
@@ -66,6 +66,13 @@ final class ChangeCalls {
     stream.replies.write(GrpcEncoding.HEADERS);
     stream.next(request);
     return stream.replies;
+  }
+
+  /** What a page takes while it waits to be encoded. */
+  private static long bytesOf(ChangePage page) {
+    return page.commits().stream()
+        .mapToLong(commit -> BYTES_PER_COMMIT + (long) Long.BYTES * commit.written().length)
+        .sum();
   }
 
   private static ChangesReply reply(ChangePage page) {
@@ -95,28 +102,32 @@ final class ChangeCalls {
     void next(ChangesRequest request) {
       if (replies.isOpen()) {
         read(request, DEFAULT_STREAM_LIMIT, DEFAULT_STREAM_WAIT_MS)
-            .thenAcceptAsync(page -> send(request, page), exchange.eventLoop())
+            .thenCompose(
+                page -> {
+                  byte[] frame = chargedFrame(page);
+                  ChangesRequest following = request.toBuilder().setAfter(page.through()).build();
+                  return CompletableFuture.runAsync(
+                      () -> send(frame, following), exchange.eventLoop());
+                })
             .exceptionallyAsync(this::end, exchange.eventLoop());
       }
     }
 
-    /** Once the client has gone the call's share is closed, and may take nothing more. */
-    private void send(ChangesRequest request, ChangePage page) {
-      if (!replies.isOpen()) {
-        return;
-      }
+    /** On the lane, so that no page waits for the event loop uncharged. */
+    private byte[] chargedFrame(ChangePage page) {
       byte[] frame =
           frames
               .asMap()
               .computeIfAbsent(
                   new Stretch(page.after(), page.through()), _ -> GrpcEncoding.frame(reply(page)));
       exchange.share().holdInstead(frame.length);
+      return frame;
+    }
+
+    private void send(byte[] frame, ChangesRequest following) {
       if (replies.tryWrite(HttpData.wrap(frame))) {
         var sending = connection.beginTransfer();
-        replies
-            .whenConsumed()
-            .whenComplete((_, _) -> sending.end())
-            .thenRun(() -> next(request.toBuilder().setAfter(page.through()).build()));
+        replies.whenConsumed().whenComplete((_, _) -> sending.end()).thenRun(() -> next(following));
       }
     }
 

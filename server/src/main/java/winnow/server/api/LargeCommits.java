@@ -64,19 +64,20 @@ final class LargeCommits {
           "this requestId has committed, but only a gateway with more memory can compare its content and give the TID");
     }
     for (Status.Node node : database.status().nodes()) {
-      if (node.member().role() == Role.GATEWAY && hasMemoryFor(size, node)) {
+      if (node.member().role() == Role.GATEWAY && mayHaveMemoryFor(size, node)) {
         return Rejection.unavailable(
-            "this gateway has too little memory for the commit, but %s has enough"
-                .formatted(node.member().name()));
+            "this gateway has too little memory for the commit, but %s %s enough"
+                .formatted(node.member().name(), node.counters().isEmpty() ? "may have" : "has"));
       }
     }
     return Rejection.tooLarge(excess);
   }
 
-  private static boolean hasMemoryFor(CommitMemory.Size size, Status.Node node) {
+  /** A new leader does not know the heap of a silent gateway, which may hold an earlier attempt. */
+  private static boolean mayHaveMemoryFor(CommitMemory.Size size, Status.Node node) {
     return node.counters().stream()
         .filter(counter -> counter.name().equals(CommitMemory.HEAP_COUNTER))
-        .anyMatch(
+        .allMatch(
             heap -> CommitMemory.excess(() -> size, node.member().name(), heap.value()).isEmpty());
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
@@ -56,11 +57,19 @@ final class ReadMemory {
   }
 
   <T> CompletableFuture<T> read(int ids, Attempt<T> attempt) {
+    return start(ids, (long) BYTES_PER_OBJECT * ids, attempt);
+  }
+
+  /** For a fetch whose largest size is known beforehand, and which is therefore tried once. */
+  <T> CompletableFuture<T> reserve(long bytes, Supplier<CompletableFuture<T>> fetch) {
+    return start(0, bytes, _ -> fetch.get().thenApply(Optional::of));
+  }
+
+  private <T> CompletableFuture<T> start(int ids, long leastBytes, Attempt<T> attempt) {
     long part = (poolBytes - inFirstTries.get()) / FIRST_TRY_PARTS;
     long bytes = Math.min(largestRead, Math.max(part, poolBytes / Budget.MAX_CALLS));
-    long empty = (long) BYTES_PER_OBJECT * ids;
-    if (empty > bytes) {
-      return inTurn(ids, empty, attempt);
+    if (leastBytes > bytes) {
+      return inTurn(ids, leastBytes, attempt);
     }
     inFirstTries.addAndGet(bytes);
     return run(ids, bytes, attempt, () -> inFirstTries.addAndGet(-bytes));

@@ -114,6 +114,26 @@ class StalledClientsTest {
   }
 
   @Test
+  void idleConnectionsWithoutATokenMakeWayForApplications() throws Exception {
+    budget = new Budget(4_000, 64 * MIB, Patience.STANDARD, 20);
+    gateway = new TestGateway(0, budget);
+    opened.add(gateway);
+    String status = request("GET /v1/status", TestGateway.APPLICATION, 0);
+    Socket application = send(status);
+    assertThat(application.getInputStream().read()).isPositive();
+    Socket oldest = send("");
+    for (int i = 0; i < 100; i++) {
+      send("");
+    }
+
+    assertThat(gateway.get("/v1/status").status()).isEqualTo(200);
+    assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+    String last = "GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    application.getOutputStream().write(last.getBytes(StandardCharsets.UTF_8));
+    assertThat(application.getInputStream().readAllBytes()).asString().contains("alive");
+  }
+
+  @Test
   void oneConnectionOpensOnlySoManyStreams() throws Exception {
     start(Patience.STANDARD);
     ManagedChannel channel = channel();

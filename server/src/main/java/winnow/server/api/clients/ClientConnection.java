@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import winnow.platform.net.ConnectionLimit;
 
 /**
  * One connection to the public port, which is cut off if it keeps the gateway waiting.
@@ -105,7 +106,10 @@ public final class ClientConnection extends ChannelDuplexHandler {
 
   /** The client has shown a token. */
   public void trust() {
-    trusted = true;
+    if (!trusted) {
+      trusted = true;
+      ConnectionLimit.trust(channel);
+    }
   }
 
   /** Closes the socket itself: HTTP/2 and TLS would first wait for the client. */

@@ -1,0 +1,60 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import winnow.client.WinnowClient;
+import winnow.database.feed.ChangePage;
+import winnow.runtime.Heap;
+import winnow.v1.ReferrersRequest;
+
+/** Small requests whose replies are large. */
+class LargeRepliesTest {
+  private static final int IDS = 100_000;
+
+  @Test
+  void aPageOfChangesIsChargedAsItIsInMemoryBeforeItsReplyIsBuilt() throws IOException {
+    // There is room for the reply, at a few bytes for each id, but not for the page twice.
+    Budget budget = new Budget(10, 2 << 20);
+    try (TestGateway gateway = new TestGateway(0, budget)) {
+      gateway.database.changes = List.of(new ChangePage.Change(9, new long[IDS]));
+      Budget.Share otherPage = budget.admit();
+      otherPage.take(Long.BYTES * IDS);
+
+      assertThat(gateway.post("/v1/changes", "{'after': 1}").status()).isEqualTo(503);
+
+      otherPage.close();
+      assertThat(gateway.post("/v1/changes", "{'after': 1}").json().at("/commits/0/written"))
+          .hasSize(IDS);
+    }
+  }
+
+  @Test
+  void pagesOfReferrersAreFetchedOnlyWhileThereIsMemoryForThem() throws Exception {
+    long fitting = Heap.ofThisJvm().part(32) / (Long.BYTES * IDS);
+    int callers = (int) Math.min(fitting + 100, Budget.MAX_CALLS);
+    Budget budget = Budget.forThisHeap();
+    ReferrersRequest request = ReferrersRequest.newBuilder().setId(7).setLimit(IDS).build();
+    try (TestGateway gateway = new TestGateway(0, budget);
+        WinnowClient client =
+            WinnowClient.builder(List.of(gateway.url()), TestGateway.APPLICATION)
+                .attemptTimeout(Duration.ofMinutes(1))
+                .connectionsPerGateway(1 + callers / 500)
+                .connect()) {
+      gateway.database.stall();
+      var pages = Stream.generate(() -> client.referrersAsync(request)).limit(callers).toList();
+      Polling.await("all the calls have arrived", () -> budget.calls() >= callers);
+      CompletableFuture.runAsync(() -> {}, gateway.database).join();
+
+      assertThat((long) gateway.database.stalledCalls.availablePermits()).isLessThan(fitting);
+
+      gateway.database.release();
+      assertThat(pages).allMatch(page -> page.join().getReferrers(2) == IDS);
+    }
+  }
+}
