@@ -13,7 +13,10 @@ no token or secret. It counts on the accepting thread, and pauses accepting whil
 **Options.** A short timeout for silent connections only sets the rate that a flood needs. Counting when a worker thread sets a connection up is too late, since the
 descriptor is taken by then. Closing from the address with the most connections was not built: behind a proxy all have one address.
 
+A first version kept back only a quarter of the free descriptors. Under a limit of 320, with both ports flooded, that did not cover the selectors and the
+sockets that were still closing, and the gateway stopped. So 128 more are kept.
+
 **Cost.** Under a low limit a gateway takes a quarter fewer clients. A new connection must show its token before a flood has opened as many as there is room for;
 one that loses that race is closed, and its client connects again.
 
-**Test.** `StalledClientsTest.idleConnectionsWithoutATokenMakeWayForApplications` and `MembersOnlyTest.connectionsThatNeverBeginTheHandshakeMakeWayForMembers`.
+**Test.** `FewDescriptorsTest` on a real process, `StalledClientsTest.idleConnectionsWithoutATokenMakeWayForApplications` and `MembersOnlyTest.connectionsThatNeverBeginTheHandshakeMakeWayForMembers`.

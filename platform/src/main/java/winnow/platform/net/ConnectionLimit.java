@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 
 /**
@@ -23,14 +24,20 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   /** Other threads do the closing. Accepting pauses while they are this far behind. */
   private static final int MOST_CLOSING = 8;
 
+  /**
+   * For files that are opened later, and for sockets that are accepted before others have closed.
+   */
+  private static final int SPARE_DESCRIPTORS = 128;
+
+  private static final int LEAST_CONNECTIONS = 8;
   private static final int MOST_KEPT_FOR_THE_NODE = 4_096;
   private static final int MOST_HANDSHAKES = 1_024;
 
   private static final UnixOperatingSystemMXBean SYSTEM =
       (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
-  /** The jars, mostly. */
-  private static final long OPEN_AT_START = SYSTEM.getOpenFileDescriptorCount();
+  /** The jars and the threads' selectors, as they were when the process last began to listen. */
+  private static final AtomicLong OPEN_AT_START = new AtomicLong();
 
   private final IntSupplier mostOpen;
   private final IntSupplier mostStrangers;
@@ -39,6 +46,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private int open;
 
   private ConnectionLimit(IntSupplier mostOpen, IntSupplier mostStrangers) {
+    OPEN_AT_START.set(SYSTEM.getOpenFileDescriptorCount());
     this.mostOpen = mostOpen;
     this.mostStrangers = mostStrangers;
   }
@@ -48,7 +56,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     IntSupplier bound =
         () -> {
           long free = freeDescriptors();
-          return Math.clamp(free - Math.min(free / 4, MOST_KEPT_FOR_THE_NODE), 1, most);
+          return Math.clamp(
+              free - Math.min(free / 4, MOST_KEPT_FOR_THE_NODE), LEAST_CONNECTIONS, most);
         };
     return new ConnectionLimit(bound, () -> Integer.MAX_VALUE);
   }
@@ -56,13 +65,14 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   /** For the port that other nodes call. Members are never turned away. */
   static ConnectionLimit forMembers() {
     return new ConnectionLimit(
-        () -> Integer.MAX_VALUE, () -> Math.clamp(freeDescriptors() / 8, 1, MOST_HANDSHAKES));
+        () -> Integer.MAX_VALUE,
+        () -> Math.clamp(freeDescriptors() / 8, LEAST_CONNECTIONS, MOST_HANDSHAKES));
   }
 
   /** The limit is read each time, since it can be changed while the process runs. */
   private static long freeDescriptors() {
     long limit = SYSTEM.getMaxFileDescriptorCount();
-    return limit < 0 ? Integer.MAX_VALUE : limit - OPEN_AT_START;
+    return limit < 0 ? Integer.MAX_VALUE : limit - OPEN_AT_START.get() - SPARE_DESCRIPTORS;
   }
 
   /** The peer has shown who it is, so its connection never makes way for another. */

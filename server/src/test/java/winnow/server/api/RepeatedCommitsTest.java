@@ -31,7 +31,7 @@ class RepeatedCommitsTest {
       Member member = new Member("gateway-2", Role.GATEWAY, "127.0.0.1:1", "a");
       var silent = new Status.Node(member, false, false, 0, 0, 0, List.of(), new int[0]);
       database.status =
-          ScriptedDatabase.status(0, true, "", false, "", List.of(), List.of(), List.of(silent));
+          ScriptedDatabase.status(0, true, "", false, "", List.of(), List.of(), silent);
 
       assertThatThrownBy(commits.admit(large, work)::join)
           .hasMessageContaining("gateway-2 may have enough");

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -64,22 +65,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       boolean windowsRestarted,
       String auditFindings,
       List<Status.Hold> holds,
-      List<Status.Sweep> sweeps) {
+      List<Status.Sweep> sweeps,
+      Status.Node... others) {
     Member member = new Member("store-1", Role.STORE, "127.0.0.1:1", "a");
     var counters = List.of(new Heartbeat.Counter("rows", 9));
-    var nodes = List.of(new Status.Node(member, true, false, 4, 3, 1 << 20, counters, new int[0]));
-    return status(lagMs, healthy, pause, windowsRestarted, auditFindings, holds, sweeps, nodes);
-  }
-
-  static Status status(
-      long lagMs,
-      boolean healthy,
-      String pause,
-      boolean windowsRestarted,
-      String auditFindings,
-      List<Status.Hold> holds,
-      List<Status.Sweep> sweeps,
-      List<Status.Node> nodes) {
+    var store = new Status.Node(member, true, false, 4, 3, 1 << 20, counters, new int[0]);
     return new Status(
         7,
         6,
@@ -101,7 +91,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         4,
         500,
         "ledger-1",
-        nodes,
+        Lists.asList(store, others),
         holds,
         sweeps,
         auditFindings,
