@@ -5,4 +5,9 @@ package winnow.model;
  *
  * @param address where other nodes reach it, as {@code host:port}
  */
-public record Member(String name, Role role, String address, String rack) {}
+public record Member(String name, Role role, String address, String rack) {
+  /** Whether this node has the name of one of another role. */
+  public boolean usurps(Member other) {
+    return name.equals(other.name) && role != other.role;
+  }
+}

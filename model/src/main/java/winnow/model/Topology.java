@@ -17,6 +17,7 @@ import winnow.model.codec.Since;
  * @param gaps oldest first: every forced recovery, and the latest long times without a leader
  * @param lineage the log's latest terms, up to {@code version}
  * @param ambiguousBelow a TID below this may have been given by a lost history too; usually 0
+ * @param unheardDrains of nodes that are no longer in {@code nodes}
  */
 public record Topology(
     long founded,
@@ -27,7 +28,8 @@ public record Topology(
     List<int[]> collectors,
     @Since(2) List<Gap> gaps,
     @Since(3) Lineage lineage,
-    @Since(3) long ambiguousBelow) {
+    @Since(3) long ambiguousBelow,
+    @Since(3) List<UnheardDrain> unheardDrains) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -37,6 +39,17 @@ public record Topology(
    */
   public record Gap(long after, long before, boolean forced) {}
 
+  /**
+   * A node that was drained and forgotten before it could mark its folder.
+   *
+   * @param after every topology with a later version has this entry, until the node returns
+   */
+  public record UnheardDrain(String name, Role role, long after) {
+    public boolean isOf(Member member) {
+      return name.equals(member.name()) && role == member.role();
+    }
+  }
+
   public Topology(
       long founded,
       long version,
@@ -44,7 +57,7 @@ public record Topology(
       List<Node> nodes,
       List<int[]> stores,
       List<int[]> collectors) {
-    this(founded, version, partitions, nodes, stores, collectors, List.of(), Lineage.NONE, 0);
+    this(founded, version, partitions, nodes, stores, collectors, List.of(), Lineage.NONE, 0, List.of());
   }
 
   /** A member and what the ledger last decided about it. */
@@ -75,7 +88,7 @@ public record Topology(
 
   public Topology withVersion(long tid) {
     return new Topology(
-        founded, tid, partitions, nodes, stores, collectors, gaps, lineage, ambiguousBelow);
+        founded, tid, partitions, nodes, stores, collectors, gaps, lineage, ambiguousBelow, unheardDrains);
   }
 
   public Topology withTerm(Lineage.Term term) {
@@ -98,7 +111,7 @@ public record Topology(
 
   private Topology withHistory(List<Gap> allGaps, Lineage terms, long ambiguity) {
     return new Topology(
-        founded, version, partitions, nodes, stores, collectors, allGaps, terms, ambiguity);
+        founded, version, partitions, nodes, stores, collectors, allGaps, terms, ambiguity, unheardDrains);
   }
 
   /** The id of the newest term. */

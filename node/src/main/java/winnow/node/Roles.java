@@ -15,6 +15,7 @@ import winnow.database.feed.FeedTuning;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Gateway;
 import winnow.database.gateway.GatewayTuning;
+import winnow.database.gateway.ReachCheck;
 import winnow.database.gateway.ReplacedRefs;
 import winnow.database.gateway.Sightings;
 import winnow.database.ledger.Consensus;
@@ -106,6 +107,7 @@ public final class Roles {
   /** Returns one database for each of the host's lanes. */
   public static List<Database> startGateway(Host host, Peers peers) {
     Membership membership = new Membership(host, peers);
+    ReachCheck.start(host, membership);
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
     Sightings sightings = new Sightings(tuning.cache());
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());

@@ -1,6 +1,7 @@
 package winnow.replica;
 
 import org.jspecify.annotations.Nullable;
+import winnow.model.Member;
 import winnow.model.Topology;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
@@ -15,26 +16,32 @@ final class DrainMark {
 
   private final Disk disk;
   private final Loop loop;
-  private final String name;
+  private final Member self;
+  private final boolean usedBefore;
   private boolean set;
 
-  DrainMark(Disk disk, Loop loop, String name) {
+  DrainMark(Disk disk, Loop loop, Member self) {
     this.disk = disk;
     this.loop = loop;
-    this.name = name;
+    this.self = self;
+    usedBefore = Origin.founded(disk).findAny().isPresent();
     set = !disk.list(FOLDER).isEmpty();
   }
 
   /** Whether this topology, or any that the folder has known, drains the node. */
   boolean isSet(@Nullable Topology topology) {
-    if (!set
-        && topology != null
-        && topology.nodes().stream()
-            .anyMatch(it -> it.draining() && it.member().name().equals(name))) {
+    if (!set && topology != null && drains(topology)) {
       set = true;
       loop.spawn(() -> loop.offload(this::save).await());
     }
     return set;
+  }
+
+  /** A drain that the node missed is of the folder that it had then, and not of an empty one. */
+  private boolean drains(Topology topology) {
+    return topology.nodes().stream()
+            .anyMatch(it -> it.draining() && it.member().name().equals(self.name()))
+        || (usedBefore && topology.unheardDrains().stream().anyMatch(it -> it.isOf(self)));
   }
 
   private boolean save() {

@@ -39,7 +39,7 @@ final class Pulse {
     this.network = host.network(loop);
     this.membership = membership;
     this.cluster = membership.cluster(loop);
-    this.drainMark = new DrainMark(host.disk(), loop, membership.peers().self().name());
+    this.drainMark = new DrainMark(host.disk(), loop, membership.peers().self());
     this.reserve = new Gauge(host.counters(), Heartbeat.DISK_RESERVE_BYTES);
     this.incarnation = loop.random().nextLong();
   }

@@ -18,6 +18,7 @@ import winnow.database.ledger.Founding;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.Topology.Node;
+import winnow.model.Topology.UnheardDrain;
 import winnow.model.codec.Codec;
 import winnow.model.message.Heartbeat;
 
@@ -86,7 +87,7 @@ public final class Planner {
     }
     for (Heartbeat heartbeat : roster.up()) {
       Node known = nodes.get(heartbeat.member().name());
-      if (known == null || known.member().role() == heartbeat.member().role()) {
+      if (known == null ? mayJoin(heartbeat, last) : known.member().role() == heartbeat.member().role()) {
         nodes.put(
             heartbeat.member().name(),
             new Node(
@@ -125,13 +126,35 @@ public final class Planner {
             positions(collectors, positions),
             last.gaps(),
             last.lineage(),
-            last.ambiguousBelow());
+            last.ambiguousBelow(),
+            unheardDrains(last, nodes, positions.keySet()));
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
       return next;
     }
     settled = askedOfCopies ? null : last;
     return null;
+  }
+
+  /** A node that missed its drain must first read of it, so that its heartbeat can tell. */
+  private static boolean mayJoin(Heartbeat heartbeat, Topology last) {
+    return last.unheardDrains().stream()
+        .filter(drain -> drain.isOf(heartbeat.member()))
+        .allMatch(drain -> heartbeat.seen().stream().anyMatch(seen -> seen.tid() > drain.after()));
+  }
+
+  private List<UnheardDrain> unheardDrains(
+      Topology last, Map<String, Node> nodes, Set<String> kept) {
+    List<UnheardDrain> drains = new ArrayList<>(last.unheardDrains());
+    nodes.forEach(
+        (name, node) -> {
+          drains.removeIf(drain -> drain.isOf(node.member()));
+          Heartbeat heard = roster.last(name);
+          if (node.draining() && !kept.contains(name) && (heard == null || !heard.draining())) {
+            drains.add(new UnheardDrain(name, node.member().role(), last.version()));
+          }
+        });
+    return drains;
   }
 
   private List<List<String>> place(
@@ -156,9 +179,16 @@ public final class Planner {
             partitions,
             (name, partition) -> {
               askedOfCopies = true;
+              return roster.serves(name, partition);
+            },
+            (name, partition) -> {
+              askedOfCopies = true;
               return roster.caughtUp(name, partition, clockMs);
             });
     if (!partitions.getFirst().isEmpty()) {
+      if (role == Role.COLLECTOR) {
+        spread.replaceLost();
+      }
       spread.improve();
     } else if (holders.values().stream().filter(holder -> holder.up && !holder.unwanted).count()
         >= Math.max(1, founders)) {

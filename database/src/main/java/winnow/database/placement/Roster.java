@@ -61,9 +61,17 @@ public final class Roster {
     nodes.put(name, new Heard(heartbeat, loop.millis(), replicas, replaced));
   }
 
-  /** Whether a node at another address has this name, and has not yet been silent for long. */
+  /**
+   * Whether the topology gives this name to another role, or a node at another address has it and
+   * has not yet been silent for long.
+   */
   public boolean isNameTaken(Member claimant, Topology topology) {
     Heard heard = nodes.get(claimant.name());
+    boolean heardInThisRole = heard != null && heard.heartbeat().member().role() == claimant.role();
+    if (!heardInThisRole
+        && topology.nodes().stream().anyMatch(node -> claimant.usurps(node.member()))) {
+      return true;
+    }
     Stream<Member> holder =
         heard != null
             ? Stream.of(heard.heartbeat().member())

@@ -1,27 +1,40 @@
 package winnow.database.placement;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import winnow.model.Member;
 
 /**
  * One round of placing one role's partitions: three copies each, on different racks, evenly spread.
  *
- * <p>A copy moves in two steps. A newcomer is added at the end of the list; once the three that
- * will stay are all caught up, the one that is least wanted goes. So a move never lowers the number
- * of good copies, and a node takes in only a few copies at a time.
+ * <p>A copy moves in two steps. Newcomers are added at the end of the list, until three holders are
+ * wanted. No holder goes, not even a dead one or a newcomer, before the three that will stay are all
+ * caught up. A node takes in only a few copies at a time.
  */
 final class Spread {
   static final int COPIES = 3;
   private static final int MAX_ARRIVALS = 2;
+  private static final Comparator<Holder> BY_LOAD = Comparator.comparingInt(holder -> holder.load);
+  private static final Comparator<Holder> BY_ROOM =
+      Comparator.comparing(holder -> !holder.hasRoom());
 
-  /** Whether a node's copy of a partition is up, serving and caught up. */
-  interface Readiness {
-    boolean caughtUp(String node, int partition);
+  /** A question about a node's copy of a partition. */
+  interface CopyTest {
+    boolean test(String node, int partition);
+  }
+
+  private record Move(Holder leaver, Holder newcomer, long racksGained) {
+    int loadGap() {
+      return leaver.load - newcomer.load;
+    }
+
+    boolean isWorthMaking() {
+      return racksGained > 0 || (racksGained == 0 && loadGap() > 1);
+    }
   }
 
   /** A node that can hold copies. An unwanted one is draining, or has stayed dead. */
@@ -41,17 +54,23 @@ final class Spread {
       this.up = up;
       this.unwanted = unwanted;
     }
+
+    private boolean hasRoom() {
+      return arrivals < MAX_ARRIVALS;
+    }
   }
 
   private final List<Holder> open;
   private final List<List<Holder>> partitions;
-  private final Readiness readiness;
+  private final CopyTest serves;
+  private final CopyTest caughtUp;
 
   /** Changes the lists in {@code partitions}. */
-  Spread(Collection<Holder> holders, List<List<Holder>> partitions, Readiness readiness) {
+  Spread(Collection<Holder> holders, List<List<Holder>> partitions, CopyTest serves, CopyTest caughtUp) {
     open = holders.stream().filter(holder -> holder.up && !holder.unwanted).toList();
     this.partitions = partitions;
-    this.readiness = readiness;
+    this.serves = serves;
+    this.caughtUp = caughtUp;
     for (List<Holder> copies : partitions) {
       copies.forEach(holder -> holder.load++);
       countDuties(copies, 1);
@@ -62,11 +81,21 @@ final class Spread {
   void found() {
     for (List<Holder> copies : partitions) {
       while (copies.size() < Math.min(COPIES, open.size())) {
-        Holder next = Objects.requireNonNull(best(copies, copies));
-        copies.add(next);
-        next.load++;
+        add(copies, best(copies, copies, BY_LOAD).orElseThrow());
       }
       shareDuties(copies);
+    }
+  }
+
+  /**
+   * For an index: gives a holder to each partition whose holders are all gone for good. A build
+   * needs one for every partition before it begins, so the limit on arrivals does not apply.
+   */
+  void replaceLost() {
+    for (List<Holder> copies : partitions) {
+      if (copies.stream().allMatch(holder -> holder.unwanted && !holder.up)) {
+        best(copies, List.of(), BY_LOAD).ifPresent(newcomer -> add(copies, newcomer));
+      }
     }
   }
 
@@ -74,92 +103,112 @@ final class Spread {
     for (int partition = 0; partition < partitions.size(); partition++) {
       followMove(partition, partitions.get(partition));
     }
-    // Lost copies come before evenness.
-    for (List<Holder> copies : partitions) {
-      if (copies.size() < COPIES
-          || (copies.size() == COPIES && copies.stream().anyMatch(holder -> holder.unwanted))) {
-        startMove(copies);
+    // Lost copies come before evenness, and the partitions with the fewest left come first.
+    for (int left = 0; left < COPIES; left++) {
+      for (int partition = 0; partition < partitions.size(); partition++) {
+        List<Holder> copies = partitions.get(partition);
+        if (countWanted(copies) == left && (copies.size() < COPIES || isServed(partition))) {
+          best(copies, wanted(copies), BY_ROOM.thenComparing(BY_LOAD))
+              .filter(Holder::hasRoom)
+              .ifPresent(newcomer -> startArrival(copies, newcomer));
+        }
       }
     }
     int lightest = lightestWithRoom();
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Holder> copies = partitions.get(partition);
-      if (copies.size() == COPIES
-          && (racks(copies) < COPIES || leastWanted(copies).load - 1 > lightest)
-          && allCaughtUp(partition, copies)) {
-        startMove(copies);
-        lightest = copies.size() > COPIES ? lightestWithRoom() : lightest;
+      if (copies.size() == COPIES && countWanted(copies) == COPIES) {
+        Optional<Move> move = bestMove(copies, lightest);
+        if (move.isPresent() && allCaughtUp(partition, copies)) {
+          move.get().leaver().load--;
+          startArrival(copies, move.get().newcomer());
+          lightest = lightestWithRoom();
+        }
       }
     }
   }
 
   private int lightestWithRoom() {
     return open.stream()
-        .filter(holder -> holder.arrivals < MAX_ARRIVALS)
+        .filter(Holder::hasRoom)
         .mapToInt(holder -> holder.load)
         .min()
         .orElse(Integer.MAX_VALUE);
   }
 
+  /** The only place where a copy is given up. */
   private void followMove(int partition, List<Holder> copies) {
     if (copies.size() <= COPIES) {
       return;
     }
-    Holder newcomer = copies.getLast();
-    Holder leaver = newcomer.unwanted ? newcomer : leastWanted(copies.subList(0, COPIES));
-    List<Holder> staying = without(copies, leaver);
-    leaver.load--;
-    boolean safe =
-        staying.stream()
-            .allMatch(
-                holder ->
-                    readiness.caughtUp(holder.name, partition) || (holder.unwanted && !leaver.up));
-    if (newcomer.unwanted || (safe && readiness.caughtUp(newcomer.name, partition))) {
+    List<Holder> newcomers = List.copyOf(copies.subList(COPIES, copies.size()));
+    List<Holder> staying = wanted(copies);
+    while (staying.size() > COPIES) {
+      Holder leaver = leastNeeded(staying, newcomers);
+      leaver.load--;
+      staying = without(staying, leaver);
+    }
+    if (staying.size() == COPIES && allCaughtUp(partition, staying)) {
       countDuties(copies, -1);
-      copies.remove(leaver);
+      copies.retainAll(staying);
       shareDuties(copies);
-    } else {
-      newcomer.arrivals++;
+    } else if (isServed(partition)) {
+      // A newcomer that waits for another holder, or has nothing to copy from, takes up no room.
+      newcomers.stream()
+          .filter(holder -> !caughtUp.test(holder.name, partition))
+          .forEach(holder -> holder.arrivals++);
     }
   }
 
-  private void startMove(List<Holder> copies) {
-    Holder leaver = copies.size() < COPIES ? null : leastWanted(copies);
-    List<Holder> staying = leaver == null ? copies : without(copies, leaver);
-    Holder newcomer = best(copies, staying);
-    if (newcomer == null || newcomer.arrivals >= MAX_ARRIVALS) {
-      return;
-    }
-    if (leaver != null) {
-      long racks = racks(staying) + (sharesRack(newcomer, staying) ? 0 : 1);
-      boolean better =
-          racks > racks(copies) || (racks == racks(copies) && newcomer.load + 1 < leaver.load);
-      if (!leaver.unwanted && !better) {
-        return;
+  /** The move that gains a rack, or else keeps the racks and evens the load most. */
+  private Optional<Move> bestMove(List<Holder> copies, int lightest) {
+    long racks = racks(copies);
+    List<Move> moves = new ArrayList<>();
+    for (Holder leaver : copies) {
+      if (racks < COPIES || leaver.load - 1 > lightest) {
+        List<Holder> staying = without(copies, leaver);
+        best(copies, staying, BY_LOAD.thenComparing(BY_ROOM))
+            .filter(Holder::hasRoom)
+            .map(
+                newcomer ->
+                    new Move(
+                        leaver,
+                        newcomer,
+                        racks(staying) + (sharesRack(newcomer, staying) ? 0 : 1) - racks))
+            .filter(Move::isWorthMaking)
+            .ifPresent(moves::add);
       }
-      leaver.load--;
     }
-    copies.add(newcomer);
-    newcomer.load++;
+    return moves.stream()
+        .max(Comparator.comparingLong(Move::racksGained).thenComparingInt(Move::loadGap));
+  }
+
+  private static void startArrival(List<Holder> copies, Holder newcomer) {
+    add(copies, newcomer);
     newcomer.arrivals++;
   }
 
-  private @Nullable Holder best(List<Holder> copies, List<Holder> staying) {
+  private static void add(List<Holder> copies, Holder newcomer) {
+    copies.add(newcomer);
+    newcomer.load++;
+  }
+
+  /** The first in this order of the nodes that could take a copy, on a new rack if there is one. */
+  private Optional<Holder> best(
+      List<Holder> copies, List<Holder> staying, Comparator<Holder> order) {
     return open.stream()
         .filter(holder -> !copies.contains(holder))
         .min(
             Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, staying))
-                .thenComparingInt(holder -> holder.load))
-        .orElse(null);
+                .thenComparing(order));
   }
 
-  private static Holder leastWanted(List<Holder> copies) {
+  private static Holder leastNeeded(List<Holder> copies, List<Holder> newcomers) {
     return Collections.max(
         copies,
-        Comparator.<Holder, Boolean>comparing(holder -> holder.unwanted)
-            .thenComparing(holder -> holder.unwanted && !holder.up)
-            .thenComparing(holder -> sharesRack(holder, without(copies, holder)))
-            .thenComparingInt(holder -> holder.load));
+        Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, without(copies, holder)))
+            .thenComparing(holder -> !newcomers.contains(holder))
+            .thenComparing(BY_LOAD));
   }
 
   /** The first copy runs the partition's sweeps and the second witnesses them. Both are spread. */
@@ -175,7 +224,20 @@ final class Spread {
   }
 
   private boolean allCaughtUp(int partition, List<Holder> copies) {
-    return copies.stream().allMatch(holder -> readiness.caughtUp(holder.name, partition));
+    return copies.stream().allMatch(holder -> caughtUp.test(holder.name, partition));
+  }
+
+  private boolean isServed(int partition) {
+    return partitions.get(partition).stream()
+        .anyMatch(holder -> serves.test(holder.name, partition));
+  }
+
+  private static List<Holder> wanted(List<Holder> copies) {
+    return copies.stream().filter(holder -> !holder.unwanted).toList();
+  }
+
+  private static int countWanted(List<Holder> copies) {
+    return wanted(copies).size();
   }
 
   private static List<Holder> without(List<Holder> copies, Holder one) {

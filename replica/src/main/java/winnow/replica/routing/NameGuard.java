@@ -1,5 +1,8 @@
 package winnow.replica.routing;
 
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.model.Member;
 import winnow.model.Topology;
 import winnow.replica.Membership;
@@ -11,7 +14,9 @@ import winnow.runtime.Network;
  * running node's folder. A node that has moved goes on, since its old address no longer answers.
  */
 public final class NameGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(NameGuard.class);
   private static final long CHECK_MS = 1_000;
+  private static final long COMPLAINT_MS = 10_000;
 
   private NameGuard() {}
 
@@ -26,6 +31,16 @@ public final class NameGuard {
             topology.nodes().forEach(node -> check(network, self, node.member()));
           }
         });
+    loop.repeat(COMPLAINT_MS, () -> warnOfAnotherRole(self, membership.topology()));
+  }
+
+  private static void warnOfAnotherRole(Member self, @Nullable Topology topology) {
+    if (topology != null && topology.nodes().stream().anyMatch(it -> self.usurps(it.member()))) {
+      LOG.warn(
+          "The name {} belongs to a node of another role. The ledger ignores this node until that"
+              + " one has left the status; give it a name of its own to join now",
+          self.name());
+    }
   }
 
   private static void check(Network network, Member self, Member listed) {

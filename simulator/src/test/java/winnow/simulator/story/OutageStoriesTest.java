@@ -7,9 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
 
@@ -36,6 +39,41 @@ class OutageStoriesTest {
     story.world.runFor(30_000);
     assertThat(story.present(x)).isEmpty();
     assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE", "LEDGER"})
+  void theWindowStandsStillWhileNoGatewayReaches(Role role) {
+    Story cut = new Story(1, new Layout(3, 1, 3, 3, 2, 4, 20_000, Limits.STANDARD));
+    long x = cut.child(ROOT);
+    cut.unlink(ROOT, x);
+    List<String> gateways = cut.fleet.nodes(Role.GATEWAY).stream().map(Node::name).toList();
+    cut.world.wires().partition(gateways, cut.fleet.nodes(role).stream().map(Node::name).toList());
+    cut.world.runFor(60_000);
+    Status during = cut.forge(new Status.Get());
+    cut.world.wires().heal();
+    cut.world.runFor(5_000);
+
+    assertThat(cut.present(x)).containsExactly(x);
+    assertThat(during.windowStopped()).contains("no gateway reaches");
+    assertThat(during.healthy()).isFalse();
+    cut.world.runFor(30_000);
+    assertThat(cut.present(x)).isEmpty();
+  }
+
+  @Test
+  void theWindowRunsWhileOneGatewayReachesOneCopy() {
+    long x = story.child(ROOT);
+    story.order(new Order.SetGrace(20_000));
+    story.unlink(ROOT, x);
+    List<String> gateways = story.fleet.nodes(Role.GATEWAY).stream().map(Node::name).toList();
+    List<String> stores = story.fleet.nodes(Role.STORE).stream().map(Node::name).toList();
+    story.world.wires().partition(gateways.subList(0, 1), stores);
+    story.world.wires().partition(gateways, stores.subList(0, 2));
+    story.world.runFor(25_000);
+    story.world.wires().heal();
+
+    assertThat(story.present(x)).isEmpty();
   }
 
   @Test

@@ -1,10 +1,14 @@
 package winnow.database.ledger.leader;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import winnow.database.gateway.ReachCheck;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.Heartbeat;
 
 /**
  * Notices when no re-link could commit. The window is the time to undo a detach, so its clock
@@ -24,14 +28,27 @@ final class RelinkWatch {
   /** What would stop a re-link now. */
   Optional<String> obstacle() {
     Topology topology = state.topology();
-    if (topology.nodes(Role.GATEWAY).stream()
-        .noneMatch(node -> roster.isUp(node.member().name()))) {
+    List<Heartbeat> gateways =
+        topology.nodes(Role.GATEWAY).stream()
+            .map(node -> node.member().name())
+            .filter(roster::isUp)
+            .map(name -> Objects.requireNonNull(roster.last(name)))
+            .toList();
+    if (gateways.isEmpty()) {
       return Optional.of("no gateway is up");
     }
     for (int partition = 0; partition < topology.partitions(); partition++) {
       if (!isServed(topology, partition)) {
         return Optional.of("no store serves partition " + partition);
       }
+    }
+    List<Heartbeat> withLedger =
+        gateways.stream().filter(it -> it.counter(ReachCheck.LEDGER_UNREACHED) == 0).toList();
+    if (withLedger.isEmpty()) {
+      return Optional.of("no gateway reaches the ledger's leader");
+    }
+    if (withLedger.stream().allMatch(it -> it.counter(ReachCheck.PARTITIONS_UNREACHED) > 0)) {
+      return Optional.of("no gateway reaches a store of every partition");
     }
     return backpressure.refusesAll()
         ? Optional.of("the stores are too far behind to take commits")

@@ -72,7 +72,7 @@ final class StatusReport {
       Status.Backup backup) {
     findUnhealthy();
     note("nodes that have just stopped or restarted", unconfirmed.stream());
-    boolean healthy = blockers.isEmpty();
+    boolean healthy = blockers.isEmpty() && windowStopped.isEmpty();
     findWhatHoldsBackReclaiming();
     note(
         "detached objects that commits have kept using for over two windows",

@@ -1,0 +1,191 @@
+package winnow.database.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import winnow.database.ledger.Founding;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.Heartbeat;
+import winnow.world.World;
+
+/**
+ * A planner, and nodes of one role that do as it says. A copy takes a few rounds, and needs a peer
+ * that serves. Every round checks that no copy or rack is given up too soon.
+ */
+final class PlacedNodes {
+  private static final int MOST_ROUNDS = 3_000;
+  private static final int QUIET_ROUNDS = 40;
+
+  /** Its name begins with its rack's, which is one letter. */
+  static final class Machine {
+    final Member member;
+    final Set<Integer> whole = new TreeSet<>();
+    boolean up = true;
+    boolean canCopy = true;
+
+    Machine(String name, Role role) {
+      member = new Member(name, role, role + name, name.substring(0, 1));
+    }
+  }
+
+  final World world;
+  final Map<String, Machine> machines = new TreeMap<>();
+  private final Role role;
+  private final Roster roster;
+  private final Planner planner;
+  private final Set<String> drained = new HashSet<>();
+  private Topology topology;
+
+  PlacedNodes(long seed, Role role, int partitions, String... founders) {
+    this.role = role;
+    world = new World(seed);
+    roster = new Roster(world.host("ledger").newLoop("test"));
+    planner = new Planner(roster, new Founding(partitions, 1_000, 3, 3));
+    topology = Topology.unplaced(1, partitions);
+    add(founders);
+    run(1);
+    build();
+    settle();
+  }
+
+  void add(String... names) {
+    List.of(names).forEach(name -> machines.put(name, new Machine(name, role)));
+  }
+
+  void stop(String... names) {
+    List.of(names).forEach(name -> machines.get(name).up = false);
+    run((int) (Roster.DOWN_MS / Heartbeat.INTERVAL_MS));
+  }
+
+  void drain(String name) {
+    drained.add(name);
+    round(Set.of(name));
+  }
+
+  boolean isDrained(String name) {
+    return drained.contains(name);
+  }
+
+  void waitUntilTheStoppedAreDead() {
+    world.runFor(Planner.DEAD_MS);
+  }
+
+  void run(int rounds) {
+    IntStream.range(0, rounds).forEach(_ -> round(Set.of()));
+  }
+
+  void settle() {
+    for (int rounds = 0, quiet = 0; quiet < QUIET_ROUNDS; rounds++) {
+      assertThat(rounds).as("placement ends").isLessThan(MOST_ROUNDS);
+      quiet = round(Set.of()) ? 0 : quiet + 1;
+    }
+  }
+
+  IntStream partitions() {
+    return IntStream.range(0, topology.partitions());
+  }
+
+  List<String> holders(int partition) {
+    return topology.copies(role, partition).stream().map(node -> node.member().name()).toList();
+  }
+
+  long load(String name) {
+    return partitions().filter(partition -> holders(partition).contains(name)).count();
+  }
+
+  List<Member> listed() {
+    return topology.nodes().stream().map(Topology.Node::member).toList();
+  }
+
+  static long racks(List<String> names) {
+    return names.stream().map(name -> name.charAt(0)).distinct().count();
+  }
+
+  private boolean round(Set<String> drain) {
+    world.runFor(Heartbeat.INTERVAL_MS);
+    List<List<String>> before = partitions().mapToObj(this::holders).toList();
+    if (role == Role.COLLECTOR
+        && partitions().anyMatch(partition -> !isServed(before.get(partition), partition))
+        && before.stream().allMatch(names -> names.stream().anyMatch(this::isUp))) {
+      build();
+    }
+    machines.values().stream().filter(it -> it.up).forEach(it -> copyAndReport(it, before));
+    Topology next = planner.next(topology, 0, drain);
+    if (next != null) {
+      topology = next;
+      partitions().forEach(partition -> checkChange(partition, before.get(partition)));
+    }
+    return next != null;
+  }
+
+  private void build() {
+    partitions()
+        .forEach(
+            partition ->
+                holders(partition).stream()
+                    .filter(this::isUp)
+                    .forEach(name -> machines.get(name).whole.add(partition)));
+  }
+
+  private void copyAndReport(Machine machine, List<List<String>> placement) {
+    for (int partition = 0; partition < placement.size(); partition++) {
+      List<String> holders = placement.get(partition);
+      if (!holders.contains(machine.member.name())) {
+        machine.whole.remove(partition);
+      } else if (machine.canCopy
+          && isServed(holders, partition)
+          && world.random().nextInt(3) == 0) {
+        machine.whole.add(partition);
+      }
+    }
+    if (!roster.isNameTaken(machine.member, topology)) {
+      List<Heartbeat.Progress> copies =
+          machine.whole.stream().map(it -> new Heartbeat.Progress(it, true, 0, 0, 0, 0)).toList();
+      roster.hear(
+          new Heartbeat(
+              machine.member,
+              1,
+              world.millis(),
+              false,
+              Heartbeat.Space.AMPLE,
+              0,
+              copies,
+              List.of()));
+    }
+  }
+
+  private void checkChange(int partition, List<String> before) {
+    List<String> after = holders(partition);
+    if (!after.containsAll(before)) {
+      assertThat(after)
+          .as("whole copies of %d once %s became %s", partition, before, after)
+          .filteredOn(name -> machines.get(name).whole.contains(partition))
+          .hasSizeGreaterThanOrEqualTo(3);
+      List<String> wanted =
+          before.stream()
+              .filter(name -> isUp(name) && machines.get(name).member.role() == role)
+              .filter(name -> !isDrained(name))
+              .toList();
+      assertThat(racks(after))
+          .as("racks once %s became %s", before, after)
+          .isGreaterThanOrEqualTo(Math.min(3, racks(wanted)));
+    }
+  }
+
+  private boolean isServed(List<String> holders, int partition) {
+    return holders.stream()
+        .anyMatch(name -> isUp(name) && machines.get(name).whole.contains(partition));
+  }
+
+  private boolean isUp(String name) {
+    return machines.get(name).up;
+  }
+}
