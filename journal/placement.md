@@ -24,6 +24,19 @@ loop in the seeded world said otherwise: at 4,000 commits/s it was busy for 563 
 changes nothing, and asks about no copy's progress, now stands until a node changes; and the roster is a hash table. The large
 fleet then took 497 ms. These are single runs on a crowded machine, with Raft and sockets left out.
 
+## One rule for giving up a copy
+
+A partition had at most four holders. To make room for a second newcomer, something had to go early: a dead holder, or a newcomer that was itself drained. Each
+exception had its own condition. One [lost data](bugs/drain-dropped-the-last-copy.md) and one [deadlocked](bugs/two-drains-never-ended.md).
+
+| option | verdict |
+| --- | --- |
+| Mend the exceptions, and let a whole newcomer take the place of a holder that is down | The holder that is down may have the last current copy too, and the leader cannot know |
+| **Let the list grow until three holders are wanted, and drop the rest when those three are caught up** | Chosen. There is no exception, and one line gives up copies |
+
+The price is that a dead node stays listed, and a drain waits, until three sound copies exist. `PlacementEndsTest` runs the planner through seeded faults and drains,
+checks the rule and the racks at every change, and requires an end at which no single move would even the load. That moves for evenness end is tested, not proven.
+
 ## A drained node that starts again
 
 The ledger forgets a drained node once it is empty and silent, so one that a supervisor restarted came back as new and was filled again. The manual said to turn the supervisor off first. But `drain`
@@ -35,5 +48,5 @@ had already said that the node could go, and after a power cut several such node
 | The node refuses to start | `up` starts every node of a folder, and would fail from then on |
 | **The folder keeps a mark, and heartbeats repeat it** | Chosen. The planner needs one more condition, and emptying the folder undoes it |
 
-A node that is down from before its drain until it is forgotten has no mark. The fault runs got simpler and stricter: they used to drain again any node that fell silent once it was empty, and now
+A node that is down from before its drain until it is forgotten has no mark, so [the topology keeps its name](bugs/drained-node-was-refilled.md). The fault runs got simpler and stricter: they used to drain again any node that fell silent once it was empty, and now
 only one whose folder they replaced.
