@@ -57,7 +57,17 @@ public record Topology(
       List<Node> nodes,
       List<int[]> stores,
       List<int[]> collectors) {
-    this(founded, version, partitions, nodes, stores, collectors, List.of(), Lineage.NONE, 0, List.of());
+    this(
+        founded,
+        version,
+        partitions,
+        nodes,
+        stores,
+        collectors,
+        List.of(),
+        Lineage.NONE,
+        0,
+        List.of());
   }
 
   /** A member and what the ledger last decided about it. */
@@ -88,7 +98,16 @@ public record Topology(
 
   public Topology withVersion(long tid) {
     return new Topology(
-        founded, tid, partitions, nodes, stores, collectors, gaps, lineage, ambiguousBelow, unheardDrains);
+        founded,
+        tid,
+        partitions,
+        nodes,
+        stores,
+        collectors,
+        gaps,
+        lineage,
+        ambiguousBelow,
+        unheardDrains);
   }
 
   public Topology withTerm(Lineage.Term term) {
@@ -111,7 +130,16 @@ public record Topology(
 
   private Topology withHistory(List<Gap> allGaps, Lineage terms, long ambiguity) {
     return new Topology(
-        founded, version, partitions, nodes, stores, collectors, allGaps, terms, ambiguity, unheardDrains);
+        founded,
+        version,
+        partitions,
+        nodes,
+        stores,
+        collectors,
+        allGaps,
+        terms,
+        ambiguity,
+        unheardDrains);
   }
 
   /** The id of the newest term. */

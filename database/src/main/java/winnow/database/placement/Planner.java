@@ -87,7 +87,9 @@ public final class Planner {
     }
     for (Heartbeat heartbeat : roster.up()) {
       Node known = nodes.get(heartbeat.member().name());
-      if (known == null ? mayJoin(heartbeat, last) : known.member().role() == heartbeat.member().role()) {
+      if (known == null
+          ? mayJoin(heartbeat, last)
+          : known.member().role() == heartbeat.member().role()) {
         nodes.put(
             heartbeat.member().name(),
             new Node(

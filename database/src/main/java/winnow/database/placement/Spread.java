@@ -12,8 +12,8 @@ import winnow.model.Member;
  * One round of placing one role's partitions: three copies each, on different racks, evenly spread.
  *
  * <p>A copy moves in two steps. Newcomers are added at the end of the list, until three holders are
- * wanted. No holder goes, not even a dead one or a newcomer, before the three that will stay are all
- * caught up. A node takes in only a few copies at a time.
+ * wanted. No holder goes, not even a dead one or a newcomer, before the three that will stay are
+ * all caught up. A node takes in only a few copies at a time.
  */
 final class Spread {
   static final int COPIES = 3;
@@ -66,7 +66,11 @@ final class Spread {
   private final CopyTest caughtUp;
 
   /** Changes the lists in {@code partitions}. */
-  Spread(Collection<Holder> holders, List<List<Holder>> partitions, CopyTest serves, CopyTest caughtUp) {
+  Spread(
+      Collection<Holder> holders,
+      List<List<Holder>> partitions,
+      CopyTest serves,
+      CopyTest caughtUp) {
     open = holders.stream().filter(holder -> holder.up && !holder.unwanted).toList();
     this.partitions = partitions;
     this.serves = serves;

@@ -56,10 +56,13 @@ final class SetsInUse {
         .removeIf(seen -> hasLapsed(seen.lastMs()) || wasReclaimed.test(seen.last().used()));
   }
 
-  /** Those that have been in use for over two windows. */
+  /**
+   * Those that have been in use for over two windows. The first report comes a window after the
+   * detach, and later ones about a window apart, so the third counts even if it is a little early.
+   */
   List<Sighting> lasting() {
     return sets.values().stream()
-        .filter(seen -> seen.lastMs() - seen.firstMs() >= 2 * windowMs())
+        .filter(seen -> seen.lastMs() - seen.firstMs() >= 3 * windowMs() / 2)
         .map(Seen::last)
         .toList();
   }
