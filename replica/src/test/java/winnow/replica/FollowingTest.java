@@ -3,8 +3,11 @@ package winnow.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.Lineage;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
@@ -58,6 +61,22 @@ class FollowingTest {
     }
 
     assertThat(listed).isEqualTo(scene.expected(0).reclaimed());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hashed-ids-are-purged-slowly.md",
+      withExceptions = AssertionError.class)
+  void aLargeSetOfHashedIdsIsFoldedWithinTwoMinutes() {
+    Scene single = new Scene(1, 1, 1, 0);
+    IdSet scattered = new IdSet();
+    LongStream.rangeClosed(1, 400_000).forEach(block -> scattered.add(block << Ids.BLOCK_BITS));
+    long sweep = single.condemn(scattered);
+    single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
+
+    single.world.runFor(120_000);
+
+    assertThat(single.replica("store-0", 0).reclaimed().unfolded()).isEmpty();
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -268,6 +269,16 @@ class ImportFileTest {
         .singleElement()
         .asString()
         .contains("object 0 refers to 8");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-stores-dangling-references.md",
+      withExceptions = AssertionError.class)
+  void anExportWithADanglingReferenceIsRefusedThoughItsDigestIsRight() {
+    assertThatThrownBy(() -> check(export(true, 9, item(0, 0, 8))))
+        .isInstanceOf(TransferFailure.class)
+        .hasMessageContaining("object 0 refers to 8");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package winnow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.platform.net.Address;
@@ -57,6 +59,29 @@ class NodeSettingsTest {
     assertThatThrownBy(() -> NodeSettings.parse(text))
         .isInstanceOf(SetupFailure.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ipv6-default-name-is-refused.md",
+      withExceptions = AssertionError.class)
+  void theDefaultNameOfAnIpv6NodeCanBeGivenAsItsName() {
+    text.putAll(Map.of("role", "store", "address", "[::1]:7001"));
+    text.put("name", NodeSettings.parse(text).name());
+
+    assertThatNoException().isThrownBy(() -> NodeSettings.parse(text));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/underscore-in-a-host-name.md",
+      withExceptions = AssertionError.class)
+  void aLedgerHostWithAnUnderscoreIsRefusedByName() {
+    text.put("ledgers", "127.0.0.1:7001, ledger_2:7001, 127.0.0.3:7001");
+
+    assertThatThrownBy(() -> NodeSettings.parse(text))
+        .isInstanceOf(SetupFailure.class)
+        .hasMessageContaining("ledger_2");
   }
 
   @Test

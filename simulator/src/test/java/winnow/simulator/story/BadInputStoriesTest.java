@@ -1,6 +1,7 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.database.gateway.Refusal.Code.INVALID;
 import static winnow.database.gateway.Refusal.Code.TOO_LARGE;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.model.message.Order;
@@ -79,6 +81,18 @@ class BadInputStoriesTest {
 
     IntStream.range(0, 1_000).forEach(i -> story.order(new Order.Hold("hold " + i, 3_600_000)));
     assertInvalid("1000 holds", new Order.Hold("one more", 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/request-id-counts-utf-16-units.md",
+      withExceptions = AssertionError.class)
+  void aRequestIdOfAThousandCharactersIsTakenWhateverTheyAre() {
+    String faces = Character.toString(0x1F600).repeat(Api.MAX_REQUEST_ID_CHARS);
+    Api.Put put = new Api.Put(story.newId(), 0, new long[0], new byte[0]);
+    Api.Transaction transaction = new Api.Transaction(faces, List.of(put), List.of());
+
+    assertThatNoException().isThrownBy(() -> story.ask(() -> story.client.commit(transaction)));
   }
 
   private void assertInvalid(String cause, Order order) {

@@ -57,6 +57,20 @@ class CommitPathStoriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/leader-without-stores-keeps-the-lead.md",
+      withExceptions = AssertionError.class)
+  void aLeaderThatNoStoreReachesGivesUpTheLead() {
+    String leader = story.fleet.quorum().leader().orElseThrow();
+    List<String> stores = story.fleet.nodes(Role.STORE).stream().map(Node::name).toList();
+    story.world.wires().partition(List.of(leader), stores);
+
+    story.world.runFor(130_000);
+
+    assertThat(story.fleet.quorum().leader().orElseThrow()).isNotEqualTo(leader);
+  }
+
+  @Test
   void withEveryGatewayDownElectionsGrowRare() {
     int[] elections = {0};
     story.oracle.watch(entry -> elections[0] += entry.record() instanceof Notice.NewLeader ? 1 : 0);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Remains;
@@ -126,6 +127,25 @@ class HistoryStoriesTest {
     assertThat(blockers().stream().filter(line -> line.startsWith("keep those stores' folders")))
         .hasSize(oneIsNotAhead ? 0 : 1)
         .allMatch(line -> line.endsWith("#0, #1, #2, #3"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-ledger-gives-ids-again.md",
+      withExceptions = AssertionError.class)
+  void idsThatTheLostHistoryGaveOutAreNotGivenAgain() {
+    begin(1, 0);
+    rewind.copyLedger("store-3");
+    long lost = story.ask(() -> story.client.allocate(100));
+    story.commit(draft -> draft.create(lost).link(ROOT, lost));
+    story.world.runFor(200);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+
+    long next = rewind.ask(gateway -> gateway.allocate(100));
+
+    assertThat(next).as("the first id after the restore").isGreaterThanOrEqualTo(lost + 100);
   }
 
   /** The references of an object that died only in the lost history must stay in the index. */

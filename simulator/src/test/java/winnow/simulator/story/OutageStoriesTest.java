@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
@@ -140,6 +141,23 @@ class OutageStoriesTest {
     story.world.runFor(90_000);
 
     assertThat(cut[0].stores()).isGreaterThan(story.oracle.lastCommit());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-store-keeps-bodies-in-the-log.md",
+      withExceptions = AssertionError.class)
+  void aStoreWithAStalledDiskKeepsNoReclaimedBodyInTheLogPastThePromise() {
+    story.settle();
+    story.world.machine("store-1").setSlowestOffload(86_400_000);
+    long orphan = story.child(ROOT);
+    long written = story.oracle.lastCommit();
+    LedgerRecord.Cut[] cut = followCut();
+    story.unlink(ROOT, orphan);
+
+    story.world.runFor(Story.GRACE_MS + 600_000);
+
+    assertThat(cut[0].stores()).as("where the log is cut").isGreaterThanOrEqualTo(written);
   }
 
   @Test
