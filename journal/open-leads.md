@@ -21,6 +21,7 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 - The memory bound leaves out an audit's marks, the plans of large sets and an import's decoded requests. `WideObjectsTest` does not cover the feed, backups, sweeps or copying a store.
 - On a full disk, a long flood of small saves can use up the room for re-links while the window runs on.
 - An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores.
+- `Roster.caughtUp` ignores what is durable. The planner can choose a newcomer whose disk is full. An entry of `unheardDrains` stays if its node never returns.
 
 ## Collector
 
@@ -32,6 +33,7 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 ## Clients and tools
 
 - Ids that were handed out before an import can belong to imported objects afterwards (seen once, with a file made to collide).
+- A feed call that is far behind is not charged while it gathers its pages. The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token.
 - The cache counts serialized bytes. A `Subscription` may never finish a reply that takes over 3 s. `transact` throws `RECLAIMED` when an object that it only read has gone.
 - A 3 MiB body hangs with `curl --http2`, but not with the JDK's client.
 - A restore resets a lowered sweep limit, which the manual does not say. If the ledger is restored to after all that a backup had read, `--at` in the lost TIDs gives the kept history's state.

@@ -42,7 +42,10 @@ public final class RequestChecks {
       throw invalid(
           "requestId is missing: give each commit a unique text, and the same one when you send it again");
     }
-    atMost(transaction.requestId().length(), Api.MAX_REQUEST_ID_CHARS, "characters in a requestId");
+    atMost(
+        transaction.requestId().codePoints().count(),
+        Api.MAX_REQUEST_ID_CHARS,
+        "characters in a requestId");
     atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
     atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());

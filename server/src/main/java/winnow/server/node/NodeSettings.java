@@ -43,7 +43,7 @@ public record NodeSettings(
   public static final Duration DEFAULT_GRACE = Duration.ofMinutes(10);
   public static final int DEFAULT_HTTP_PORT = 7400;
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:-]{1,100}");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,100}");
 
   /** Each setting's name and meaning. The first five have no default. */
   public static Map<String, String> help() {
@@ -143,7 +143,7 @@ public record NodeSettings(
 
   private static String name(String text) {
     if (!NAME.matcher(text).matches()) {
-      throw new IllegalArgumentException("use up to 100 letters, digits and the marks . _ : -");
+      throw new IllegalArgumentException("use up to 100 letters, digits and the marks . _ : - [ ]");
     }
     return text;
   }

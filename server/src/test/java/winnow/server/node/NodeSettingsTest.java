@@ -62,9 +62,6 @@ class NodeSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ipv6-default-name-is-refused.md",
-      withExceptions = AssertionError.class)
   void theDefaultNameOfAnIpv6NodeCanBeGivenAsItsName() {
     text.putAll(Map.of("role", "store", "address", "[::1]:7001"));
     text.put("name", NodeSettings.parse(text).name());

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
 import winnow.model.message.Order;
@@ -84,9 +83,6 @@ class BadInputStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/request-id-counts-utf-16-units.md",
-      withExceptions = AssertionError.class)
   void aRequestIdOfAThousandCharactersIsTakenWhateverTheyAre() {
     String faces = Character.toString(0x1F600).repeat(Api.MAX_REQUEST_ID_CHARS);
     Api.Put put = new Api.Put(story.newId(), 0, new long[0], new byte[0]);
