@@ -27,6 +27,7 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
 - After a 59 s outage of the ledger, the earlier code reported 21 s for an orphan that had been due for 82 s. Not tried on the new lag.
+- A 257th approval during one pause may forget the first (`SweepLimit.APPROVALS_KEPT`). After an upgrade under a pause, the status lists no pending approval until `resume`.
 - A job that waits for approval holds its partition's cursor. The status keeps the first count after a partial relink. An earlier commit that edited a set can get a needless question.
 - A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. The cost of `OrphanCount` for a folder of a million; `Pieces.deliver`; long holds over heavy churn.
 
@@ -36,6 +37,8 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 - A feed call that is far behind is not charged while it gathers its pages. The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token.
 - The cache counts serialized bytes. A `Subscription` may never finish a reply that takes over 3 s. `transact` throws `RECLAIMED` when an object that it only read has gone.
 - A 3 MiB body hangs with `curl --http2`, but not with the JDK's client.
+- `grace` gets its ticket after its preview, so it may override a detach or a longer window that came meanwhile. `relink` does not refuse a ticket from the future.
+- `salvage` may refuse a store that missed over 64 elections. An interrupted restore may never finish once its base has expired. After a ledger is restored, `restore-subtree --at` a lost TID may keep references to ids that were given again. A backup's `rescued` file is not inspected.
 - A restore resets a lowered sweep limit, which the manual does not say. If the ledger is restored to after all that a backup had read, `--at` in the lost TIDs gives the kept history's state.
 - `salvage` without its output's name advises removing a store's folder. `up` during an open import waits 3 minutes and points to the wrong runbook.
 - Not run: TLS and IPv6, the Python example and `Pipe` under faults; variants of configuration files; salvage with doomed files; a record with clock jumps, power losses, full disks, five members or over 1,100 commits/s.

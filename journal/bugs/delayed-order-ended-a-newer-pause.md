@@ -13,3 +13,5 @@
 | Require a ticket for whatever takes protection away | Chosen. A refused order keeps objects, and says what to do |
 
 A wrong turn in the tests: the simulated client first fetched its ticket inside the gateway, in the same call as the order. An attempt that lay in a frozen gateway then got a fresh ticket when it thawed, and `aResumeThatWaitedInAFrozenGatewayDoesNotEndALaterPause` rightly failed.
+
+After the fix that story no longer caught the mutant `backdated_ticket`, since its `resume` is refused either way. A story of a late hold now does.

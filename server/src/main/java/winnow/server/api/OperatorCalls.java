@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
+import winnow.runtime.Heap;
 import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
@@ -28,6 +30,12 @@ final class OperatorCalls {
   private static final int MAX_CANDIDATES = 500_000;
 
   private final Lanes lanes;
+
+  /**
+   * A relink holds a parent of any size several times over, so each is charged as the largest read.
+   */
+  private final ReadMemory relinkMemory =
+      new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
   OperatorCalls(Lanes lanes) {
     this.lanes = lanes;
@@ -144,8 +152,13 @@ final class OperatorCalls {
       throw Rejection.invalid("a reference to itself cannot keep object " + id);
     }
     Optional<Order.Ticket> ticket = ticketOf(request);
-    return lanes.run(
-        database ->
-            CommitReply.newBuilder().setTid(Relinks.link(database, ticket, id, parent)).build());
+    return relinkMemory.reserve(
+        Api.MAX_READ_BYTES,
+        () ->
+            lanes.run(
+                database ->
+                    CommitReply.newBuilder()
+                        .setTid(Relinks.link(database, ticket, id, parent))
+                        .build()));
   }
 }

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.client.WinnowClient;
 import winnow.database.feed.ChangePage;
+import winnow.database.gateway.Api;
 import winnow.runtime.Heap;
 import winnow.v1.ReferrersRequest;
 
@@ -31,6 +33,37 @@ class LargeRepliesTest {
       otherPage.close();
       assertThat(gateway.post("/v1/changes", "{'after': 1}").json().at("/commits/0/written"))
           .hasSize(IDS);
+    }
+  }
+
+  @Test
+  void relinksReadTheirParentsOnlyWhileThereIsMemoryForThem() throws Exception {
+    long fitting = Math.max(1, Heap.ofThisJvm().part(16) / Api.MAX_READ_BYTES);
+    long asked = fitting + 20;
+    Budget budget = Budget.forThisHeap();
+    try (TestGateway gateway = new TestGateway(0, budget);
+        WinnowClient client =
+            WinnowClient.builder(List.of(gateway.url()), TestGateway.OPERATOR)
+                .attemptTimeout(Duration.ofMinutes(1))
+                .connect();
+        var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      gateway.post("/v1/commit", "{'requestId': 'a', 'writes': [{'id': '0', 'refs': ['7']}]}");
+      gateway.database.stall();
+      var relinks =
+          Stream.generate(() -> callers.submit(() -> client.operator().relink(7, 0)))
+              .limit(asked)
+              .toList();
+      Polling.await(
+          "all the calls have arrived",
+          () -> budget.calls() >= asked && gateway.database.stalledCalls.availablePermits() > 0);
+      CompletableFuture.runAsync(() -> {}, gateway.database).join();
+      long reading = gateway.database.stalledCalls.availablePermits();
+      gateway.database.release();
+
+      assertThat(reading).isLessThanOrEqualTo(fitting);
+      for (var relink : relinks) {
+        assertThat(relink.get()).isPositive();
+      }
     }
   }
 

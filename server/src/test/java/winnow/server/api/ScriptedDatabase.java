@@ -40,6 +40,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile List<ChangePage.Change> changes = List.of();
   volatile Refusal refusal;
   volatile boolean storesAreDown;
+  volatile List<ExplainCalls.Subtree> subtrees = List.of();
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -202,7 +203,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ExplainCalls.Pending preview(long since, int candidates) {
-    return new ExplainCalls.Pending(List.of(), true);
+    return new ExplainCalls.Pending(subtrees, true);
   }
 
   @Override

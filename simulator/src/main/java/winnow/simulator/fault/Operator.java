@@ -131,8 +131,8 @@ final class Operator {
    * whether it was carried out.
    */
   private boolean insistOn(Order order) {
-    return (dice.chance(0.5) && insistOn(order, Optional.empty()))
-        || insistOn(order, Optional.of(client.insist(client::newTicket)));
+    return insistOn(
+        order, dice.chance(0.5) ? Optional.empty() : Optional.of(client.insist(client::newTicket)));
   }
 
   private boolean insistOn(Order order, Optional<Order.Ticket> ticket) {
@@ -141,7 +141,8 @@ final class Operator {
       return true;
     } catch (Refusal refusal) {
       fleet.trace().note(() -> order + " is refused: " + refusal.getMessage());
-      return false;
+      return String.valueOf(refusal.getMessage()).contains("needs a ticket")
+          && insistOn(order, Optional.of(client.insist(client::newTicket)));
     }
   }
 

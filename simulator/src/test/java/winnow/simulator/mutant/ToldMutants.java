@@ -291,8 +291,8 @@ final class ToldMutants {
                   "backdated_ticket",
                   never("database/gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
               "OrderStoriesTest",
-              "aResumeThatWaitedInAFrozenGatewayDoesNotEndALaterPause",
-              "second"),
+              "aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease",
+              "holds that came back"),
           new Told(
               new Mutant(
                   "window_stops",

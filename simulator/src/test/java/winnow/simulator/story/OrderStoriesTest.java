@@ -29,14 +29,7 @@ class OrderStoriesTest {
     long x = story.child(ROOT);
     story.order(new Order.Pause("first"));
     Node frozen = story.fleet.nodes(Role.GATEWAY).getFirst();
-    frozen.machine().pause();
-    Database lane = frozen.lanes().getFirst();
-    Promise<Optional<Throwable>> late =
-        lane.loop()
-            .fork(
-                () ->
-                    Optional.ofNullable(
-                        catchThrowable(() -> lane.order(Optional.empty(), new Order.Resume()))));
+    Promise<Optional<Throwable>> late = freezeWith(frozen, new Order.Resume());
     story.world.runFor(4_000);
     story.order(new Order.Resume());
     story.order(new Order.Pause("second"));
@@ -48,6 +41,30 @@ class OrderStoriesTest {
     assertThat(story.status().pauseReason()).isEqualTo("second");
     assertThat(story.present(x)).containsExactly(x);
     assertThat(late.await()).containsInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease() {
+    Order hold = new Order.Hold("job", 3_600_000);
+    Node frozen = story.fleet.nodes(Role.GATEWAY).getFirst();
+    Promise<Optional<Throwable>> late = freezeWith(frozen, hold);
+    story.world.runFor(4_000);
+    story.order(hold);
+    story.order(new Order.ReleaseHold("job"));
+
+    frozen.machine().resume();
+    story.world.runFor(10_000);
+
+    assertThat(story.status().holds()).as("holds that came back").isEmpty();
+    assertThat(late.await()).containsInstanceOf(Refusal.class);
+  }
+
+  /** Freezes the gateway with a ticketless order waiting in it. Gives that order's failure. */
+  private static Promise<Optional<Throwable>> freezeWith(Node gateway, Order order) {
+    gateway.machine().pause();
+    Database lane = gateway.lanes().getFirst();
+    return lane.loop()
+        .fork(() -> Optional.ofNullable(catchThrowable(() -> lane.order(Optional.empty(), order))));
   }
 
   @Test
