@@ -35,14 +35,11 @@ final class RestoreCommand extends TransferCommand {
   @Override
   public void run() {
     Visit cluster = checkOnly ? null : visit();
-    OptionalLong tid = OptionalLong.empty();
-    if (at != null) {
-      tid = OptionalLong.of(at);
-    } else if (cluster != null) {
-      tid = Restore.interruptedIn(cluster, folder);
-      tid.ifPresent(it -> say("Finishing the interrupted restore of TID " + it + "."));
-    }
-    Restore restore = new Restore(folder, tid, progress());
+    OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
+    Restore restore =
+        cluster != null && tid.isEmpty()
+            ? Restore.interruptedOrNewest(cluster, folder, progress())
+            : new Restore(folder, tid, progress());
     restore.notes().forEach(this::say);
     String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
     if (cluster == null) {

@@ -158,6 +158,34 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void anInterruptedRestoreIsNotFinishedWithAnotherStateOfItsTid() {
+    long doomed = child(0, "doomed");
+    try (Visit visit = live.visit();
+        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
+      catchUp(backup);
+      client.update(tx -> tx.unlink(0, doomed));
+      await(
+          "the backup has seen it reclaimed",
+          () -> {
+            catchUp(backup);
+            return new Restore(folder, OptionalLong.empty(), (_, _, _) -> {}).objects() == 1;
+          });
+    }
+    try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
+        Visit visit = fresh.visit()) {
+      Path target = fresh.local().dir();
+      long tid = interruptedRestore(visit).tid();
+
+      Output other = command("restore", "--dir", target, "--from", folder, "--at", tid);
+      assertThat(other.out()).contains("Loading 2 objects");
+      assertThat(other.err()).contains("another import has begun");
+      assertThat(command("restore", "--dir", target, "--from", folder).out())
+          .contains("Restored 1 objects as of TID " + tid);
+      assertThat(fresh.client().read(doomed).getState()).isEqualTo(State.RECLAIMED);
+    }
+  }
+
+  @Test
   void anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused() {
     long id = child(0, "as it was");
     backUpOnce();
@@ -166,14 +194,7 @@ class ContinuousBackupTest {
       Path target = fresh.local().dir();
       Path second = scratch.resolve("second");
       assertThat(command("backup", "--once", "--dir", target, "--to", second).err()).isEmpty();
-      Progress interrupter =
-          (step, _, _) -> {
-            if (step.equals("loading")) {
-              throw new TransferFailure("interrupted");
-            }
-          };
-      Restore first = new Restore(folder, OptionalLong.empty(), interrupter);
-      assertThatThrownBy(() -> first.loadInto(visit)).hasMessageContaining("interrupted");
+      Restore first = interruptedRestore(visit);
       rewrite(id, "newer");
       backUpOnce();
 
@@ -321,6 +342,18 @@ class ContinuousBackupTest {
     try (Stream<Path> all = Files.walk(backup)) {
       return all.filter(it -> Files.isRegularFile(it) && !it.endsWith("lock")).sorted().toList();
     }
+  }
+
+  private Restore interruptedRestore(Visit target) {
+    Progress interrupter =
+        (step, _, _) -> {
+          if (step.equals("loading")) {
+            throw new TransferFailure("interrupted");
+          }
+        };
+    Restore restore = new Restore(folder, OptionalLong.empty(), interrupter);
+    assertThatThrownBy(() -> restore.loadInto(target)).hasMessageContaining("interrupted");
+    return restore;
   }
 
   private TestCluster restored(Object... options) {

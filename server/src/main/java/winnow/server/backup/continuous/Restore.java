@@ -23,6 +23,9 @@ import winnow.server.backup.folder.Stretch;
 
 /** A state in a backup whose files have all been checked, and which can be loaded. */
 public final class Restore {
+  /** So many bits of a TID tell apart those of 12 days. */
+  private static final int TID_BITS = 40;
+
   private final BackedUpState state;
   private final Progress progress;
   private final BackedUpState.Found ids;
@@ -39,18 +42,21 @@ public final class Restore {
   }
 
   /**
-   * The TID that an interrupted restore of this database was loading into the cluster, if any.
-   *
-   * <p>Its state can finish that load, whatever the backup has taken since. It has the same
-   * versions as the newest state had then, and at most some more orphans.
+   * The state that an interrupted restore was loading into the cluster, if the backup still gives
+   * exactly that. Otherwise the newest, which a cluster with another load refuses.
    */
-  public static OptionalLong interruptedIn(Visit cluster, Path folder) {
-    Catalog catalog = Catalog.read(folder);
+  public static Restore interruptedOrNewest(Visit cluster, Path folder, Progress progress) {
     long load = cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE)).openLoad();
-    long tid = load ^ mask(catalog);
-    return load != 0 && catalog.listed().stream().anyMatch(range -> range.has(tid))
-        ? OptionalLong.of(tid)
-        : OptionalLong.empty();
+    Restore newest = new Restore(folder, OptionalLong.empty(), progress);
+    if (load == 0 || load == newest.loadName()) {
+      return newest;
+    }
+    long tid = newest.tid() - ((newest.loadName() - load) & ((1L << TID_BITS) - 1));
+    if (newest.state.catalog().listed().stream().noneMatch(range -> range.has(tid))) {
+      return newest;
+    }
+    Restore earlier = new Restore(folder, OptionalLong.of(tid), progress);
+    return earlier.loadName() == load ? earlier : newest;
   }
 
   public long tid() {
@@ -89,10 +95,10 @@ public final class Restore {
     state.read(receiver);
   }
 
-  /** Loads it, or finishes a load of the same TID that was interrupted. Reclaiming is paused. */
+  /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
-    Import load = Import.begin(cluster, tid() ^ mask(state.catalog()), newest.place().position());
+    Import load = Import.begin(cluster, loadName(), newest.place().position());
     try {
       send(load);
       load.finish(
@@ -107,9 +113,13 @@ public final class Restore {
     }
   }
 
-  /** A load is named by its TID under this mask, so that the next run can read the TID back. */
-  private static long mask(Catalog catalog) {
-    return HashCommon.murmurHash3(catalog.founded());
+  /**
+   * States of one TID differ in how far reclaiming had got, and each count has a name of its own.
+   * The low bits follow the TID, so that the next run can guess which state to check.
+   */
+  private long loadName() {
+    long salt = HashCommon.murmurHash3(state.catalog().founded() * 31 + tid()) << TID_BITS;
+    return salt + tid() + Long.rotateLeft(ids.reclaimed().size(), TID_BITS);
   }
 
   private synchronized void note(List<BulkCalls.Item> items) {
