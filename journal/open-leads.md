@@ -21,6 +21,7 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 - The memory bound leaves out an audit's marks, the plans of large sets and an import's decoded requests. `WideObjectsTest` does not cover the feed, backups, sweeps or copying a store.
 - On a full disk, a long flood of small saves can use up the room for re-links while the window runs on.
 - An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores.
+- On a full disk: pruning, a collector's purge, a member's copy of its open log file at a start, and a ledger table that is too large to compact.
 - `Roster.caughtUp` ignores what is durable. The planner can choose a newcomer whose disk is full. An entry of `unheardDrains` stays if its node never returns.
 
 ## Collector
@@ -28,12 +29,14 @@ Each was read in the code or seen once, by a model. None has been shown on real 
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
 - After a 59 s outage of the ledger, the earlier code reported 21 s for an orphan that had been due for 82 s. Not tried on the new lag.
 - A 257th approval during one pause may forget the first (`SweepLimit.APPROVALS_KEPT`). After an upgrade under a pause, the status lists no pending approval until `resume`.
+- The mutants `count_hubs` and `count_met_commits` were refitted to larger or other faults, so nothing shows that their first faults are still caught.
 - A job that waits for approval holds its partition's cursor. The status keeps the first count after a partial relink. An earlier commit that edited a set can get a needless question.
 - A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. The cost of `OrphanCount` for a folder of a million; `Pieces.deliver`; long holds over heavy churn.
 
 ## Clients and tools
 
 - Ids that were handed out before an import can belong to imported objects afterwards (seen once, with a file made to collide).
+- 60 previews at once each took over 40 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`. A stopped window may keep request ids.
 - A feed call that is far behind is not charged while it gathers its pages. The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token.
 - The cache counts serialized bytes. A `Subscription` may never finish a reply that takes over 3 s. `transact` throws `RECLAIMED` when an object that it only read has gone.
 - A 3 MiB body hangs with `curl --http2`, but not with the JDK's client.

@@ -78,13 +78,14 @@ class ChurnStoriesTest {
     runUntil(EVACUATION_MS - 1_000);
     story.world.runUntil(() -> store.counter("store_evacuated_bytes") > 0);
     store.machine().setSlowestOffload(500);
-    for (int round = 0; round < rounds; round++) {
+    // One in every slice is left alone, so that there is more to move however the reads fall.
+    for (int round = 0; round < rounds - 1; round++) {
       long[] some =
           IntStream.iterate(round, i -> i < ascending.length, i -> i + rounds)
               .mapToLong(i -> ascending[i])
               .toArray();
       story.commit(SIZE, draft -> Arrays.stream(some).forEach(draft::write));
-      story.world.runFor(50);
+      story.world.runFor(250); // The commits must outlast the saves between several reads.
     }
     store.machine().setSlowestOffload(2);
 
