@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -123,6 +126,19 @@ class SpaceStoriesTest {
   }
 
   @Test
+  void purgingNeighboursOnAFullDiskStopsNoStore() {
+    assertStoresSurviveDetaching(i -> i < 400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-disk-purge-rewrites-pages.md",
+      withExceptions = AssertionError.class)
+  void purgingOneObjectOfEachPageOnAFullDiskStopsNoStore() {
+    assertStoresSurviveDetaching(i -> i % 16 == 0);
+  }
+
+  @Test
   void aDrainedStoreStopsNoCommitThoughItsDiskStaysFull() {
     story.folder(10, 1_000);
     story.settle();
@@ -143,6 +159,37 @@ class SpaceStoriesTest {
     assertThat(full.machine().disk().isFull()).isTrue();
     story.tryOnce(story.transaction(100_000, draft -> draft.create(more).link(ROOT, more)));
     assertThat(story.present(more)).containsExactly(more);
+  }
+
+  /** Detaches 400 of 6,400 objects, chosen by their places in the order of ids. */
+  private void assertStoresSurviveDetaching(IntPredicate isDetached) {
+    long[] tags = story.folder(200, 0);
+    long kept = story.child(ROOT);
+    long dropped = story.child(ROOT);
+    long[] ids = story.newIds(6_400);
+    Arrays.sort(ids);
+    story.commit(
+        0,
+        draft -> {
+          draft.create(ids);
+          for (int i = 0; i < ids.length; i++) {
+            long id = ids[i];
+            draft.link(isDetached.test(i) ? dropped : kept, id);
+            story.world.random().ints(16, 0, 200).forEach(tag -> draft.link(id, tags[tag]));
+          }
+        });
+    story.world.runFor(30_000);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    for (Node store : stores) {
+      store.machine().disk().setTotalBytes(2 << 20);
+      store.machine().disk().fill(40_000);
+    }
+
+    story.unlink(ROOT, dropped);
+    story.world.runFor(60_000);
+
+    assertThat(stores).as("stores that are up").allMatch(store -> store.machine().isUp());
+    assertThat(story.present(ids)).hasSize(6_000);
   }
 
   private static void fill(Node node) {
