@@ -32,6 +32,7 @@ Nothing here has been timed.
 - Two new records, and the tops of each question in the ledger's state.
 - Each partition asks the ledger for the terms every 10 s, even when it is idle.
 - Only while the limit can bind: up to 64 more reads for each live candidate and each survivor, shared within a sweep; one more read of each member of a spread search; and, past the limit, another where several commits meet.
+- A counted commit's own live candidates are [walked from all the way](bugs/ring-in-use-passed-the-limit.md) to the root.
 - An operator who relinks only an inner folder must approve the rest, however small it is.
 
 ## What the oracle found

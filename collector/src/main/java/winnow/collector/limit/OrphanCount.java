@@ -74,6 +74,9 @@ public final class OrphanCount {
     }
     IdSet members = search.members();
     graph.assumeDetached(members);
+    IdSet own = new IdSet();
+    candidatesByCommit.values().forEach(own::addAll);
+    graph.prove(own);
     searched.addAll(search.survivors());
     orphans = neighbours.descend(searched, ids -> graph.detachedAmong(ids.without(members)));
     orphans.addAll(members);

@@ -33,6 +33,9 @@ final class Reachability {
   /** Their hints have been followed. */
   private final IdSet followed = new IdSet();
 
+  private int hintSteps = HINT_STEPS;
+  private boolean hasTrusted;
+
   /**
    * @param commit a reference that was dropped after it still counts, so what a later commit has
    *     cut off is reachable. Rows remember only their last such reference
@@ -61,6 +64,24 @@ final class Reachability {
       decide(undecided(batch));
     }
     return ids.and(detached).without(reclaimed);
+  }
+
+  /**
+   * Decides these ids by walks of any length. If a walk has been trusted, it forgets all that it
+   * took as reachable, since that walk may have gone round a detached ring.
+   */
+  void prove(IdSet ids) {
+    if (ids.without(detached).isEmpty()) {
+      return;
+    }
+    if (hasTrusted) {
+      reachable.removeAll(reachable.without(IdSet.of(Ids.ROOT)));
+      followed.removeAll(followed.copy());
+      hasTrusted = false;
+    }
+    hintSteps = Integer.MAX_VALUE;
+    detachedAmong(ids);
+    hintSteps = HINT_STEPS;
   }
 
   private IdSet undecided(IdSet ids) {
@@ -121,7 +142,7 @@ final class Reachability {
   private void followHints(IdSet from) {
     ListMultimap<Long, Long> below = ArrayListMultimap.create();
     IdSet front = from.without(followed);
-    for (int step = 0; step < HINT_STEPS && !front.isEmpty(); step++) {
+    for (int step = 0; step < hintSteps && !front.isEmpty(); step++) {
       followed.addAll(front);
       IdSet next = new IdSet();
       for (Neighbours.Above row : read(front)) {
@@ -137,7 +158,12 @@ final class Reachability {
       }
       front = undecided(next).without(followed);
     }
-    Arrays.stream(front.toArray()).filter(mayBeTrusted).forEach(id -> markReachable(id, below));
+    for (long end : front.toArray()) {
+      if (mayBeTrusted.test(end)) {
+        hasTrusted = true;
+        markReachable(end, below);
+      }
+    }
   }
 
   private void markReachable(long top, ListMultimap<Long, Long> below) {

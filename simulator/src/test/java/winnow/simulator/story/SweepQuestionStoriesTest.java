@@ -83,6 +83,27 @@ class SweepQuestionStoriesTest {
   }
 
   @Test
+  void savesInsideALongRingDoNotSplitTheCount() {
+    story.order(new Order.SetSweepLimit(250));
+    long[] ring = story.newIds(200);
+    story.commit(
+        draft -> {
+          draft.create(ring).link(ROOT, ring[0]);
+          for (int i = 0; i < ring.length; i++) {
+            draft.link(ring[i], ring[(i + 1) % ring.length]);
+          }
+        });
+    long folder = story.folder(149, 1)[0];
+    long dropped = drop(ROOT, new long[] {ring[0], folder});
+    for (long ms = 0; ms < 2 * Story.GRACE_MS; ms += 20) {
+      story.commit(draft -> draft.write(ring[100]));
+      story.world.runFor(20);
+    }
+
+    assertWaiting(dropped, 350);
+  }
+
+  @Test
   void aMoveInsideADetachThatWaitsAsksNothingMore() {
     story.order(new Order.SetSweepLimit(10));
     long[] project = project(2, 12);
