@@ -1,0 +1,18 @@
+# What the fixes since fd991a4 cost
+
+`fd991a4` and `d06bf4a0` ran alternately, three times each, on a 32-core machine that ran nothing else. The command is the first of [performance.md](../docs/performance.md). All six runs passed their check.
+`d06bf4a0` lacks the later changes to placement, the gateways' probes and the count of rings. The fixes were not measured one by one.
+
+| | `fd991a4` | `d06bf4a0` |
+| --- | --- | --- |
+| reclaimed, s | 0.24, 0.25, 0.19 | 0.32, 0.25, 0.25 |
+| space first back, s | 1.0, 3.9, 1.1 | 2.0, 2.9, 1.2 |
+| space back to stay, s | 41.7, 40.1, 41.5 | 32.6, 28.8, 30.6 |
+| purged, s | 51.3, 49.6, 52.0 | 31.7, 28.1, 29.6 |
+| commit p99, against paused | 1.39, 1.49, 1.91 | 1.91, 1.39, 1.66 |
+| CPU for each dead object, µs | 59, 47, 56 | 60, 42, 43 |
+| the stores' resident memory, MB | 2,448 to 2,544 | 2,767 to 2,800 |
+| the collectors' resident memory, MB | 5,052 to 5,193 | 5,256 to 5,394 |
+
+We expected the purger's lost head start to delay the first crossing. Three runs cannot show that: the ranges overlap. The space stays back about 10 s sooner.
+In the second run of `d06bf4a0`, commit p99 after the purge was 112 ms, against 13 to 16 ms in the other five. The cause is not known.
