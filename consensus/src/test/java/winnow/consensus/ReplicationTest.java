@@ -39,21 +39,22 @@ class ReplicationTest {
 
   @Test
   void whatSurvivesALeaderIsAPrefixOfItsAppends() throws IOException {
-    try (Members members = new Members(root, 3)) {
-      members.startAll();
+    // All three must be proven first: one dead member and one unproven elect nobody, by design.
+    try (Members members = Members.started(root, 3)) {
       int first = members.leader();
       Node leader = members.node(first);
-      List<String> appended = new ArrayList<>();
+      List<String> appended = new ArrayList<>(members.acknowledged);
       for (int i = 0; i < 30; i++) {
         byte[] threePieces = random(i, 2_500_000);
         appended.add(Node.digest(threePieces));
         leader.append(threePieces);
       }
-      members.await("some commits", () -> leader.entries().size() >= 2);
+      members.await("some commits", () -> leader.entries().size() >= 3);
       members.stop(first);
 
+      members.acknowledged.clear();
       members.acknowledged.addAll(members.node(members.leader()).entries());
-      assertThat(members.acknowledged).hasSizeGreaterThan(1);
+      assertThat(members.acknowledged).hasSizeGreaterThan(2);
       assertThat(appended).startsWith(members.acknowledged.toArray(String[]::new));
       members.commit("after");
       members.start(first);
