@@ -1,5 +1,6 @@
 package winnow.cli;
 
+import winnow.platform.NativeLibraries;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -96,6 +97,9 @@ public final class Main {
         exitCode = Math.max(exitCode, CommandLine.ExitCode.SOFTWARE);
       }
       System.exit(exitCode);
+    } catch (UnsatisfiedLinkError e) {
+      System.err.println("winnow: " + NativeLibraries.advice(e));
+      System.exit(CommandLine.ExitCode.SOFTWARE);
     } catch (OutOfMemoryError e) {
       System.err.printf(
           "winnow: %,d MiB of memory were too little. Give it more, as with WINNOW_JAVA_OPTS=-Xmx16g.%n",

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import java.time.Duration;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +56,11 @@ final class Budget {
   static Budget forThisHeap() {
     Heap heap = Heap.ofThisJvm();
     return new Budget(withinHeap(MAX_CALLS), Math.clamp(192L << 20, heap.part(8), heap.part(4)));
+  }
+
+  /** How long a pipe takes calls: as long as any other request may take to arrive. */
+  Duration pipeLife() {
+    return patience.longest();
   }
 
   int maxConnections() {

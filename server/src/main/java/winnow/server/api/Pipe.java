@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.primitives.Bytes;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -60,7 +61,11 @@ final class Pipe implements Subscriber<HttpObject> {
     Pipe pipe = new Pipe(eventLoop, ClientConnection.of(context), share, calls);
     pipe.replies.write(GrpcEncoding.HEADERS);
     request.subscribe(pipe, eventLoop);
+    // The server's timeout would reset the stream, which gRPC reports as INTERNAL.
+    context.clearRequestTimeout();
+    var timer = eventLoop.schedule(pipe::expire, calls.budget().pipeLife().toMillis(), TimeUnit.MILLISECONDS);
     var ended = ClientConnection.whenOver(context).thenRun(share::close);
+    ended.thenRun(() -> timer.cancel(false));
     // The pipe counts until the client has ended its side too.
     pipe.replies.whenComplete().thenRun(() -> ended.thenRun(pipe.connection.beginTransfer()::end));
     return pipe.replies;
@@ -96,6 +101,10 @@ final class Pipe implements Subscriber<HttpObject> {
         unread.length == 0
             ? GrpcEncoding.SUCCESS
             : GrpcEncoding.trailers(Rejection.invalid("the pipe ends inside a message")));
+  }
+
+  private void expire() {
+    end(GrpcEncoding.trailers(Rejection.unavailable("the pipe's time is up; open another")));
   }
 
   private void take(byte[] bytes) {

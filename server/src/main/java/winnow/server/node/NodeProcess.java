@@ -1,5 +1,6 @@
 package winnow.server.node;
 
+import winnow.platform.NativeLibraries;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -171,7 +172,8 @@ public final class NodeProcess {
     try {
       LOG.error("The node stops, because thread {} failed", thread.getName(), failure);
       NodeLog.flush(LOG_PATIENCE_SECONDS);
-      System.err.println("The node stops: " + Throwables.getRootCause(failure));
+      Throwable cause = Throwables.getRootCause(failure);
+      System.err.println("The node stops: " + (cause instanceof UnsatisfiedLinkError unloaded ? NativeLibraries.advice(unloaded) : cause));
     } finally {
       Runtime.getRuntime().halt(FAILED);
     }

@@ -1,5 +1,7 @@
 package winnow.server.node;
 
+import java.net.URISyntaxException;
+import java.net.URI;
 import com.google.common.collect.ImmutableMap;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -126,10 +128,24 @@ public record NodeSettings(
               + ledgers.size()
               + ".");
     }
+    if (ledgers.size() > 1) {
+      ledgers.forEach(NodeSettings::checkRaftHost);
+    }
     if (role == Role.LEDGER && !ledgers.contains(address)) {
       throw new SetupFailure(
           "a ledger member's address must be among the ledgers, but %s is not in %s."
               .formatted(address, ledgers));
+    }
+  }
+
+  /** Members reach each other by gRPC, which takes only the hosts that a URI may have. */
+  private static void checkRaftHost(Address member) {
+    try {
+      var _ = new URI("//" + member).parseServerAuthority();
+    } catch (URISyntaxException e) {
+      throw new SetupFailure(
+          "ledger members cannot reach each other at %s: a host name may have only letters, digits, '-' and '.'. Give another name of that machine, or its IP address."
+              .formatted(member), e);
     }
   }
 

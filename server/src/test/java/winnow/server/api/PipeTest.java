@@ -1,5 +1,8 @@
 package winnow.server.api;
 
+import winnow.server.api.clients.ClientConnection.Patience;
+import org.junit.jupiter.api.Timeout;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,10 +30,9 @@ import winnow.v1.Write;
 class PipeTest {
   private static final int MAX_CALLS = 3_000;
 
-  private final Budget budget = new Budget(MAX_CALLS, 192 << 20);
-  private final TestGateway gateway = new TestGateway(0, budget);
-  private final ManagedChannel channel =
-      ManagedChannelBuilder.forAddress("127.0.0.1", gateway.server.port()).usePlaintext().build();
+  private Budget budget = new Budget(MAX_CALLS, 192 << 20);
+  private TestGateway gateway = new TestGateway(0, budget);
+  private ManagedChannel channel = connect();
 
   @AfterEach
   void stop() {
@@ -81,6 +83,29 @@ class PipeTest {
   }
 
   @Test
+  @Timeout(60)
+  void aPipeWhoseTimeIsUpAnswersItsCallsAndEndsAsUnavailable() throws Exception {
+    stop();
+    budget =
+        new Budget(
+            MAX_CALLS, 192 << 20, new Patience(Duration.ofMinutes(1), 0, Duration.ofSeconds(3)));
+    gateway = new TestGateway(0, budget);
+    channel = connect();
+    var open = open(TestGateway.APPLICATION);
+    gateway.database.stall();
+    open.write(commit(1, 10));
+    gateway.database.stalledCalls.acquire();
+
+    // This one is younger, so the first one's time is up too when it ends.
+    var idle = open(TestGateway.APPLICATION);
+    assertThatThrownBy(idle::read).hasMessageStartingWith("UNAVAILABLE");
+    gateway.database.release();
+
+    assertThat(open.read().getCommit().getTid()).isPositive();
+    assertThatThrownBy(open::read).hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  @Test
   void aPipeNeedsTheToken() throws Exception {
     var pipe = open("wrong");
     pipe.write(commit(1, 10));
@@ -125,6 +150,10 @@ class PipeTest {
 
       assertThat(read.join().getData().size()).isEqualTo(10);
     }
+  }
+
+  private ManagedChannel connect() {
+    return ManagedChannelBuilder.forAddress("127.0.0.1", gateway.server.port()).usePlaintext().build();
   }
 
   private BlockingClientCall<PipedCall, PipedReply> open(String token) {

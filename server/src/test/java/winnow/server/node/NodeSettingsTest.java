@@ -70,15 +70,19 @@ class NodeSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/underscore-in-a-host-name.md",
-      withExceptions = AssertionError.class)
   void aLedgerHostWithAnUnderscoreIsRefusedByName() {
     text.put("ledgers", "127.0.0.1:7001, ledger_2:7001, 127.0.0.3:7001");
 
     assertThatThrownBy(() -> NodeSettings.parse(text))
         .isInstanceOf(SetupFailure.class)
         .hasMessageContaining("ledger_2");
+  }
+
+  @Test
+  void ledgerHostsMayBeNamesAndIpv6Addresses() {
+    text.put("ledgers", "127.0.0.1:7001, Ledger-2.example:7001, [2001:db8::3]:7001");
+
+    assertThat(NodeSettings.parse(text).ledgers()).hasSize(3);
   }
 
   @Test
