@@ -63,10 +63,10 @@ class OlderReleasesTest {
   /** Returns that release's launcher. */
   private String unpack(String commit) throws Exception {
     Path archive = folder.resolve("sources.tar");
-    assumeTrue(
+    SharedCluster.needs(
         Programs.run(Programs.CHECKOUT, "git", "archive", "-o", archive.toString(), commit).exit()
             == 0,
-        "needs a checkout with the git history");
+        "a checkout with the git history");
     Path sources = Files.createDirectory(folder.resolve("older"));
     Programs.run(sources, "tar", "-xf", archive.toString()).succeeded();
     return sources.resolve("winnow").toString();

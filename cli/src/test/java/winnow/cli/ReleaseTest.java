@@ -58,6 +58,14 @@ class ReleaseTest {
   }
 
   @Test
+  void aTemporaryFolderThatCannotRunProgramsIsNamedWithItsCure() throws Exception {
+    assertThat(runInOwnNetwork("noexec.sh"))
+        .containsSubsequence(
+            "is mounted noexec", "up ended with 1",
+            "is mounted noexec", "salvage ended with 1");
+  }
+
+  @Test
   void theUpgradeStepsAreInTheArchive() {
     assertThat(folder.resolve("winnow/CHANGELOG.md")).content().contains("To upgrade");
   }
@@ -112,9 +120,8 @@ class ReleaseTest {
 
   private static String runInOwnNetwork(String script) throws IOException, InterruptedException {
     String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
-    assumeTrue(
-        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
-        "this machine allows no network namespaces");
+    SharedCluster.needs(
+        run("sh", "-c", isolated + "ip link set lo up").exit() == 0, "network namespaces, and iproute2");
     Files.copy(CHECKOUT.resolve("cli/src/test/resources").resolve(script), folder.resolve(script));
     return run("sh", "-c", isolated + "--mount-proc bash " + script).succeeded();
   }

@@ -54,10 +54,10 @@ final class SharedCluster implements AutoCloseable {
   final ClusterFile file = nodes.local().file();
   final WinnowClient client = nodes.client();
 
-  /** Outside CI, a test that needs a program which this machine lacks is skipped. */
+  /** Outside CI, a test that needs something which this machine lacks is skipped. */
   static void needs(boolean present, String what) {
     if (System.getenv("CI") != null) {
-      assertThat(present).as("%s is installed", what).isTrue();
+      assertThat(present).as("CI has %s", what).isTrue();
     }
     assumeTrue(present, "needs " + what);
   }

@@ -26,7 +26,8 @@ class FileSystemsTest {
   @ParameterizedTest
   @EnumSource
   void aSpareFileTakesOnlyWhatIsWrittenAndCanBeDeleted(Volume.Format format) throws IOException {
-    assumeTrue(Files.isWritable(Path.of("/dev/loop-control")));
+    assumeTrue(
+        System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")), "needs root, and loop devices");
     try (Volume volume = new Volume(scratch, format)) {
       Path node = Files.createDirectory(scratch.resolve("node"));
       Files.createSymbolicLink(node.resolve("data"), volume.folder());
