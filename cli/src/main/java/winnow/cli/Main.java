@@ -1,6 +1,5 @@
 package winnow.cli;
 
-import winnow.platform.NativeLibraries;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -24,6 +23,7 @@ import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
+import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
 
 /** The winnow command. It exits with 1 when a command fails, and 2 when it was mistyped. */

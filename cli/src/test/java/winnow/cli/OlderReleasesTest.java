@@ -1,7 +1,6 @@
 package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;

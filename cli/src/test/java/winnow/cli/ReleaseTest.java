@@ -1,7 +1,6 @@
 package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static winnow.cli.Programs.CHECKOUT;
 
 import java.io.IOException;
@@ -121,7 +120,8 @@ class ReleaseTest {
   private static String runInOwnNetwork(String script) throws IOException, InterruptedException {
     String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
     SharedCluster.needs(
-        run("sh", "-c", isolated + "ip link set lo up").exit() == 0, "network namespaces, and iproute2");
+        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
+        "network namespaces, and iproute2");
     Files.copy(CHECKOUT.resolve("cli/src/test/resources").resolve(script), folder.resolve(script));
     return run("sh", "-c", isolated + "--mount-proc bash " + script).succeeded();
   }

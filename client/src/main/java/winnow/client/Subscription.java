@@ -39,9 +39,9 @@ public final class Subscription implements AutoCloseable {
   /**
    * Waits for the next commits. After a second without any, it returns a reply that has none.
    *
-   * <p>It fails with {@code SNAPSHOT_TOO_OLD} once the caller is both a grace window and a minute behind, or has seen
-   * a commit that a recovery has undone. After {@code UNAVAILABLE} it may be called again, and
-   * loses nothing.
+   * <p>It fails with {@code SNAPSHOT_TOO_OLD} once the caller is both a grace window and a minute
+   * behind, or has seen a commit that a recovery has undone. After {@code UNAVAILABLE} it may be
+   * called again, and loses nothing.
    */
   public ChangesReply next() {
     long start = System.nanoTime();

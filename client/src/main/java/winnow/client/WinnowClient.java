@@ -272,7 +272,9 @@ public final class WinnowClient implements AutoCloseable {
       require(
           ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
               && url.getHost() != null,
-          "'" + text + "' is not a gateway's URL, such as http://127.0.0.1:7400. A host name may not have '_'");
+          "'"
+              + text
+              + "' is not a gateway's URL, such as http://127.0.0.1:7400. A host name may not have '_'");
       return url;
     }
 

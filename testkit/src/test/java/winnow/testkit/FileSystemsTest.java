@@ -27,7 +27,8 @@ class FileSystemsTest {
   @EnumSource
   void aSpareFileTakesOnlyWhatIsWrittenAndCanBeDeleted(Volume.Format format) throws IOException {
     assumeTrue(
-        System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")), "needs root, and loop devices");
+        System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")),
+        "needs root, and loop devices");
     try (Volume volume = new Volume(scratch, format)) {
       Path node = Files.createDirectory(scratch.resolve("node"));
       Files.createSymbolicLink(node.resolve("data"), volume.folder());

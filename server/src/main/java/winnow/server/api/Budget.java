@@ -1,7 +1,7 @@
 package winnow.server.api;
 
-import java.time.Duration;
 import io.netty.channel.ChannelPipeline;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;

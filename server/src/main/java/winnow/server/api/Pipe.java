@@ -1,6 +1,5 @@
 package winnow.server.api;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.primitives.Bytes;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
@@ -63,7 +63,9 @@ final class Pipe implements Subscriber<HttpObject> {
     request.subscribe(pipe, eventLoop);
     // The server's timeout would reset the stream, which gRPC reports as INTERNAL.
     context.clearRequestTimeout();
-    var timer = eventLoop.schedule(pipe::expire, calls.budget().pipeLife().toMillis(), TimeUnit.MILLISECONDS);
+    var timer =
+        eventLoop.schedule(
+            pipe::expire, calls.budget().pipeLife().toMillis(), TimeUnit.MILLISECONDS);
     var ended = ClientConnection.whenOver(context).thenRun(share::close);
     ended.thenRun(() -> timer.cancel(false));
     // The pipe counts until the client has ended its side too.

@@ -1,6 +1,5 @@
 package winnow.server.node;
 
-import winnow.platform.NativeLibraries;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import winnow.model.Role;
 import winnow.node.Roles;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
+import winnow.platform.NativeLibraries;
 import winnow.platform.RealHost;
 import winnow.platform.SetupFailure;
 import winnow.platform.disk.FolderDisk;
@@ -173,7 +173,11 @@ public final class NodeProcess {
       LOG.error("The node stops, because thread {} failed", thread.getName(), failure);
       NodeLog.flush(LOG_PATIENCE_SECONDS);
       Throwable cause = Throwables.getRootCause(failure);
-      System.err.println("The node stops: " + (cause instanceof UnsatisfiedLinkError unloaded ? NativeLibraries.advice(unloaded) : cause));
+      System.err.println(
+          "The node stops: "
+              + (cause instanceof UnsatisfiedLinkError unloaded
+                  ? NativeLibraries.advice(unloaded)
+                  : cause));
     } finally {
       Runtime.getRuntime().halt(FAILED);
     }

@@ -1,8 +1,8 @@
 package winnow.server.node;
 
-import java.net.URISyntaxException;
-import java.net.URI;
 import com.google.common.collect.ImmutableMap;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -145,7 +145,8 @@ public record NodeSettings(
     } catch (URISyntaxException e) {
       throw new SetupFailure(
           "ledger members cannot reach each other at %s: a host name may have only letters, digits, '-' and '.'. Give another name of that machine, or its IP address."
-              .formatted(member), e);
+              .formatted(member),
+          e);
     }
   }
 

@@ -1,8 +1,5 @@
 package winnow.server.api;
 
-import winnow.server.api.clients.ClientConnection.Patience;
-import org.junit.jupiter.api.Timeout;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,13 +9,16 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import winnow.client.WinnowClient;
+import winnow.server.api.clients.ClientConnection.Patience;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.PipedCall;
@@ -153,7 +153,9 @@ class PipeTest {
   }
 
   private ManagedChannel connect() {
-    return ManagedChannelBuilder.forAddress("127.0.0.1", gateway.server.port()).usePlaintext().build();
+    return ManagedChannelBuilder.forAddress("127.0.0.1", gateway.server.port())
+        .usePlaintext()
+        .build();
   }
 
   private BlockingClientCall<PipedCall, PipedReply> open(String token) {
