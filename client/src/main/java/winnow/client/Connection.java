@@ -4,6 +4,7 @@ import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -12,6 +13,7 @@ import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.ChangesReply;
@@ -53,6 +55,24 @@ final class Connection {
     call.request(1);
     call.sendMessage(request);
     call.halfClose();
+    if (timeoutMs > attemptMs && !isOpen()) {
+      cancelUnlessOpenInTime(call);
+    }
+  }
+
+  /** Keepalives begin only once a connection is open, and a frozen gateway never completes one. */
+  private void cancelUnlessOpenInTime(ClientCall<?, ?> call) {
+    CompletableFuture.delayedExecutor(attemptMs, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () -> {
+              if (!isOpen()) {
+                call.cancel("the connection did not open", null);
+              }
+            });
+  }
+
+  private boolean isOpen() {
+    return channel.getState(false) == ConnectivityState.READY;
   }
 
   BlockingClientCall<?, ChangesReply> follow(ChangesRequest request) {

@@ -78,6 +78,19 @@ class ClientFailoverTest {
   }
 
   @Test
+  void aCallThatMayWaitLongIsNotLeftWithAGatewayThatNeverSpeaks() throws IOException {
+    ChangesRequest poll = ChangesRequest.newBuilder().setAfter(5).setWaitMs(60_000).build();
+    try (ServerSocket frozen = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
+        WinnowClient client = connect("http://127.0.0.1:" + frozen.getLocalPort(), second.url())) {
+      // The two calls begin at different gateways.
+      var both =
+          CompletableFuture.supplyAsync(() -> List.of(client.changes(poll), client.changes(poll)));
+
+      assertThat(both).succeedsWithin(Duration.ofSeconds(50));
+    }
+  }
+
+  @Test
   void callsThatAreGivenUpDoNotCloseTheConnectionUnderTheRest() throws Exception {
     ManagedChannel channel =
         ManagedChannelBuilder.forAddress("127.0.0.1", first.server.port()).usePlaintext().build();
