@@ -43,5 +43,5 @@ answer, not before a wait. [The manual](../docs/ledger-recovery.md#histories) ha
 
 - A client has only TIDs. If a wrong clock made them repeat and no node of the lost history is ever heard, its TID cannot be told.
 - A position from more than 64 terms ago is judged by the gaps alone, as are those that earlier releases saved.
-- A restore of the ledger, unlike a forced recovery, neither pauses reclaiming nor skips the ids that the lost history gave out.
+- A restore pauses reclaiming only if some node of the lost history is heard. [Ids](bugs/restored-ledger-gives-ids-again.md) are skipped in any case.
 - The oracle knows one history. `HistoryStoriesTest` judges these events itself, over 16 seeds; random seeds do not have them.

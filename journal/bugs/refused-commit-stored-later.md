@@ -1,13 +1,24 @@
-# A commit that was refused for good can be stored later
+# A commit that was refused for good could be stored later
 
-**Open.** Found by an independent tester (a model).
+**Found by** an independent tester (a model).
 
-**How it shows.** The first attempt at a commit is held up on its way. The repeat is refused: as `DANGLING_REFERENCE`, since it refers to an id that is not yet
-created, or as `INVALID`, since it creates one that is not yet handed out. Someone then creates or allocates that id, and the first attempt arrives and commits.
+**How it showed.** The first attempt at a commit was held up on its way. The repeat was refused: as `DANGLING_REFERENCE`, since it referred to an id that was not yet
+created, or as `INVALID`, since it created one that was not yet handed out. Someone then created or allocated that id, and the first attempt arrived and committed.
 
-**Cause.** `Commits` refuses after `Admission.recall`, which only looks the request id up. Nothing remembers the refusal, and these two grounds can pass.
+**Cause.** The gateway refused after a look-up of the request id. Nothing remembered the refusal, and these grounds can pass. So can two more: a `CONFLICT` over a version
+that is still in the future, and the ledger's `TOO_LARGE`, once a node has more memory.
 
-**A fix** would log such a refusal before it is given, and keep it in `RecentRequests` for the ten minutes, under the request id and the content together. `Admission`
-would then turn that request away. It needs a new log record, and a second look-up for every commit.
+**Fix.** Such a refusal is logged before it is given. `RecentRequests` keeps it for the ten minutes, under the request id and the content together, and `Admission` turns that request away.
 
-**Test.** `RefusalStoriesTest`, which is expected to fail.
+| option | why not |
+| --- | --- |
+| Log every refusal | Ordinary conflicts are frequent, and never pass |
+| Remember it in the leader's memory only | An election would forget it |
+| Bind the request id alone | A client may mend its commit and keep the id |
+
+**Cost.** A second look-up in memory for each commit, and a small record for each such refusal; neither was timed. A client that creates the missing object must send its commit with a new
+`requestId`, since nothing tells that from the late attempt. An attempt that is over ten minutes late is a new request, as it is after a commit.
+
+**Not covered.** The `TOO_LARGE` of a gateway that cannot take the request is not logged. It passes only if a gateway with more memory starts while an attempt is held up.
+
+**Tests.** `RefusalStoriesTest`.

@@ -8,7 +8,7 @@ import winnow.v1.Failure;
 
 /**
  * A call that failed. Only {@code UNAVAILABLE} leaves a commit's outcome open; after any other
- * error, nothing was stored.
+ * error, nothing was stored, and for 10 minutes no attempt with the same request id and content is.
  */
 public final class WinnowException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import winnow.database.ledger.CommitCalls;
+import winnow.database.ledger.CommitCalls.Ground;
 import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Request;
@@ -72,7 +73,8 @@ final class Commits {
         }
         // The fault may be a stale answer, or the work of this very request, sent before.
         refusal = fresh == null ? null : e;
-        request = new CommitCalls.Recall(key);
+        request =
+            fresh == null ? new CommitCalls.Recall(key) : lastWord(transaction, key, e, fresh);
       }
       switch (cluster.askLedger(request)) {
         case CommitCalls.Committed committed -> {
@@ -81,8 +83,8 @@ final class Commits {
           return OptionalLong.of(committed.tid());
         }
         case CommitCalls.NotCommitted answer -> {
-          // What the stores said may be of a history that the ledger has lost since.
-          if (refusal != null && !cluster.topology().contradicts(requireNonNull(fresh).end())) {
+          // In another term, what the stores said may be of a history that the ledger has lost.
+          if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
             throw refusal;
           }
           fresh = answer.newest();
@@ -93,12 +95,37 @@ final class Commits {
                 "this requestId committed at "
                     + reused.tid()
                     + " with other content; give each commit its own");
+        case CommitCalls.RefusedBefore before -> throw Refusal.repeated(before.ground());
         case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
         case CommitCalls.TooLarge large ->
             throw new Refusal(Refusal.Code.TOO_LARGE, large.reason());
       }
     }
     throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /**
+   * What to ask the ledger before a refusal is given. An earlier attempt may still be on its way,
+   * so the ledger must remember a refusal whose ground may pass.
+   */
+  private static Request<CommitCalls.Verdict> lastWord(
+      Api.Transaction transaction, RequestKey key, Refusal refusal, Newest fresh) {
+    Ground ground =
+        switch (refusal.code()) {
+          case INVALID -> Ground.ID_NOT_GIVEN;
+          case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
+          case CONFLICT ->
+              expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, TOO_LARGE, UNAVAILABLE -> null;
+        };
+    return ground == null
+        ? new CommitCalls.Recall(key)
+        : new CommitCalls.Refuse(key, ground, fresh.term());
+  }
+
+  private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {
+    return transaction.writes().stream().anyMatch(put -> put.version() > tid)
+        || transaction.checks().stream().anyMatch(check -> check.version() > tid);
   }
 
   /** In a fiber. */

@@ -1,6 +1,7 @@
 package winnow.database.gateway;
 
 import java.util.Objects;
+import winnow.database.ledger.CommitCalls;
 
 /** A request that failed for a reason that the client is told. */
 public final class Refusal extends RuntimeException {
@@ -41,6 +42,18 @@ public final class Refusal extends RuntimeException {
         "TID "
             + tid
             + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
+  }
+
+  /** For a commit that would pass now, had an attempt at it not been refused. */
+  static Refusal repeated(CommitCalls.Ground ground) {
+    return new Refusal(
+        switch (ground) {
+          case ID_NOT_GIVEN -> Code.INVALID;
+          case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
+          case FUTURE_VERSION -> Code.CONFLICT;
+          case TOO_LARGE -> Code.TOO_LARGE;
+        },
+        "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");
   }
 
   public Code code() {

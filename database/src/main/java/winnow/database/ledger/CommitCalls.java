@@ -33,6 +33,21 @@ public final class CommitCalls {
   /** Asks whether a request has committed, or is about to. */
   public record Recall(RequestKey request) implements Request<Verdict> {}
 
+  /**
+   * The same, but from then on no attempt at the request is taken. It is for a fault that may pass.
+   *
+   * @param term that of the position at which the fault was found. Another's leader only recalls
+   */
+  public record Refuse(RequestKey request, Ground ground, long term) implements Request<Verdict> {}
+
+  /** The faults that may pass. The log holds their ordinals. */
+  public enum Ground {
+    ID_NOT_GIVEN,
+    DANGLING_REFERENCE,
+    FUTURE_VERSION,
+    TOO_LARGE
+  }
+
   /** The ledger's answer about a request. */
   public sealed interface Verdict {}
 
@@ -54,6 +69,10 @@ public final class CommitCalls {
   /** Some node has too little memory for it. */
   @Tag(4)
   public record TooLarge(String reason) implements Verdict {}
+
+  /** An attempt at this very request was refused for good. */
+  @Tag(5)
+  public record RefusedBefore(Ground ground) implements Verdict {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   public record GetChanges(long[] ids) implements Request<Changes> {}

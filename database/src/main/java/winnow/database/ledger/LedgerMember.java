@@ -41,6 +41,9 @@ public final class LedgerMember implements Consensus.Listener {
   private final StreamSink stream;
   private @Nullable Leader leader;
 
+  /** Whether a leader has committed since this member started. Until then all may be old copies. */
+  private boolean sawLogGrow;
+
   /** Call on {@code loop}. {@code feed} makes the member's feed from the log on its disk. */
   public static LedgerMember start(
       Host host,
@@ -117,6 +120,10 @@ public final class LedgerMember implements Consensus.Listener {
     if (!batch.entries().isEmpty()) {
       stream.append(batch);
     }
+    if (!sawLogGrow && peers.ledgers().size() > 1 && consensus.proven()) {
+      // Members that are proven without a leader move past every term that is in their logs.
+      sawLogGrow = place.term() >= consensus.term();
+    }
     if (own != null) {
       own.committed();
     }
@@ -134,7 +141,8 @@ public final class LedgerMember implements Consensus.Listener {
             new Sequencer(loop, consensus, term, state.position()),
             state,
             peers,
-            founding);
+            founding,
+            !sawLogGrow);
     stream.leading(true);
   }
 

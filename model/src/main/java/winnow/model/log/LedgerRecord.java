@@ -7,9 +7,17 @@ import winnow.model.codec.Tag;
 
 /** A record that changes only the ledger's own state. No partition receives it. */
 public sealed interface LedgerRecord extends LogRecord {
-  /** Every id below {@code nextId} has been handed out. */
+  /** Every id below {@code nextId} has been handed out, or skipped for good. */
   @Tag(40)
   record Allocate(long nextId) implements LedgerRecord {}
+
+  /** No attempt at this request is taken any more. {@code ground} numbers the client's error. */
+  @Tag(61)
+  record Refused(RequestKey request, int ground) implements LedgerRecord {}
+
+  /** Some node has been in a part of this term that the log lacks, and reclaiming was paused. */
+  @Tag(62)
+  record LostTerm(long id) implements LedgerRecord {}
 
   @Tag(41)
   record Placement(Topology topology) implements LedgerRecord {}

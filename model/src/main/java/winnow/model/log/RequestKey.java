@@ -1,4 +1,9 @@
 package winnow.model.log;
 
 /** Hashes that recognise a retry: 128 bits of the request id and 64 of the content. */
-public record RequestKey(long high, long low, long content) {}
+public record RequestKey(long high, long low, long content) {
+  /** The key under which a refusal is remembered. The same id with other content has another. */
+  public RequestKey ofRefusal() {
+    return new RequestKey(~high, low ^ content, content);
+  }
+}

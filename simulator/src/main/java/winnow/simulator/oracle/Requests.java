@@ -7,6 +7,7 @@ import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class Requests {
   private static final class Fate {
     final Api.Transaction transaction;
     long tid;
-    boolean refused;
+    final Set<Refusal.Code> refusals = EnumSet.noneOf(Refusal.Code.class);
 
     Fate(Api.Transaction transaction) {
       this.transaction = transaction;
@@ -61,7 +62,7 @@ final class Requests {
     if (committedById.put(id, fate) != null) {
       throw new Violation(REPEATED_COMMIT, "request " + id + " commits again at " + tid);
     }
-    if (fate.refused) {
+    if (!fate.refusals.isEmpty()) {
       throw new Violation(WRONG_ANSWER, "request " + id + " was refused, and commits at " + tid);
     }
     for (Api.Check check : expectations(fate.transaction)) {
@@ -83,7 +84,7 @@ final class Requests {
     }
   }
 
-  /** Every ground for refusal lasts, so it is enough that it holds when the answer comes. */
+  /** Its ground must hold when the answer comes, unless it only repeats an earlier refusal. */
   void refused(Api.Transaction transaction, Refusal refusal) {
     Fate fate = fate(transaction);
     if (fate.tid != 0) {
@@ -92,7 +93,7 @@ final class Requests {
           "request %s committed at %d, and is told %s"
               .formatted(transaction.requestId(), fate.tid, refusal.code()));
     }
-    fate.refused = true;
+    boolean repeated = !fate.refusals.add(refusal.code()) && refusal.ids().length == 0;
     boolean justified =
         switch (refusal.code()) {
           case INVALID -> committedById.containsKey(transaction.requestId());
@@ -101,7 +102,7 @@ final class Requests {
               refusal.ids().length > 0
                   && atFault(transaction, refusal.code()).containsAll(Graph.list(refusal.ids()));
         };
-    if (!justified) {
+    if (!justified && !repeated) {
       throw new Violation(
           WRONG_ANSWER,
           "request %s is wrongly told %s %s: %s"

@@ -8,13 +8,15 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Remains;
@@ -27,6 +29,7 @@ import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Disk;
 import winnow.runtime.Promise;
@@ -130,9 +133,6 @@ class HistoryStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restored-ledger-gives-ids-again.md",
-      withExceptions = AssertionError.class)
   void idsThatTheLostHistoryGaveOutAreNotGivenAgain() {
     begin(1, 0);
     rewind.copyLedger("store-3");
@@ -146,6 +146,87 @@ class HistoryStoriesTest {
     long next = rewind.ask(gateway -> gateway.allocate(100));
 
     assertThat(next).as("the first id after the restore").isGreaterThanOrEqualTo(lost + 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void startsFromOneCopyOfTheLedgerGiveDifferentIds(boolean forced, boolean tidsRepeat) {
+    begin(1, 0);
+    if (tidsRepeat) {
+      rewind.putTidsADayAhead();
+    }
+    rewind.copyLedger("store-3");
+    List<Long> firsts = new ArrayList<>();
+    for (int start = 0; start < 3; start++) {
+      for (int i = 0; i < 50; i++) {
+        firsts.add(rewind.ask(gateway -> gateway.allocate(1_000_000)));
+      }
+      rewind.loseLedger();
+      if (forced) {
+        rewind.forceRecovery();
+      } else {
+        rewind.startEveryNode();
+      }
+    }
+
+    firsts.sort(null);
+    for (int i = 1; i < firsts.size(); i++) {
+      assertThat(firsts.get(i) - firsts.get(i - 1)).isGreaterThanOrEqualTo(1_000_000);
+    }
+  }
+
+  @Test
+  void anElectionSkipsNoIdsAndARestartOfTheLedgerPausesNothing() {
+    begin(1, 0);
+    long before = rewind.ask(gateway -> gateway.allocate(1));
+    story.fleet.node(story.fleet.quorum().leader().orElseThrow()).machine().crash();
+    long after = rewind.ask(gateway -> gateway.allocate(1));
+    assertThat(after).isEqualTo(before + 1);
+
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    story.world.runFor(8_000);
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+
+    assertThat(rewind.ask(Database::status).pauses()).isEmpty();
+  }
+
+  @Test
+  void aRestoredLedgerPausesReclaimingOnce() {
+    restoreAfter(this::rewriteOften);
+    assertThat(rewind.ask(Database::status).pauses())
+        .singleElement()
+        .matches(pause -> pause.reason().contains("older copy"));
+
+    rewind.ask(gateway -> gateway.order(Optional.of(gateway.newTicket()), new Order.Resume(0)));
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+
+    assertThat(rewind.ask(Database::status).pauses()).isEmpty();
+  }
+
+  @Test
+  void aRestoredLedgerTakesNoOrderThatNamesALostTid() {
+    long lost = restoreAfter(this::rewriteOften);
+    var ticket = Optional.of(new Order.Ticket(lost, 1));
+    var hold = new Order.Hold("from a lost TID", 60_000, lost, false);
+
+    assertRefused(
+        Refusal.Code.CONFLICT,
+        () -> rewind.ask(gateway -> gateway.order(ticket, new Order.SetGrace(1_000))));
+    assertRefused(
+        Refusal.Code.INVALID, () -> rewind.ask(gateway -> gateway.order(Optional.empty(), hold)));
+  }
+
+  private long restoreAfter(LongSupplier lostWork) {
+    begin(1, 0);
+    rewind.copyLedger("store-3");
+    long result = lostWork.getAsLong();
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+    return result;
   }
 
   /** The references of an object that died only in the lost history must stay in the index. */

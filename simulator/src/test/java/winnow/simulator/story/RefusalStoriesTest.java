@@ -5,33 +5,67 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Refusal;
+import winnow.model.Role;
+import winnow.simulator.cluster.Node;
 
 /** A final refusal says that no attempt at the request is ever stored. */
 class RefusalStoriesTest {
   private final Story story = new Story();
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/refused-commit-stored-later.md",
-      withExceptions = AssertionError.class)
   void anAttemptThatArrivesAfterItsRepeatWasRefusedIsRefusedToo() {
     long page = story.newId();
     long picture = story.newId();
     Api.Transaction early = creating(page, picture);
-    Refusal first = catchThrowableOfType(Refusal.class, () -> commit(early));
+    Refusal first = catchThrowableOfType(Refusal.class, () -> story.tryOnce(early));
     if (first.code() != Refusal.Code.DANGLING_REFERENCE) {
       throw first;
     }
+    story.tryOnce(creating(picture));
+
+    assertThat(catchThrowableOfType(Refusal.class, () -> story.tryOnce(early))).isNotNull();
+  }
+
+  @Test
+  void aRefusalForAnIdThatIsNotYetGivenOutlastsEveryMemberOfTheLedger() {
+    Api.Transaction early = creating(story.newId() + 500_000);
+    story.fleet.dismissOracle();
+    assertThat(refusalOf(early)).isEqualTo(Refusal.Code.INVALID);
+    new Rewind(story).ask(gateway -> gateway.allocate(1_000_000));
+    story.world.runFor(10_000);
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    story.fleet.nodes().forEach(Node::start);
+
+    assertThat(refusalOf(early)).isEqualTo(Refusal.Code.INVALID);
+  }
+
+  @Test
+  void aRefusalBindsNeitherOtherContentNorAnotherRequestId() {
+    long page = story.newId();
+    long other = story.newId();
+    story.fleet.dismissOracle();
+    long picture = story.newId();
+    assertThat(refusalOf(creating(page, picture))).isEqualTo(Refusal.Code.DANGLING_REFERENCE);
+    assertThat(refusalOf(creating(other, picture))).isEqualTo(Refusal.Code.DANGLING_REFERENCE);
     commit(creating(picture));
 
-    assertThat(catchThrowableOfType(Refusal.class, () -> commit(early))).isNotNull();
+    commit(creating(page));
+    commit(new Api.Transaction("again", creating(other, picture).writes(), List.of()));
+
+    Api.Snapshot read = new Rewind(story).ask(it -> it.read(new long[] {page, other}, 0));
+    assertThat(read.objects()).allMatch(object -> object.version() != 0);
+  }
+
+  private Refusal.Code refusalOf(Api.Transaction transaction) {
+    Refusal refusal = catchThrowableOfType(Refusal.class, () -> commit(transaction));
+    assertThat(refusal).as("the refusal").isNotNull();
+    return refusal.code();
   }
 
   private void commit(Api.Transaction transaction) {
-    story.ask(() -> story.client.commit(transaction));
+    new Rewind(story).ask(gateway -> gateway.commit(transaction));
   }
 
   private static Api.Transaction creating(long id, long... refs) {

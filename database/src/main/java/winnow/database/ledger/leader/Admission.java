@@ -1,14 +1,17 @@
 package winnow.database.ledger.leader;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import winnow.database.ledger.CommitCalls;
+import winnow.database.ledger.CommitCalls.Ground;
 import winnow.database.ledger.CommitCalls.Propose;
 import winnow.database.ledger.CommitCalls.Verdict;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.ledger.state.RecentRequests;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.runtime.Loop;
@@ -19,6 +22,8 @@ import winnow.runtime.Unavailable;
  * wait is checked again from the top.
  */
 final class Admission {
+
+  private static final List<Ground> GROUNDS = List.of(Ground.values());
 
   private record RequestId(long high, long low) {}
 
@@ -94,19 +99,50 @@ final class Admission {
     }
     RequestKey key = proposal.commit().request();
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
+    RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
     do {
       sweeps.awaitUnsealed(proposal);
-    } while (earlier.readRows(loop));
+    } while (earlier.readRows(loop) || refusal.readRows(loop));
     refuseWhileImporting();
     if (inFlight.contains(idOf(key)) || earlier.known() != null || !stillValid(proposal)) {
       return recall(key, earlier);
     }
     String excess = backpressure.excess(proposal);
     if (!excess.isEmpty()) {
+      logRefusalOnce(key, Ground.TOO_LARGE, refusal);
+      sequencer.confirm();
       return new CommitCalls.TooLarge(excess);
+    }
+    RecentRequests.Known refused = refusal.known();
+    if (refused != null) {
+      return new CommitCalls.RefusedBefore(GROUNDS.get((int) refused.content()));
+    }
+    if (inFlight.contains(idOf(key.ofRefusal()))) {
+      return recall(key, earlier);
     }
     String objection = backpressure.objectionTo(proposal);
     return objection.isEmpty() ? admit(proposal.commit()) : new CommitCalls.Overloaded(objection);
+  }
+
+  /** In a fiber. An attempt that was admitted first still counts, and is found by the recall. */
+  Verdict refuse(CommitCalls.Refuse request) {
+    String delay = backpressure.awaitTurn();
+    if (!delay.isEmpty()) {
+      return new CommitCalls.Overloaded(delay);
+    }
+    RequestKey key = request.request();
+    RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
+    refusal.readRows(loop);
+    if (request.term() == state.topology().term()) {
+      logRefusalOnce(key, request.ground(), refusal);
+    }
+    return recall(key);
+  }
+
+  private void logRefusalOnce(RequestKey key, Ground ground, RecentRequests.Lookup refusal) {
+    if (refusal.known() == null && !inFlight.contains(idOf(key.ofRefusal()))) {
+      appendInFlight(key.ofRefusal(), new LedgerRecord.Refused(key, GROUNDS.indexOf(ground)));
+    }
   }
 
   /** Whether the request has committed, once every copy that was admitted before this call has. */
@@ -143,15 +179,21 @@ final class Admission {
   }
 
   private Verdict admit(Commit commit) {
-    Sequencer.Appended appended = sequencer.append(commit);
+    Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
     for (Write write : commit.writes()) {
       recent.written(write.id(), appended.tid());
     }
-    RequestId id = idOf(commit.request());
+    return new CommitCalls.Committed(appended.await());
+  }
+
+  /** The key is in flight until the state has it. */
+  private Sequencer.Appended appendInFlight(RequestKey key, LogRecord record) {
+    Sequencer.Appended appended = sequencer.append(record);
+    RequestId id = idOf(key);
     inFlight.add(id);
     appended.durable().whenDone(() -> inFlight.remove(id));
-    return new CommitCalls.Committed(appended.await());
+    return appended;
   }
 
   private static RequestId idOf(RequestKey key) {

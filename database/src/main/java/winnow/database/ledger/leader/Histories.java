@@ -1,11 +1,15 @@
 package winnow.database.ledger.leader;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.Lineage;
 import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LedgerCalls.Continuity;
@@ -23,9 +27,17 @@ final class Histories {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Steward steward;
+  private final OpenSweeps sweeps;
   private final Lineage.Term term;
+  private final LongSet pausedFor = new LongArraySet();
 
-  Histories(Sequencer sequencer, LedgerState state, Steward steward, Lineage.Term term) {
+  Histories(
+      Sequencer sequencer,
+      LedgerState state,
+      Steward steward,
+      OpenSweeps sweeps,
+      Lineage.Term term) {
+    this.sweeps = sweeps;
     this.sequencer = sequencer;
     this.state = state;
     this.steward = steward;
@@ -47,10 +59,13 @@ final class Histories {
    */
   void hear(Position position) {
     Topology topology = state.topology();
-    if (topology.term() == term.id()
-        && isLost(position)
-        && !topology.doubts(position.tid())
-        && !steward.isPlacing()) {
+    if (topology.term() != term.id() || !isLost(position)) {
+      return;
+    }
+    if (!topology.gaveUp(position.tid())) {
+      pauseOnce(position.term());
+    }
+    if (!topology.doubts(position.tid()) && !steward.isPlacing()) {
       // A commit that writes nothing gives readers a TID that is not in doubt.
       long first =
           sequencer
@@ -59,6 +74,16 @@ final class Histories {
                   tid -> new Commit(new RequestKey(0, tid, 0), List.of()))
               .tid();
       steward.append(topology.withAmbiguityBelow(first));
+    }
+  }
+
+  /** A node that is ahead goes on saying so, also after the operator has resumed. */
+  private void pauseOnce(long lostTerm) {
+    if (!state.knowsAsLost(lostTerm) && pausedFor.add(lostTerm)) {
+      sweeps.pause(
+          new Notice.Pause(
+              "the ledger is an older copy, and may have lost commits, holds and other orders; check, then resume"));
+      sequencer.append(new LedgerRecord.LostTerm(lostTerm));
     }
   }
 

@@ -68,6 +68,7 @@ public final class Leader {
     Router router = new Router(network, addressing, current);
     router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
     router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
+    router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
@@ -111,23 +112,31 @@ public final class Leader {
     }
   }
 
+  /** {@code mayBeRestored} unless this member has seen the log grow since it started. */
   public Leader(
       Host host,
       Loop loop,
       Sequencer sequencer,
       LedgerState state,
       Peers peers,
-      Founding founding) {
+      Founding founding,
+      boolean mayBeRestored) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
     this.peers = peers;
     boolean forced = sequencer.epochAbove() > state.epochAbove();
     var term = new Lineage.Term(loop.random().nextLong(1, Long.MAX_VALUE), state.position());
+    // With an import open or nothing founded, the ids begin anew, as in any new cluster.
+    boolean givesIds = state.position() > 0 && !state.lastImport().open();
+    long lostIds =
+        givesIds && (mayBeRestored || forced)
+            ? LostIds.after(state.position(), loop.wallMicros(), loop.random())
+            : 0;
     firstRecord =
         state.position() == 0
             ? found(sequencer, founding, term)
-            : beginTerm(sequencer, state, term, forced);
+            : beginTerm(sequencer, state, term, forced, lostIds);
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new Roster(loop);
@@ -161,7 +170,7 @@ public final class Leader {
     imports = new Imports(sequencer, state, admission, sweeps);
     lags = new Lags(state, roster);
     steward = new Steward(sequencer, state, roster, lags, founding);
-    histories = new Histories(sequencer, state, steward, term);
+    histories = new Histories(sequencer, state, steward, sweeps, term);
 
     approvals = new AwaitedApprovals(sequencer, state, sweeps);
     setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
@@ -217,22 +226,25 @@ public final class Leader {
    * took from a part of the log that is lost.
    */
   private static Sequencer.Appended beginTerm(
-      Sequencer sequencer, LedgerState state, Lineage.Term term, boolean forced) {
-    long epoch = forced ? startEpoch(sequencer, state) : 0;
+      Sequencer sequencer, LedgerState state, Lineage.Term term, boolean forced, long lostIds) {
+    long epoch = forced ? startEpoch(sequencer, state, lostIds) : 0;
     Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
     var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
     Topology inTerm = state.topology().withTerm(term);
     Topology next =
         forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
     sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
+    if (!forced && lostIds > 0) {
+      sequencer.append(new LedgerRecord.Allocate(state.nextId() + lostIds));
+    }
     return notice;
   }
 
   /** The first record after a forced recovery. It commits in one batch with the pause. */
-  private static long startEpoch(Sequencer sequencer, LedgerState state) {
+  private static long startEpoch(Sequencer sequencer, LedgerState state, long lostIds) {
     long above = sequencer.epochAbove();
     // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
-    long nextId = Math.max(state.nextId() + Ids.LOST, above);
+    long nextId = Math.max(state.nextId() + Ids.LOST, above) + lostIds;
     return sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
   }
 

@@ -116,6 +116,9 @@ final class Orders {
     if (ticket.position() < state.epochAbove()) {
       throw outdated("recovery was forced after it was made");
     }
+    if (state.topology().doubts(ticket.position())) {
+      throw outdated("the ledger was restored from an older copy after it was made");
+    }
     Change change = check(ticket, request.order());
     for (Ordered newer : since) {
       boolean mayBeARepeat = !request.ownTicket() && newer.effect().equals(change.effect());
@@ -249,6 +252,9 @@ final class Orders {
     require(
         order.from() <= state.position(),
         "TID " + order.from() + " has not been given out, so a hold cannot start there");
+    require(
+        !fromTid || !state.topology().doubts(order.from()),
+        "TID " + order.from() + " may be of a lost history, so a hold cannot start there");
     GraceClock.Floor floor = fromTid ? clock.floorKeeping(order.from()) : clock.floor();
     return new LedgerRecord.Hold(
         order.name(),

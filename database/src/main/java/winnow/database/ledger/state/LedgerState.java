@@ -1,6 +1,7 @@
 package winnow.database.ledger.state;
 
 import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import winnow.model.log.LedgerRecord.Analysed;
 import winnow.model.log.LedgerRecord.Cut;
 import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
@@ -82,7 +84,8 @@ public final class LedgerState {
       @Since(2) RecentOrders.Saved orders,
       @Since(2) List<LedgerCalls.Moment> history,
       @Since(2) IndexStanding index,
-      @Since(2) SweepLimit.Saved approvals) {
+      @Since(2) SweepLimit.Saved approvals,
+      @Since(3) long[] lostTerms) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -104,7 +107,8 @@ public final class LedgerState {
             RecentOrders.Saved.START,
             List.of(),
             IndexStanding.START,
-            SweepLimit.Saved.START);
+            SweepLimit.Saved.START,
+            new long[0]);
   }
 
   private final RecentRequests requests;
@@ -115,6 +119,7 @@ public final class LedgerState {
   private final ClockHistory history;
   private final RecentOrders orders;
   private final List<Status.Pause> pauses;
+  private final LongArrayList lostTerms;
   private final Map<String, Hold> holds = new TreeMap<>();
 
   /** The log's clock when each node went down. It is not saved: a restart counts from the save. */
@@ -151,6 +156,7 @@ public final class LedgerState {
       pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
     }
     sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId, position);
+    lostTerms = new LongArrayList(saved.lostTerms());
     totals = saved.totals();
     lastImport = saved.lastImport();
     rebuild = saved.rebuild();
@@ -183,7 +189,8 @@ public final class LedgerState {
         orders.save(),
         history.save(),
         index,
-        sweepLimit.save());
+        sweepLimit.save(),
+        lostTerms.toLongArray());
   }
 
   void apply(Batch batch) {
@@ -262,6 +269,9 @@ public final class LedgerState {
   private void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.Allocate allocate -> nextId = allocate.nextId();
+      case LedgerRecord.Refused(RequestKey request, int ground) ->
+          requests.addRefusal(request, ground, position);
+      case LedgerRecord.LostTerm lost -> lostTerms.add(lost.id());
       case LedgerRecord.Epoch epoch -> {
         epochAbove = epoch.aboveTid();
         nextId = epoch.nextId();
@@ -349,6 +359,11 @@ public final class LedgerState {
   /** The TID that the last forced recovery started above, or 0. */
   public long epochAbove() {
     return epochAbove;
+  }
+
+  /** Whether reclaiming has been paused once for the loss of this term, or of its end. */
+  public boolean knowsAsLost(long term) {
+    return lostTerms.contains(term);
   }
 
   public OpenSets openSets() {

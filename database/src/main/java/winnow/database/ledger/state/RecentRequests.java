@@ -40,7 +40,7 @@ public final class RecentRequests {
   private static final int TID = 3;
   private static final int WIDTH = 4;
 
-  /** How a request id committed. */
+  /** How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground. */
   public record Known(long content, long tid) {}
 
   /** A row as it is saved, under a TID that is at or after its last. */
@@ -145,6 +145,11 @@ public final class RecentRequests {
       }
       return null;
     }
+  }
+
+  void addRefusal(RequestKey request, int ground, long tid) {
+    RequestKey key = request.ofRefusal();
+    add(new RequestKey(key.high(), key.low(), ground), tid);
   }
 
   void add(RequestKey key, long tid) {
