@@ -150,6 +150,19 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aRelinkWithATicketFromTheFutureIsRefused() {
+    long folder = cluster.publish();
+    cluster.detach(folder);
+    String relink = "{\"id\": %d, \"under\": 0, \"ticket\": \"%s\"}";
+
+    assertThat(cluster.post("relink", relink.formatted(folder, "7".repeat(32))))
+        .contains("not of this database");
+
+    assertThat(cluster.client.read(0).getRefsList()).doesNotContain(folder);
+    succeeds("relink", folder, "--under", 0);
+  }
+
+  @Test
   void eachPauseIsEndedByItself() {
     long job = cluster.client.operator().pause("a job");
     succeeds("pause", "--reason", "looking");

@@ -9,17 +9,21 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import winnow.cli.SharedCluster.Output;
 import winnow.v1.CommitReply;
+import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.SetGraceRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.TicketReply;
@@ -31,6 +35,9 @@ class UnsureAnswersTest {
   private static final long UNDECIDED = 7;
   private static final long UNANSWERED = 8;
   private static final long REACHABLE = 9;
+
+  private final List<String> calls = new CopyOnWriteArrayList<>();
+  private volatile boolean previewIsComplete;
 
   private final Server gateway =
       NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
@@ -67,6 +74,16 @@ class UnsureAnswersTest {
     assertThat(output.err()).contains("not known", "--yes");
   }
 
+  /** The ledger refuses the order if the window was set after its ticket was made. */
+  @Test
+  void graceTakesItsTicketBeforeItLooks() {
+    previewIsComplete = true;
+
+    assertThat(winnow("grace", "1s").exitCode()).isZero();
+
+    assertThat(calls).containsExactly("ticket", "status", "preview", "grace");
+  }
+
   private Output winnow(Object... words) {
     Stream<String> options =
         Stream.of("--url=http://127.0.0.1:" + gateway.getPort(), "--token=any", "--timeout=5s");
@@ -78,9 +95,10 @@ class UnsureAnswersTest {
     observer.onCompleted();
   }
 
-  private static final class Applications extends WinnowGrpc.WinnowImplBase {
+  private final class Applications extends WinnowGrpc.WinnowImplBase {
     @Override
     public void status(StatusRequest request, StreamObserver<StatusReply> observer) {
+      calls.add("status");
       answer(observer, StatusReply.newBuilder().setGraceMs(600_000).build());
     }
 
@@ -96,9 +114,10 @@ class UnsureAnswersTest {
     }
   }
 
-  private static final class Operators extends OperatorGrpc.OperatorImplBase {
+  private final class Operators extends OperatorGrpc.OperatorImplBase {
     @Override
     public void ticket(TicketRequest request, StreamObserver<TicketReply> observer) {
+      calls.add("ticket");
       answer(observer, TicketReply.newBuilder().setTicket("0".repeat(32)).build());
     }
 
@@ -109,7 +128,14 @@ class UnsureAnswersTest {
 
     @Override
     public void preview(PreviewRequest request, StreamObserver<PreviewReply> observer) {
-      answer(observer, PreviewReply.newBuilder().setComplete(false).build());
+      calls.add("preview");
+      answer(observer, PreviewReply.newBuilder().setComplete(previewIsComplete).build());
+    }
+
+    @Override
+    public void setGrace(SetGraceRequest request, StreamObserver<Done> observer) {
+      calls.add("grace");
+      answer(observer, Done.newBuilder().setTid(1).build());
     }
   }
 }

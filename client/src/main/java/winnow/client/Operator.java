@@ -93,9 +93,18 @@ public final class Operator {
 
   /** A shorter window also applies to what is detached already, which may then go at once. */
   public long setGrace(Duration grace) {
-    return order(
-        OperatorGrpc.getSetGraceMethod(),
-        SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).build());
+    return setGrace(grace, ticket());
+  }
+
+  /** The same, but it is refused if the window has been set since the {@link #ticket} was made. */
+  public long setGrace(Duration grace, String ticket) {
+    var request = SetGraceRequest.newBuilder().setGraceMs(grace.toMillis()).setTicket(ticket);
+    return call(OperatorGrpc.getSetGraceMethod(), request.build()).getTid();
+  }
+
+  /** Marks the present, for one order that is decided on what is read from now on. */
+  public String ticket() {
+    return call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance()).getTicket();
   }
 
   /** If one commit orphans more objects, they wait for {@link #approveSweep}. */
@@ -129,10 +138,8 @@ public final class Operator {
   /** Every attempt carries one ticket, so that an attempt which arrives late changes nothing. */
   @SuppressWarnings("unchecked") // A message's builder builds that kind of message.
   private <Q extends Message> Q withTicket(Q request) {
-    String ticket =
-        call(OperatorGrpc.getTicketMethod(), TicketRequest.getDefaultInstance()).getTicket();
     var field = request.getDescriptorForType().findFieldByName("ticket");
-    return (Q) request.toBuilder().setField(field, ticket).build();
+    return (Q) request.toBuilder().setField(field, ticket()).build();
   }
 
   private <Q extends Message, R> R call(MethodDescriptor<Q, R> method, Q request) {

@@ -20,6 +20,8 @@ public final class GraceCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
+    // Taken first, so that the order cannot shorten a window that is set while this looks.
+    String ticket = client.operator().ticket();
     long soonerMs = client.status().getGraceMs() - grace.toMillis();
     if (soonerMs > 0 && !confirmed) {
       PreviewReply waiting =
@@ -41,7 +43,7 @@ public final class GraceCommand extends ClusterCommand {
                     Figures.time(soonerMs)));
       }
     }
-    long tid = client.operator().setGrace(grace);
+    long tid = client.operator().setGrace(grace, ticket);
     return screen.done(tid, "The grace window is " + Figures.time(grace.toMillis()) + ".");
   }
 }

@@ -21,7 +21,12 @@ final class Relinks {
 
   /** In a fiber. Returns a version of the parent that refers to the object. */
   static long link(Database database, Optional<Order.Ticket> brought, long id, long parentId) {
-    Order.Ticket ticket = brought.orElseGet(database::newTicket);
+    Order.Ticket now = database.newTicket();
+    Order.Ticket ticket = brought.orElse(now);
+    // It would never grow too old, and so outlast the ledger's memory of its request id.
+    if (ticket.position() > now.position()) {
+      throw new Refusal(Refusal.Code.INVALID, "the relink's ticket is not of this database");
+    }
     if (ticket.position() < database.positionAgo(TICKET_MS)) {
       throw new Refusal(Refusal.Code.CONFLICT, "the relink's ticket is too old; get a new one");
     }
