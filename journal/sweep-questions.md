@@ -32,7 +32,7 @@ Nothing here has been timed.
 - Two new records, and the tops of each question in the ledger's state.
 - Each partition asks the ledger for the terms every 10 s, even when it is idle.
 - Only while the limit can bind: up to 64 more reads for each live candidate and each survivor, shared within a sweep; one more read of each member of a spread search; and, past the limit, another where several commits meet.
-- A counted commit's own live candidates are [walked from all the way](bugs/ring-in-use-passed-the-limit.md) to the root.
+- Where 64 reads do not reach the root, [the walk goes on](bugs/count-stops-on-a-long-dead-chain.md), and its path is remembered for a window.
 - An operator who relinks only an inner folder must approve the rest, however small it is.
 
 ## What the oracle found
@@ -45,4 +45,4 @@ commit was being asked about, and went with that approval. A row now notes that 
 
 The first review of the questions never ran, because it compared the loop's clock, which may be negative, with 0.
 
-**What is left.** [A long dead chain](bugs/count-stops-on-a-long-dead-chain.md), and [commits that a rebuild overtakes](bugs/rebuild-merged-commits.md). A job that waits still holds its partition's cursor.
+**What is left.** [Commits that a rebuild overtakes](bugs/rebuild-merged-commits.md). A job that waits still holds its partition's cursor.

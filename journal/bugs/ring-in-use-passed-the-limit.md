@@ -6,5 +6,5 @@
 - **Fix.** Once a commit is counted, `Reachability.prove` decides each of its candidates by a walk of any length.
 - **Tried first.** Trusting only a walk that ends at a lower rank than it began. The story still failed: the search lowers the ring from the saved member on, so its ranks fall like a live list's.
 - **What it costs.** Only where the limit can bind: a commit that orphans something, and also drops a reference to a live object deep in a list, has that list walked, at a round trip a link. This has not been timed.
-- **Left, by reading.** A commit is counted only once one of its candidates is found detached, and that first look still stops after 64 steps. Other objects than its candidates [are not proved either](count-stops-on-a-long-dead-chain.md).
+- **Since then.** That left a detach of nothing but such rings uncounted. [No walk is trusted any more](count-stops-on-a-long-dead-chain.md), and `prove` has gone.
 - **Test.** `SweepQuestionStoriesTest.savesInsideALongRingDoNotSplitTheCount`.

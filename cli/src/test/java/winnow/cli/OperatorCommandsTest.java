@@ -153,10 +153,10 @@ class OperatorCommandsTest {
   void aRelinkWithATicketFromTheFutureIsRefused() {
     long folder = cluster.publish();
     cluster.detach(folder);
-    String relink = "{\"id\": %d, \"under\": 0, \"ticket\": \"%s\"}";
+    String relink =
+        "{\"id\": %d, \"under\": 0, \"ticket\": \"%s\"}".formatted(folder, "7".repeat(32));
 
-    assertThat(cluster.post("relink", relink.formatted(folder, "7".repeat(32))))
-        .contains("not of this database");
+    assertThat(cluster.post("relink", relink)).contains("not of this database");
 
     assertThat(cluster.client.read(0).getRefsList()).doesNotContain(folder);
     succeeds("relink", folder, "--under", 0);

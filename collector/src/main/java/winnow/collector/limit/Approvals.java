@@ -31,16 +31,23 @@ public final class Approvals {
   private LimitCalls.@Nullable Terms terms;
   private long askedAtMs;
   private long askedAtPosition;
+  private long askedAtFloor;
 
   public Approvals(Replica replica) {
     this.replica = replica;
     replica.loop().repeat(LimitCalls.POLL_MS, this::poll);
   }
 
-  /** In a fiber: terms that are recent, and newer than every commit through the horizon. */
+  /**
+   * In a fiber: terms that are recent, newer than every commit through the horizon, and newer than
+   * the end of each such commit's window, if it has ended. The gate checks a set against the
+   * present limit, but nothing checks a candidate that a sweep settles uncounted.
+   */
   public LimitCalls.Terms terms(long horizon) {
     boolean recent =
-        replica.loop().millis() - askedAtMs < LimitCalls.POLL_MS && askedAtPosition >= horizon;
+        replica.loop().millis() - askedAtMs < LimitCalls.POLL_MS
+            && askedAtPosition >= horizon
+            && askedAtFloor >= Math.min(horizon, replica.time().floor());
     return terms != null && recent ? terms : fetch();
   }
 
@@ -114,6 +121,7 @@ public final class Approvals {
   private LimitCalls.Terms fetch() {
     long nowMs = replica.loop().millis();
     long position = replica.position();
+    long floor = replica.time().floor();
     LimitCalls.Terms known = terms;
     LimitCalls.Terms answer =
         replica.cluster().askLedger(new LimitCalls.GetTerms(known == null ? 0 : known.version()));
@@ -123,6 +131,7 @@ public final class Approvals {
     terms = answer;
     askedAtMs = nowMs;
     askedAtPosition = position;
+    askedAtFloor = floor;
     return answer;
   }
 }

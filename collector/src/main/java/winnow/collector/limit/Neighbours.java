@@ -65,6 +65,11 @@ final class Neighbours {
     return scout.limits().sweepCandidates();
   }
 
+  /** No row that it reads from now on is older. */
+  long position() {
+    return view.position();
+  }
+
   /** Leaves out the reclaimed. */
   List<Above> above(IdSet ids) {
     beforeRead.accept(ids.size());

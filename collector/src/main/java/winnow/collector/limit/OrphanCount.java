@@ -36,6 +36,7 @@ public final class OrphanCount {
   private final Search search;
   private final Terms terms;
   private final Neighbours neighbours;
+  private final LongPaths longPaths;
 
   /** All the candidates of each commit that is counted. An approved commit is not. */
   private final NavigableMap<Long, IdSet> candidatesByCommit = new TreeMap<>();
@@ -48,7 +49,8 @@ public final class OrphanCount {
   private long rowsRead;
   private long roundTrips;
 
-  public OrphanCount(Scout scout, Search search, Terms terms) {
+  public OrphanCount(Scout scout, Search search, Terms terms, LongPaths longPaths) {
+    this.longPaths = longPaths;
     this.scout = scout;
     this.search = search;
     this.terms = terms;
@@ -62,7 +64,7 @@ public final class OrphanCount {
   public long run(IdSet candidates) {
     search.beginCounting();
     decide(candidates);
-    Reachability graph = new Reachability(neighbours, scout.view().horizon(), _ -> true);
+    Reachability graph = asOf(scout.view().horizon());
     graph.assumeDetached(search.members());
     IdSet detached = graph.detachedAmong(candidates);
     IdSet searched = candidates.copy();
@@ -74,9 +76,6 @@ public final class OrphanCount {
     }
     IdSet members = search.members();
     graph.assumeDetached(members);
-    IdSet own = new IdSet();
-    candidatesByCommit.values().forEach(own::addAll);
-    graph.prove(own);
     searched.addAll(search.survivors());
     orphans = neighbours.descend(searched, ids -> graph.detachedAmong(ids.without(members)));
     orphans.addAll(members);
@@ -193,7 +192,7 @@ public final class OrphanCount {
   }
 
   private Reachability asOf(long commit) {
-    return new Reachability(neighbours, commit, id -> !orphans.contains(id));
+    return new Reachability(neighbours, commit, longPaths);
   }
 
   private void decide(IdSet candidates) {

@@ -45,7 +45,7 @@ public final class QuestionReview {
     Scout scout = scouts.get();
     Reachability graph =
         new Reachability(
-            new Neighbours(scout, _ -> checkStillWanted()), Long.MAX_VALUE, _ -> false);
+            new Neighbours(scout, _ -> checkStillWanted()), Long.MAX_VALUE, new LongPaths());
     for (LimitCalls.Question question : terms.questions()) {
       IdSet own =
           question

@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
@@ -14,10 +13,13 @@ import winnow.model.Ids;
 /**
  * Finds out which objects are detached. A sweep's search keeps whatever has a lower referrer, a
  * reclaimed one or a recent use, which is safe for deleting and too little for counting. This walks
- * on, until it comes to the root or has nowhere left to go. Every call waits.
+ * on, until it comes to the root or has nowhere left to go: nothing is taken as reachable for being
+ * far from its top. Every call waits.
  */
 final class Reachability {
-  /** Hints are followed so far at a time. */
+  /**
+   * The hints of many objects are followed together so far. {@link LongPaths} goes on from there.
+   */
   static final int HINT_STEPS = 64;
 
   /** How many of a level's referrers have their hints followed, in case it is a wide one. */
@@ -25,7 +27,11 @@ final class Reachability {
 
   private final Neighbours neighbours;
   private final long commit;
-  private final LongPredicate mayBeTrusted;
+  private final LongPaths longPaths;
+
+  /** A long path counts if it was read at or after this TID. */
+  private final long pathsSince;
+
   private final IdSet reachable = IdSet.of(Ids.ROOT);
   private final IdSet detached = new IdSet();
   private final IdSet reclaimed = new IdSet();
@@ -33,19 +39,18 @@ final class Reachability {
   /** Their hints have been followed. */
   private final IdSet followed = new IdSet();
 
-  private int hintSteps = HINT_STEPS;
-  private boolean hasTrusted;
+  /** A long walk that did not come to the root has been here. */
+  private final IdSet walked = new IdSet();
 
   /**
    * @param commit a reference that was dropped after it still counts, so what a later commit has
    *     cut off is reachable. Rows remember only their last such reference
-   * @param mayBeTrusted whether an object that lies {@link #HINT_STEPS} up is taken as reachable,
-   *     which spares a walk along the whole of a live list
    */
-  Reachability(Neighbours neighbours, long commit, LongPredicate mayBeTrusted) {
+  Reachability(Neighbours neighbours, long commit, LongPaths longPaths) {
     this.neighbours = neighbours;
     this.commit = commit;
-    this.mayBeTrusted = mayBeTrusted;
+    this.longPaths = longPaths;
+    pathsSince = Math.min(commit, neighbours.position());
   }
 
   void assumeDetached(IdSet ids) {
@@ -64,24 +69,6 @@ final class Reachability {
       decide(undecided(batch));
     }
     return ids.and(detached).without(reclaimed);
-  }
-
-  /**
-   * Decides these ids by walks of any length. If a walk has been trusted, it forgets all that it
-   * took as reachable, since that walk may have gone round a detached ring.
-   */
-  void prove(IdSet ids) {
-    if (ids.without(detached).isEmpty()) {
-      return;
-    }
-    if (hasTrusted) {
-      reachable.removeAll(reachable.without(IdSet.of(Ids.ROOT)));
-      followed.removeAll(followed.copy());
-      hasTrusted = false;
-    }
-    hintSteps = Integer.MAX_VALUE;
-    detachedAmong(ids);
-    hintSteps = HINT_STEPS;
   }
 
   private IdSet undecided(IdSet ids) {
@@ -142,12 +129,12 @@ final class Reachability {
   private void followHints(IdSet from) {
     ListMultimap<Long, Long> below = ArrayListMultimap.create();
     IdSet front = from.without(followed);
-    for (int step = 0; step < hintSteps && !front.isEmpty(); step++) {
+    for (int step = 0; step < HINT_STEPS && !front.isEmpty(); step++) {
       followed.addAll(front);
       IdSet next = new IdSet();
       for (Neighbours.Above row : read(front)) {
         long[] open = waysUp(row).filter(id -> !detached.contains(id)).toArray();
-        if (Arrays.stream(open).anyMatch(reachable::contains)) {
+        if (Arrays.stream(open).anyMatch(this::isReachable)) {
           markReachable(row.id(), below);
         } else if (open.length > 0) {
           below.put(open[0], row.id());
@@ -159,11 +146,32 @@ final class Reachability {
       front = undecided(next).without(followed);
     }
     for (long end : front.toArray()) {
-      if (mayBeTrusted.test(end)) {
-        hasTrusted = true;
+      if (isReachable(end) || findsLongPath(end)) {
         markReachable(end, below);
       }
     }
+  }
+
+  private boolean isReachable(long id) {
+    return reachable.contains(id) || longPaths.reaches(id, pathsSince);
+  }
+
+  /** A walk that fails is not made again. One that succeeds leaves the way open for the next. */
+  private boolean findsLongPath(long from) {
+    if (walked.contains(from)) {
+      return false;
+    }
+    IdSet entered = IdSet.of(from);
+    boolean found =
+        longPaths.find(
+            from,
+            pathsSince,
+            neighbours,
+            id -> !detached.contains(id) && !walked.contains(id) && entered.add(id));
+    if (!found) {
+      walked.addAll(entered);
+    }
+    return found;
   }
 
   private void markReachable(long top, ListMultimap<Long, Long> below) {

@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.limit.Approvals;
 import winnow.collector.limit.Causes;
+import winnow.collector.limit.LongPaths;
 import winnow.collector.limit.OrphanCount;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
@@ -24,6 +25,7 @@ final class Sweep {
   private final IdSet candidates;
   private final Search search;
   private final Approvals approvals;
+  private final LongPaths longPaths;
   private final Reclamations reclamations;
   private final long beganMs;
 
@@ -42,7 +44,8 @@ final class Sweep {
   /** The candidates that it has put in the log. */
   private IdSet condemned = new IdSet();
 
-  Sweep(Scout scout, Job job, Approvals approvals, Reclamations reclamations) {
+  Sweep(Scout scout, Job job, Approvals approvals, LongPaths longPaths, Reclamations reclamations) {
+    this.longPaths = longPaths;
     this.reclamations = reclamations;
     beganMs = scout.replica().loop().millis();
     this.approvals = approvals;
@@ -123,7 +126,7 @@ final class Sweep {
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
   private List<Job> counted(Terms terms, List<IdSet> groups) {
     try {
-      OrphanCount count = new OrphanCount(scout, search, terms);
+      OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
       if (count.run(candidates) > terms.limit() && groups.size() > 1) {
         return job.split(groups);
       }

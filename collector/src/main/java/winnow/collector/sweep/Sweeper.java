@@ -11,6 +11,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Limits;
 import winnow.collector.index.RankEra;
 import winnow.collector.limit.Approvals;
+import winnow.collector.limit.LongPaths;
 import winnow.collector.limit.QuestionReview;
 import winnow.collector.reading.Copies;
 import winnow.collector.reading.Records;
@@ -49,6 +50,7 @@ public final class Sweeper {
   private final EarlyProbe probe;
   private final Backlog backlog;
   private final Approvals approvals;
+  private final LongPaths longPaths = new LongPaths();
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private final Lane early = new Lane();
@@ -226,7 +228,7 @@ public final class Sweeper {
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
       Scout scout = scouts.forDue(job, task.ticket());
-      Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      Sweep sweep = new Sweep(scout, job.only(free), approvals, longPaths, reclamations);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
@@ -249,7 +251,7 @@ public final class Sweeper {
     }
     try {
       Scout scout = scouts.forEarly(free, job.earlyDue());
-      Sweep sweep = new Sweep(scout, job.only(free), approvals, reclamations);
+      Sweep sweep = new Sweep(scout, job.only(free), approvals, longPaths, reclamations);
       searches.put(job, sweep.search());
       List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && scout.wanted().getAsBoolean())) {

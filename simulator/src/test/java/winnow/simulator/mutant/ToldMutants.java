@@ -52,6 +52,23 @@ final class ToldMutants {
               "reclaimed unasked"),
           new Told(
               new Mutant(
+                  "count_far",
+                  swap(
+                      "collector/limit/Reachability",
+                      "isReachable(end) || findsLongPath(end)",
+                      "true")),
+              SWEEP_QUESTION,
+              "whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "count_remembers_paths",
+                  drop("collector/limit/LongPaths", "known.ids().add(path.getLong(i));")),
+              SWEEP_QUESTION,
+              "deletionsFromALongLiveListShareOneWalkToTheRoot",
+              "less than"),
+          new Told(
+              new Mutant(
                   "count_under_the_limit",
                   never("gate/SweepGate", "close.limit() > log.terms().limit()")),
               SWEEP_QUESTION,

@@ -85,14 +85,7 @@ class SweepQuestionStoriesTest {
   @Test
   void savesInsideALongRingDoNotSplitTheCount() {
     story.order(new Order.SetSweepLimit(250));
-    long[] ring = story.newIds(200);
-    story.commit(
-        draft -> {
-          draft.create(ring).link(ROOT, ring[0]);
-          for (int i = 0; i < ring.length; i++) {
-            draft.link(ring[i], ring[(i + 1) % ring.length]);
-          }
-        });
+    long[] ring = ring(200);
     long folder = story.folder(149, 1)[0];
     long dropped = drop(ROOT, new long[] {ring[0], folder});
     for (long ms = 0; ms < 2 * Story.GRACE_MS; ms += 20) {
@@ -254,6 +247,64 @@ class SweepQuestionStoriesTest {
     assertWaiting(dropped, 33_608);
   }
 
+  /** The search keeps these tops for another commit's orphan, so the gate never sees them. */
+  @Test
+  void aLimitThatIsLoweredJustBeforeTheWindowEndsCountsWhatTheSearchKeeps() {
+    long draft = story.child(ROOT);
+    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] others = story.folder(2 * Story.PARTITIONS, 1);
+    story.commit(edit -> Arrays.stream(tops).forEach(id -> edit.link(draft, id)));
+    story.unlink(ROOT, draft);
+    // Its sweeps make every partition fetch the old limit.
+    long earlier = drop(others[0], Arrays.copyOfRange(others, 1, others.length));
+    story.world.runFor(500);
+    long dropped = drop(ROOT, tops);
+    story.world.runFor(500);
+    story.child(draft);
+    story.runUntilFloorPasses(earlier);
+    story.world.runFor(350);
+    story.order(new Order.SetSweepLimit(10));
+    assertThat(story.oracle.window().time().floor()).isLessThan(dropped);
+    for (int saves = 0; saves < 6; saves++) {
+      story.child(draft);
+      story.world.runFor(Story.GRACE_MS / 2);
+    }
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(tops)).as("reclaimed unasked").hasSize(3);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+  }
+
+  @Test
+  void noneOfManyApprovalsDuringOnePauseIsForgotten() {
+    long[] tops = LongStream.range(0, 260).map(_ -> story.folder(2, 1)[0]).toArray();
+    story.order(new Order.SetSweepLimit(2));
+    Arrays.stream(tops).forEach(top -> story.unlink(ROOT, top));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(waiting()).hasSize(tops.length);
+
+    story.order(new Order.Pause("while they are looked through"));
+    waiting().forEach(sweep -> story.order(new Order.Approve(sweep.id())));
+    assertThat(waiting()).isEmpty();
+    story.order(new Order.Resume());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(tops)).isEmpty();
+  }
+
+  @Test
+  void aDetachThatFallsDueDuringAPauseIsAskedAboutWhenThatEnds() {
+    story.order(new Order.SetSweepLimit(5));
+    story.order(new Order.Pause("for an upgrade"));
+    long dropped = story.unlink(ROOT, story.folder(8, 1)[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.restart(story.fleet.nodes());
+
+    story.order(new Order.Resume());
+
+    assertWaiting(dropped, 9);
+  }
+
   @Test
   void aQuestionCanBeAnsweredAfterARestartWithNoCollectorUp() {
     story.order(new Order.SetSweepLimit(5));
@@ -304,19 +355,9 @@ class SweepQuestionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/count-stops-on-a-long-dead-chain.md",
-      withExceptions = AssertionError.class)
   void whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted() {
     story.order(new Order.SetSweepLimit(150));
-    long[] chain = story.newIds(100);
-    story.commit(
-        draft -> {
-          draft.create(chain);
-          for (int i = 0; i < chain.length; i++) {
-            draft.link(i == 0 ? ROOT : chain[i - 1], chain[i]);
-          }
-        });
+    long[] chain = chain(100);
     long[] project = project(2, 100);
     story.link(chain[chain.length - 1], project[1]);
     story.unlink(ROOT, chain[0]);
@@ -329,6 +370,61 @@ class SweepQuestionStoriesTest {
 
     assertThat(story.present(project)).as("reclaimed unasked").hasSize(project.length);
     assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+  }
+
+  @Test
+  void aDetachOfNothingButLongRingsInUseIsCounted() {
+    story.order(new Order.SetSweepLimit(250));
+    long[] first = ring(200);
+    long[] second = ring(200);
+    long dropped = drop(ROOT, new long[] {first[0], second[0]});
+    for (long ms = 0; ms < 6 * Story.GRACE_MS; ms += 50) {
+      if (ms < 2 * Story.GRACE_MS) {
+        story.commit(draft -> draft.write(first[100]));
+      }
+      story.commit(draft -> draft.write(second[100]));
+      story.world.runFor(50);
+    }
+
+    assertWaiting(dropped, 400);
+  }
+
+  @Test
+  void deletionsFromALongLiveListShareOneWalkToTheRoot() {
+    long[] list = chain(4_000);
+    story.order(new Order.SetSweepLimit(1_000));
+    long[] deleted = new long[40];
+    for (int i = 0; i < deleted.length; i++) {
+      int at = list.length - 2 - 3 * i;
+      deleted[i] = list[at];
+      story.commit(draft -> draft.unlink(list[at - 1], list[at]).link(list[at - 1], list[at + 1]));
+      story.world.runFor(Story.GRACE_MS / deleted.length / 2);
+    }
+    story.world.runFor(4 * LONG_ENOUGH_MS);
+
+    assertThat(story.present(deleted)).isEmpty();
+    assertThat(waiting()).isEmpty();
+    // Each partition walks it in up to four slots at once. Without memory it is walked 40 times.
+    assertThat(story.counted("index_rows_read")).isLessThan(24L * list.length);
+  }
+
+  /** Objects in a row, of which the root refers to the first. */
+  private long[] chain(int length) {
+    long[] ids = story.newIds(length);
+    story.commit(
+        draft -> {
+          draft.create(ids);
+          for (int i = 0; i < length; i++) {
+            draft.link(i == 0 ? ROOT : ids[i - 1], ids[i]);
+          }
+        });
+    return ids;
+  }
+
+  private long[] ring(int length) {
+    long[] ids = chain(length);
+    story.link(ids[length - 1], ids[0]);
+    return ids;
   }
 
   /** A project under the root, and then its folders. */

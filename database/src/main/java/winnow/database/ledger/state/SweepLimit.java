@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.codec.Since;
@@ -21,7 +22,7 @@ import winnow.model.message.LimitCalls.Question;
  * enough to.
  */
 public final class SweepLimit {
-  /** Each is given by hand and used within minutes, so the oldest can be forgotten. */
+  /** An older approval is forgotten, unless its question still has tops. */
   private static final int APPROVALS_KEPT = 256;
 
   /** {@code mostObjects} is 0 in a state of 0.1.0, which did not count them. */
@@ -67,12 +68,7 @@ public final class SweepLimit {
         questions.values().removeIf(question -> question.mostObjects() <= limit);
         version = entry.tid();
       }
-      case LedgerRecord.ApproveOrphans approval ->
-          approved =
-              LongStream.concat(LongStream.of(approval.commit()), Arrays.stream(approved))
-                  .distinct()
-                  .limit(APPROVALS_KEPT)
-                  .toArray();
+      case LedgerRecord.ApproveOrphans approval -> approve(approval.commit());
       case LedgerRecord.AskApproval ask -> {
         ask(ask, clockMs);
         version = entry.tid();
@@ -83,6 +79,16 @@ public final class SweepLimit {
       }
       default -> {}
     }
+  }
+
+  private void approve(long commit) {
+    long[] all =
+        LongStream.concat(LongStream.of(commit), Arrays.stream(approved)).distinct().toArray();
+    approved =
+        IntStream.range(0, all.length)
+            .filter(age -> age < APPROVALS_KEPT || questions.containsKey(all[age]))
+            .mapToLong(age -> all[age])
+            .toArray();
   }
 
   /** A record that comes after the limit was raised asks nothing. */
