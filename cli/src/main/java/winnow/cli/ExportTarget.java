@@ -1,10 +1,8 @@
 package winnow.cli;
 
 import java.nio.file.Path;
-import java.util.Arrays;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
 import winnow.server.backup.Compression;
 
@@ -26,11 +24,6 @@ final class ExportTarget {
   }
 
   static void failIfBodiesAreLost(IdSet lost) {
-    if (!lost.isEmpty()) {
-      throw new TransferFailure(
-          "the export is whole, but these objects have an empty body in it, because theirs is damaged in every copy: "
-              + Arrays.toString(lost.toArray())
-              + ". Keep your earlier export, which may have them");
-    }
+    Losses.failIfAny(lost, "Keep your earlier export, which may have them");
   }
 }

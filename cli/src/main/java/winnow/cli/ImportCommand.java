@@ -3,6 +3,7 @@ package winnow.cli;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.server.backup.ImportFile;
@@ -21,25 +22,33 @@ final class ImportCommand extends TransferCommand {
   @Option(names = "--check", description = "Only checks the file. It needs no cluster.")
   boolean checkOnly;
 
+  @Mixin Losses losses = new Losses();
+
   @Override
   public void run() {
     if (checkOnly) {
-      ImportFile checked = ImportFile.check(files, progress());
+      ImportFile checked = ImportFile.check(files, losses.missingAsLost, progress());
       say("The file is sound, and holds %,d objects.".formatted(checked.objects()));
       describe(checked);
+      failIfBodiesAreLost(checked);
       return;
     }
     Visit cluster = visit();
-    ImportFile checked = ImportFile.check(files, progress());
+    ImportFile checked = ImportFile.check(files, losses.missingAsLost, progress());
     checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
     describe(checked);
     say("Reclaiming is paused, as after every import. Start it with 'winnow resume'.");
+    failIfBodiesAreLost(checked);
+  }
+
+  private static void failIfBodiesAreLost(ImportFile checked) {
+    Losses.failIfAny(checked.lost(), "An earlier export may have them");
   }
 
   private void describe(ImportFile checked) {
     if (!checked.dangling().isEmpty()) {
-      say("The exported database had dangling references, which an audit will report:");
+      say(Losses.MISSING);
       checked.dangling().forEach(line -> say("  " + line));
     }
     Unreached unreached = checked.unreached();

@@ -1,19 +1,18 @@
 package winnow.cli;
 
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.database.backup.TransferFailure;
+import winnow.model.IdSet;
 import winnow.server.backup.Visit;
 import winnow.server.backup.continuous.Restore;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
 final class RestoreCommand extends TransferCommand {
-  private static final int MAX_NAMED = 20;
-
   @Option(
       names = "--from",
       required = true,
@@ -32,6 +31,8 @@ final class RestoreCommand extends TransferCommand {
       description = "Only checks the files, and says which TIDs they cover. It needs no cluster.")
   boolean checkOnly;
 
+  @Mixin Losses losses = new Losses();
+
   @Override
   public void run() {
     Visit cluster = checkOnly ? null : visit();
@@ -41,30 +42,21 @@ final class RestoreCommand extends TransferCommand {
             ? Restore.interruptedOrNewest(cluster, folder, progress())
             : new Restore(folder, tid, progress());
     restore.notes().forEach(this::say);
+    if (!losses.missingAsLost) {
+      restore.requireNoneMissing();
+    }
     String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
     if (cluster == null) {
       say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
     } else {
       say("Loading " + state + ".");
-      restore.loadInto(cluster);
+      restore.loadWithMissingAsLost(cluster);
       say("Restored " + state + ". The index is being built.");
       say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
     }
     if (restore.dangling().length > 0) {
-      say(
-          "The database referred to missing ids, as an audit will report: "
-              + some(restore.dangling()));
+      say(Losses.MISSING + " " + TransferFailure.some(IdSet.of(restore.dangling())));
     }
-    if (restore.lost().length > 0) {
-      throw new TransferFailure(
-          "these objects have an empty body, because theirs was damaged in every copy: "
-              + some(restore.lost())
-              + ". An earlier TID may have them");
-    }
-  }
-
-  private static String some(long[] ids) {
-    return Arrays.toString(Arrays.copyOf(ids, Math.min(ids.length, MAX_NAMED)))
-        + (ids.length > MAX_NAMED ? " and %,d more".formatted(ids.length - MAX_NAMED) : "");
+    Losses.failIfAny(restore.lost(), "An earlier TID may have them");
   }
 }

@@ -41,6 +41,7 @@ import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.v1.CommitRequest;
+import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.StoredObject.State;
 
@@ -215,7 +216,7 @@ class ContinuousBackupTest {
   }
 
   @Test
-  void aLostBodyIsNamedAndDoesNotStopTheBackup() throws IOException {
+  void aLostBodyDoesNotStopTheBackupAndStaysLostInWhatIsRestored() throws IOException {
     String body = "damaged in its only copy";
     long lost = child(0, body);
     await("the store has written the body", () -> damage(body));
@@ -231,7 +232,19 @@ class ContinuousBackupTest {
     assertThat(backup.out()).contains("The body of object " + lost + " is damaged");
     assertThat(backup.exitCode()).isZero();
     assertThat(restore.out()).contains("sound for 3 objects");
-    assertThat(restore.err()).contains("empty body", "[" + lost);
+    assertThat(restore.err()).contains("stay lost", "[" + lost);
+
+    Path export = scratch.resolve("export");
+    assertThat(command("export", "--dir", dir(), export).err()).contains("[" + lost);
+    assertStaysLost(lost, "restore", "--from", folder);
+    assertStaysLost(lost, "import", export);
+
+    client.update(tx -> tx.unlink(0, lost));
+    await("it is reclaimed", () -> client.status().getObjectsReclaimed() > 0);
+    Object[] graft = {"restore-subtree", lost, "--under", 0, "--from", folder, "--dir", dir()};
+    assertThat(command(graft).err()).contains("[" + lost, "--lost-as-empty");
+    assertThat(client.read(0).getRefsList()).hasSize(1);
+    assertThat(command(ObjectArrays.concat(graft, "--lost-as-empty")).out()).contains("Restored");
   }
 
   @Test
@@ -305,6 +318,21 @@ class ContinuousBackupTest {
     assertThat(last.getData()).isEqualTo(text("was " + (top + size - 1)));
     assertThat(client.read(top).getState()).isEqualTo(State.RECLAIMED);
     assertThat(client.status().getHoldsList()).isEmpty();
+  }
+
+  private void assertStaysLost(long id, Object... words) {
+    try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest())) {
+      Object[] target = {"--dir", fresh.local().dir()};
+      assertThat(command(ObjectArrays.concat(words, target, Object.class)).exitCode()).isOne();
+      WinnowClient restored = fresh.client();
+      await("the status counts it", () -> restored.status().getLostBodies() > 0);
+      ReadRequest read = ReadRequest.newBuilder().addIds(id).build();
+      long version = restored.versions(read).getObjects(0).getVersion();
+      CommitRequest.Builder mend = CommitRequest.newBuilder();
+      mend.addWritesBuilder().setId(id).setVersion(version).setData(text("mended"));
+      restored.commit(mend.build());
+      assertThat(restored.read(id).getData()).isEqualTo(text("mended"));
+    }
   }
 
   private boolean damage(String text) {

@@ -4,20 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.client.WinnowClient;
-import winnow.model.IdSet;
-import winnow.server.backup.Import;
+import winnow.database.backup.Loading;
+import winnow.database.ledger.ImportCalls;
+import winnow.database.store.BulkCalls.Item;
+import winnow.model.Ids;
+import winnow.model.log.Notice;
 import winnow.server.backup.Visit;
 import winnow.testkit.TestCluster;
 import winnow.v1.ExplainReply;
 import winnow.v1.ReferrersRequest;
 
-/** The runbook's repair, for a reference that a program's own import has left dangling. */
+/** The runbook's repair, for a reference that an earlier release's import has left dangling. */
 class DanglingReferenceTest {
   private static final long MISSING = 8;
 
@@ -53,9 +57,6 @@ class DanglingReferenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/explain-calls-a-dangling-id-reachable.md",
-      withExceptions = AssertionError.class)
   void theMissingObjectIsExplainedAsAbsent(@TempDir Path folder) {
     try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
         Visit visit = cluster.visit()) {
@@ -64,16 +65,53 @@ class DanglingReferenceTest {
       await("the index is audited", () -> client.status().getPauseReason().contains("audit"));
 
       assertThat(client.explain(MISSING).getFate()).isEqualTo(ExplainReply.Fate.ABSENT);
+      client.update(edit -> edit.link(0, edit.create(List.of(), ByteString.EMPTY)));
+      assertThat(client.explain(client.read(0).getRefs(1)).getFate())
+          .isEqualTo(ExplainReply.Fate.REACHABLE);
+    }
+  }
+
+  @Test
+  void anExportOfItIsImportedOnlyWithTheMissingObjectAsALostOne(@TempDir Path folder) {
+    Path export = folder.resolve("export");
+    Path backup = folder.resolve("backup");
+    try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
+        Visit visit = cluster.visit()) {
+      load(visit);
+      command("export", "--dir", cluster.local().dir(), export);
+      command("backup", "--once", "--dir", cluster.local().dir(), "--to", backup);
+    }
+    for (String[] words :
+        new String[][] {{"import", export.toString()}, {"restore", "--from=" + backup}}) {
+      try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest())) {
+        Path dir = cluster.local().dir();
+        assertThat(command(words[0], words[1], "--dir", dir).err()).contains("--missing-as-lost");
+        assertThat(command(words[0], words[1], "--dir", dir, "--missing-as-lost").exitCode())
+            .isZero();
+
+        WinnowClient client = cluster.client();
+        assertThat(client.read(7).getRefsList()).containsExactly(MISSING);
+        await("the status counts it", () -> client.status().getLostBodies() == 1);
+      }
     }
   }
 
   private static void load(Visit visit) {
-    Import load = Import.begin(visit, 1, 0);
-    Import.Writer writer = load.writer();
-    writer.add(0, new long[] {7}, new byte[0]);
-    writer.add(7, new long[] {MISSING}, new byte[0]);
-    writer.flush();
-    load.finish(2, 9, new IdSet());
+    List<Item> items =
+        List.of(
+            new Item(0, new long[] {7}, new byte[0]),
+            new Item(7, new long[] {MISSING}, new byte[0]));
+    // Loading.finish would refuse these objects.
+    visit.call(
+        courier -> {
+          Loading loading = Loading.begin(courier, 1, 0);
+          long[] counts = new long[courier.partitions()];
+          int partition = Ids.partition(Ids.ROOT, counts.length);
+          loading.send(courier, partition, items);
+          counts[partition] = items.size();
+          var base = new Notice.Base(9, counts);
+          return courier.askLedger(new ImportCalls.Finish(loading.tid(), base, "imported"));
+        });
   }
 
   /** The promise is suspended for a window after each build of the index. */

@@ -5,13 +5,13 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.database.backup.TransferFailure;
 import winnow.platform.Folders;
 import winnow.server.backup.continuous.Graft;
 import winnow.server.backup.continuous.Subtree;
@@ -58,6 +58,11 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       description = "Takes the backup of the database that this one was restored from.")
   boolean restoredFromIt;
 
+  @Option(
+      names = "--lost-as-empty",
+      description = "Gives an empty body to each object whose body is lost in the backup.")
+  boolean lostAsEmpty;
+
   @Override
   int run(WinnowClient client, Screen screen) {
     if (client.read(parent).getState() != StoredObject.State.PRESENT) {
@@ -77,6 +82,13 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     Subtree subtree =
         screen.whileWaiting(
             "reading the backup", () -> new Subtree(client, folder, catalog, tid, id));
+    String lost = TransferFailure.some(subtree.lost());
+    if (!subtree.lost().isEmpty() && !lostAsEmpty) {
+      return screen.refuse(
+          "these objects' bodies were damaged in every copy: "
+              + lost
+              + ". An earlier --at may have them. With --lost-as-empty they come back empty");
+    }
     Graft graft = new Graft(client, subtree);
     long linked =
         screen.whileWaiting("committing", () -> graft.linkUnder(parent, () -> draftMap(graft)));
@@ -96,12 +108,11 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
               "Object %d is now %d, and %d refers to it as of TID %d."
                   .formatted(id, top, parent, linked));
         });
-    if (subtree.lost().length > 0) {
-      screen.note("winnow: the backup has empty bodies for " + Arrays.toString(subtree.lost()));
+    if (!subtree.lost().isEmpty()) {
+      screen.note(
+          "winnow: the copies of these objects are empty, since their bodies are lost: " + lost);
     }
-    return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().length == 0
-        ? 0
-        : 1;
+    return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().isEmpty() ? 0 : 1;
   }
 
   /** The new ids are nowhere else, so they are durable before the subtree is linked. */

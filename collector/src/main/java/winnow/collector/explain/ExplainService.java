@@ -9,6 +9,7 @@ import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
@@ -34,10 +35,7 @@ public final class ExplainService {
     ExplainService service = new ExplainService(replica, index, history);
     Network network = replica.network();
     int partition = replica.partition();
-    network.serve(
-        ExplainCalls.Explain.class,
-        partition,
-        ask -> Explainer.explain(replica, service.paging, history, ask));
+    network.serve(ExplainCalls.Explain.class, partition, service::explain);
     network.serve(
         ExplainCalls.Preview.class,
         partition,
@@ -48,6 +46,14 @@ public final class ExplainService {
     network.serve(Questions.Queued.class, partition, pending::queued);
     network.serve(Questions.Unreleased.class, partition, pending::unreleased);
     network.serve(Questions.Recall.class, partition, service::recall);
+  }
+
+  private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
+    ExplainCalls.Explanation found = Explainer.explain(replica, paging, history, question);
+    Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
+    return row != null && row.size() == 0 && row.referents().count() == 0
+        ? found.ofABlankRow()
+        : found;
   }
 
   private Questions.Described describe(Questions.Describe question) {

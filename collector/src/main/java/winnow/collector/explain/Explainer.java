@@ -41,7 +41,7 @@ final class Explainer {
         return new Explanation(Fate.REACHABLE, ascent.path(), ascent.detachment(), 0, 0);
       }
       if (ascent.fate() == Fate.DETACHED && ascent.objects() == 0) {
-        return new Explanation(Fate.ABSENT, new long[0], Detachment.unknown(id), 0, 0);
+        return Explanation.absent(id);
       }
       // Rows are read at different moments, so a move during the walk can hide a path.
       boolean steady = ascent.lastUse() <= position;

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import winnow.database.ledger.ImportCalls;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.message.Request;
 import winnow.runtime.Loop;
@@ -33,18 +34,26 @@ public record Loading(long tid) {
 
   /** Makes objects of one partition durable on its copies. */
   public void send(Courier courier, int partition, List<BulkCalls.Item> items) {
-    load(courier, partition, items);
+    send(courier, partition, items, new IdSet());
+  }
+
+  /** The same, where some have a body that is lost. They stay so until they are written again. */
+  public void send(Courier courier, int partition, List<BulkCalls.Item> items, IdSet lost) {
+    load(courier, new BulkCalls.Load(partition, tid, items, lost));
   }
 
   /**
-   * Opens the database, with reclaiming paused, once every {@link #send} has returned.
+   * Opens the database, with reclaiming paused, once every {@link #send} has returned. If a
+   * reference would dangle, the database stays closed, and the objects that it lacks can be sent.
    *
    * @param objects how many were sent, the root included
    * @param reclaimed ids that must stay dead; the set is used up
    */
   public void finish(
       Courier courier, long objects, long nextId, IdSet reclaimed, String pauseReason) {
-    List<List<BulkCalls.Loaded>> held = courier.forEachPartition(p -> load(courier, p, List.of()));
+    List<List<BulkCalls.Loaded>> held =
+        courier.forEachPartition(
+            p -> load(courier, new BulkCalls.Load(p, tid, List.of(), new IdSet())));
     long[] counts = new long[held.size()];
     Arrays.setAll(counts, partition -> agreedCount(courier, partition, held.get(partition)));
     long total = LongStream.of(counts).sum();
@@ -53,10 +62,40 @@ public record Loading(long tid) {
           "%d objects were sent but the stores hold %d: an id came twice, or disks were lost"
               .formatted(objects, total));
     }
+    requireWhole(courier, counts, nextId, reclaimed);
     for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
       order(courier, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
     }
     order(courier, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), pauseReason));
+  }
+
+  /** Goes by what the stores hold, since no sender need know what the others have sent. */
+  private void requireWhole(Courier courier, long[] counts, long nextId, IdSet reclaimed) {
+    IdSet objects = new IdSet();
+    IdSet wanted = IdSet.of(Ids.ROOT);
+    courier.forEachPartition(
+        partition -> {
+          for (long from = 0; from >= 0; ) {
+            BulkCalls.Links page =
+                courier.askAnyCopy(new BulkCalls.GetLinks(partition, tid, counts[partition], from));
+            objects.addAll(page.objects());
+            wanted.addAll(page.referenced());
+            from = page.next();
+          }
+          return true;
+        });
+    wanted.removeAll(objects);
+    requireNone(wanted, "these ids are referred to, or are the root, and were not added");
+    requireNone(reclaimed.and(objects), "these objects are also given as reclaimed");
+    if (objects.last() >= nextId) {
+      throw new TransferFailure("the next id must be above object " + objects.last());
+    }
+  }
+
+  private static void requireNone(IdSet ids, String problem) {
+    if (!ids.isEmpty()) {
+      throw new TransferFailure(problem + ": " + TransferFailure.some(ids));
+    }
   }
 
   /**
@@ -72,12 +111,12 @@ public record Loading(long tid) {
   }
 
   /** In a fiber. Waits for stores that are down, if too few others answer. */
-  private List<BulkCalls.Loaded> load(Courier courier, int partition, List<BulkCalls.Item> items) {
+  private List<BulkCalls.Loaded> load(Courier courier, BulkCalls.Load request) {
+    int partition = request.partition();
     Loop loop = courier.loop();
     long deadline = loop.millis() + Courier.PATIENCE_MS;
     while (loop.millis() < deadline) {
-      List<BulkCalls.Loaded> answers =
-          courier.askEveryCopy(new BulkCalls.Load(partition, tid, items), deadline - loop.millis());
+      List<BulkCalls.Loaded> answers = courier.askEveryCopy(request, deadline - loop.millis());
       if (answers.size() >= enough(courier, partition)) {
         return answers;
       }

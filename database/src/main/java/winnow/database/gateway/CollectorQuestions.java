@@ -8,6 +8,7 @@ import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -45,7 +46,17 @@ final class CollectorQuestions {
     int partition = cluster.topology().partitionOf(id);
     long need = newestPosition.ask().position();
     copiesUp(partition);
-    return cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+    ExplainCalls.Explanation found =
+        cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+    boolean inDoubt = found.blank() && found.fate() != ExplainCalls.Fate.RECLAIMED;
+    return inDoubt && isAbsent(partition, need, id) ? ExplainCalls.Explanation.absent(id) : found;
+  }
+
+  private boolean isAbsent(int partition, long need, long id) {
+    var request =
+        new StoreCalls.Inspect(partition, need, new long[0], new long[0], new long[] {id}, 0);
+    return cluster.askCopy(Role.STORE, request).heads().getFirst().state()
+        == StoreCalls.State.ABSENT;
   }
 
   /** Asks one copy only: a slow answer is usual here, and no reason to start another. */

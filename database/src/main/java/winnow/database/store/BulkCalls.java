@@ -24,8 +24,18 @@ public final class BulkCalls {
   /**
    * Adds objects to one copy, for the import that began at {@code tid}. It is answered once they
    * are durable. An id that is already loaded is passed over.
+   *
+   * @param lost those of the items whose body is lost, and is given as empty
    */
-  public record Load(int partition, long tid, List<Item> items) implements Request<Loaded> {}
+  public record Load(int partition, long tid, List<Item> items, IdSet lost)
+      implements Request<Loaded> {}
+
+  /** Asks a copy that holds all the {@code objects} of an import for some, ascending from an id. */
+  public record GetLinks(int partition, long tid, long objects, long from)
+      implements Request<Links> {}
+
+  /** Objects, and all that they refer to. {@code next} is where to go on, or -1 at the end. */
+  public record Links(IdSet objects, IdSet referenced, long next) {}
 
   /** How many objects the copy holds durably. */
   public record Loaded(long objects) {}

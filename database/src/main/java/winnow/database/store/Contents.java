@@ -49,7 +49,20 @@ public record Contents(
   }
 
   public void write(long tid, Write write) {
-    Body body = segments.append(write.body());
+    write(tid, write, segments.append(write.body()));
+  }
+
+  /**
+   * Writes a version whose body another database had lost. One byte stands in for it, under a
+   * checksum that no single byte has, so every later check and copy finds it damaged too.
+   */
+  public void writeLost(long tid, Write write) {
+    Body body = new Body(segments.append(new byte[1]).address(), 1, Body.CHECKSUM_OF_NO_BYTE);
+    write(tid, write, body);
+    damage.addLost(new Header(write.id(), tid, body, null));
+  }
+
+  private void write(long tid, Write write, Body body) {
     Header previous = headers.write(write.id(), tid, body, write.refs());
     if (previous == null) {
       totals.objects++;

@@ -74,6 +74,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
     network.serve(RescueCalls.Offer.class, replica.partition(), rescue::take);
     network.serve(BulkCalls.Load.class, replica.partition(), intake::load);
+    network.serve(BulkCalls.GetLinks.class, replica.partition(), intake::links);
     network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
     network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);

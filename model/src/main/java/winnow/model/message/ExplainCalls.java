@@ -63,9 +63,29 @@ public final class ExplainCalls {
    * @param path down to the object: from the root, or else from the top of what was detached
    * @param detachment of a reclaimed object, only the commit is known
    * @param lastUse the newest use of it or of anything above it, which starts its window
+   * @param blank whether its row has no bytes and no references. The index cannot tell such an
+   *     object from an id that an old import left dangling
    */
   public record Explanation(
-      Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
+      Fate fate,
+      long[] path,
+      Detachment detachment,
+      long lastUse,
+      long reclaimedAt,
+      boolean blank) {
+    public Explanation(
+        Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
+      this(fate, path, detachment, lastUse, reclaimedAt, false);
+    }
+
+    public static Explanation absent(long id) {
+      return new Explanation(Fate.ABSENT, new long[0], Detachment.unknown(id), 0, 0);
+    }
+
+    public Explanation ofABlankRow() {
+      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true);
+    }
+
     public long detachedBy() {
       return detachment.commit();
     }

@@ -23,7 +23,7 @@ public final class Export {
    * What was written.
    *
    * @param objects includes the orphans that were still inside their window
-   * @param lost objects whose body is damaged in every copy, and was written as empty
+   * @param lost objects whose body is damaged in every copy, and is marked as lost
    */
   public record Result(long tid, long objects, IdSet lost) {}
 
@@ -81,7 +81,7 @@ public final class Export {
   }
 
   private void add(List<BulkCalls.Item> items, IdSet itsLost) {
-    file.addObjects(items);
+    file.addObjects(items, itsLost);
     synchronized (this) {
       if (!lost.isEmpty()) {
         items.forEach(item -> lost.remove(item.id()));

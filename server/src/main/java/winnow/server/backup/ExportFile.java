@@ -137,8 +137,16 @@ final class ExportFile {
     append(List.of(new Part.Later(tid, nextId)));
   }
 
-  void addObjects(List<BulkCalls.Item> items) {
-    append(items.stream().<Part>map(Part.Stored::new).toList());
+  /** The bodies of those in {@code lost} are damaged in every copy. */
+  void addObjects(List<BulkCalls.Item> items, IdSet lost) {
+    append(
+        items.stream()
+            .<Part>map(
+                it ->
+                    lost.contains(it.id())
+                        ? new Part.Lost(it.id(), it.refs())
+                        : new Part.Stored(it))
+            .toList());
     synchronized (this) {
       items.forEach(item -> objects.add(item.id()));
       objectRecords += items.size();

@@ -17,13 +17,17 @@ import winnow.model.Ids;
  * machines.
  *
  * <p>Each process calls {@link #begin} with the same {@code load}. Each thread takes a {@link
- * #writer}, adds its share and flushes. Then one process calls {@link #finish}. The caller vouches
- * that the root is among the objects, and that every reference names one of them. Failures are
- * {@link TransferFailure}s. After one, begin again with the same {@code load}, and add all the
- * objects again.
+ * #writer}, adds its share and flushes. Then one process calls {@link #finish}. That fails if the
+ * root is not among the objects, or a reference names none of them. Failures are {@link
+ * TransferFailure}s. After one, begin again with the same {@code load}, and add all the objects
+ * again.
  */
 public final class Import {
   static final String IMPORTED = "the database was imported";
+
+  /** Follows the list of dangling references, when an export or a backup is refused for them. */
+  public static final String MISSING_AS_LOST =
+      "The database that this came from had lost those objects. With --missing-as-lost, each is loaded as an object whose body is lost, and all references are kept";
 
   private static final long BATCH_BYTES = 2 << 20;
   private static final long WRITER_BYTES = 32 << 20;
@@ -62,6 +66,16 @@ public final class Import {
    */
   public static long idAfterRestore(long nextId, long tid, long importTid) {
     return Math.max(nextId, tid) + Ids.LOST + (importTid - tid);
+  }
+
+  /**
+   * Adds an object with a lost body and no references for each id, so that no reference to one of
+   * them dangles.
+   */
+  public void addMissing(IdSet ids) {
+    Writer writer = writer();
+    ids.forEach(id -> writer.addLost(id, new long[0]));
+    writer.flush();
   }
 
   public Writer writer() {
@@ -111,6 +125,12 @@ public final class Import {
       }
     }
 
+    /** Adds an object whose body is lost. Reads of it fail until it is written again. */
+    public void addLost(long id, long[] refs) {
+      batches.get(Ids.partition(id, partitions)).lost.add(id);
+      add(id, refs, new byte[0]);
+    }
+
     /** Waits until all that this writer has added is durable. */
     public void flush() {
       sendAll();
@@ -126,15 +146,17 @@ public final class Import {
     private void send(int partition) {
       Batch batch = batches.get(partition);
       List<BulkCalls.Item> items = batch.items;
+      IdSet lost = batch.lost;
       Runnable answered = window.enter(batch.bytes);
       heldBytes -= batch.bytes;
       batch.items = new ArrayList<>();
+      batch.lost = new IdSet();
       batch.bytes = 0;
       sent.add(
           cluster
               .start(
                   courier -> {
-                    loading.send(courier, partition, items);
+                    loading.send(courier, partition, items, lost);
                     return true;
                   })
               .whenComplete((_, _) -> answered.run()));
@@ -146,6 +168,7 @@ public final class Import {
 
   private static final class Batch {
     List<BulkCalls.Item> items = new ArrayList<>();
+    IdSet lost = new IdSet();
     long bytes;
   }
 }

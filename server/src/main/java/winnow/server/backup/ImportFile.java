@@ -20,12 +20,14 @@ public final class ImportFile {
   private final List<ImportReader> readers;
   private final Inventory inventory = new Inventory();
   private final List<String> dangling = new ArrayList<>();
+  private final IdSet missing;
+  private final IdSet lost = new IdSet();
   private final Unreached unreached;
 
   /** The one that is being read, or was last. */
   private ImportReader reader;
 
-  private ImportFile(List<Path> paths, Progress progress) {
+  private ImportFile(List<Path> paths, boolean missingAsLost, Progress progress) {
     readers = paths.stream().map(path -> new ImportReader(path, progress)).toList();
     reader = readers.getFirst();
     try (ScratchGraph graph = new ScratchGraph();
@@ -34,21 +36,20 @@ public final class ImportFile {
           "checking",
           placed -> {
             inventory.add(placed);
-            if (placed.part() instanceof Part.Stored(BulkCalls.Item item)) {
-              graph.add(item.id(), item.refs(), item.body().length);
-            }
+            placed.part().object().ifPresent(item -> note(placed, item, graph));
           });
       if (inventory.hasReplaced()) {
         read(
             "checking the newest objects",
             inventory.recount(item -> recounted.add(item.id(), item.refs(), item.body().length)));
       }
-      IdSet missing = inventory.close();
+      lost.removeAll(inventory.reclaimed);
+      missing = inventory.close();
       if (!missing.isEmpty()) {
-        findDangling(missing);
-        // An export that its digest vouches for is what the database held, faults included.
-        if (!inventory.hasDigest()) {
-          throw new TransferFailure(String.join("\n", dangling));
+        findDangling(missing.copy());
+        if (!missingAsLost) {
+          throw new TransferFailure(
+              String.join("\n", dangling) + (restores() ? "\n" + Import.MISSING_AS_LOST : ""));
         }
       }
       unreached = Unreached.in(inventory.hasReplaced() ? recounted : graph, inventory.defined);
@@ -64,11 +65,19 @@ public final class ImportFile {
 
   /** Their records count as those of one file, in this order. */
   public static ImportFile check(List<Path> paths, Progress progress) {
-    return new ImportFile(paths, progress);
+    return check(paths, false, progress);
+  }
+
+  /**
+   * @param missingAsLost whether an id that is referred to and missing becomes an object whose body
+   *     is lost. Otherwise it is a flaw
+   */
+  public static ImportFile check(List<Path> paths, boolean missingAsLost, Progress progress) {
+    return new ImportFile(paths, missingAsLost, progress);
   }
 
   public long objects() {
-    return inventory.objects();
+    return inventory.objects() + missing.size();
   }
 
   /** Whether it is an export. */
@@ -81,7 +90,12 @@ public final class ImportFile {
     return unreached;
   }
 
-  /** A line for each of the first dangling references that the exported database had. */
+  /** The objects that the file gives as having lost their body. */
+  public IdSet lost() {
+    return lost.copy();
+  }
+
+  /** A line for each of the first missing ids, which become objects whose body is lost. */
   public List<String> dangling() {
     return List.copyOf(dangling);
   }
@@ -94,12 +108,20 @@ public final class ImportFile {
     try {
       read(
           "loading",
-          inventory.counting((_, item) -> writer.add(item.id(), item.refs(), item.body())));
+          inventory.counting(
+              (placed, item) -> {
+                if (placed.part() instanceof Part.Lost) {
+                  writer.addLost(item.id(), item.refs());
+                } else {
+                  writer.add(item.id(), item.refs(), item.body());
+                }
+              }));
       writer.flush();
+      load.addMissing(missing);
       load.finish(
           objects(),
-          inventory.nextIdAt(load.tid()),
-          inventory.reclaimed.copy(),
+          Math.max(inventory.nextIdAt(load.tid()), missing.isEmpty() ? 0 : missing.last() + 1),
+          inventory.reclaimed.without(missing),
           (restores() ? "the database was restored from an export" : Import.IMPORTED)
               + ", and "
               + unreached.summary());
@@ -107,6 +129,15 @@ public final class ImportFile {
       throw new TransferFailure(
           e.getMessage()
               + ". The import is incomplete: run it again, with the file as it was checked, once the cluster is healthy");
+    }
+  }
+
+  private void note(Format.Placed placed, BulkCalls.Item item, ScratchGraph graph) {
+    graph.add(item.id(), item.refs(), item.body().length);
+    if (placed.part() instanceof Part.Lost) {
+      lost.add(item.id());
+    } else {
+      lost.remove(item.id());
     }
   }
 
@@ -118,13 +149,13 @@ public final class ImportFile {
   }
 
   /** Names the first object that refers to each missing id. */
-  private void findDangling(IdSet missing) {
+  private void findDangling(IdSet unnamed) {
     read(
         "looking for dangling references",
         inventory.counting(
             (placed, item) -> {
               for (long ref : item.refs()) {
-                if (dangling.size() < MAX_DANGLING_NAMED && missing.remove(ref)) {
+                if (dangling.size() < MAX_DANGLING_NAMED && unnamed.remove(ref)) {
                   dangling.add(
                       "%s, %s: object %d refers to %d, which is not an object in the file"
                           .formatted(
@@ -132,8 +163,8 @@ public final class ImportFile {
                 }
               }
             }));
-    if (!missing.isEmpty()) {
-      dangling.add("%,d more ids are referred to and missing".formatted(missing.size()));
+    if (!unnamed.isEmpty()) {
+      dangling.add("%,d more ids are referred to and missing".formatted(unnamed.size()));
     }
   }
 }

@@ -34,7 +34,6 @@ final class Inventory {
 
   private Part.@Nullable Start start;
   private boolean ended;
-  private boolean hasDigest;
   private long digest;
   private long objects;
   private long nextId;
@@ -56,7 +55,7 @@ final class Inventory {
         moveTo(later.tid(), later.nextId());
         laterObjects.add(new IdSet());
       }
-      case Part.Stored(BulkCalls.Item item) -> add(item);
+      case Part.Stored _, Part.Lost _ -> add(placed.part().object().orElseThrow());
       case Part.Gone gone -> add(gone);
       case Part.End end -> {
         end(end.objects());
@@ -69,7 +68,6 @@ final class Inventory {
         require(
             end.sum() == digest,
             "the export does not match its digest, so it has changed since it was written. Use another copy or, if you edited it on purpose, remove \"digest\" from this line");
-        hasDigest = true;
       }
     }
     digest += Part.weighted(placed.digest(), laterObjects.size());
@@ -89,10 +87,12 @@ final class Inventory {
     return placed -> {
       if (placed.part() instanceof Part.Later) {
         laters[0]++;
-      } else if (placed.part() instanceof Part.Stored(BulkCalls.Item item)
-          && !isReplaced(item.id(), laters[0])) {
-        receiver.accept(placed, item);
       }
+      placed
+          .part()
+          .object()
+          .filter(item -> !isReplaced(item.id(), laters[0]))
+          .ifPresent(item -> receiver.accept(placed, item));
     };
   }
 
@@ -132,7 +132,10 @@ final class Inventory {
     require(
         defined.contains(Ids.ROOT),
         "the file ends without a root, object 0, so all in it would be garbage");
-    return referenced.without(defined);
+    IdSet missing = referenced.without(defined);
+    // Nothing needs it any more, and the load gathers its own.
+    referenced = new IdSet();
+    return missing;
   }
 
   long objects() {
@@ -142,11 +145,6 @@ final class Inventory {
   /** The first id to hand out, for an import that began at {@code importTid}. */
   long nextIdAt(long importTid) {
     return restores() ? Import.idAfterRestore(nextId, tid(), importTid) : nextId;
-  }
-
-  /** Whether a digest has shown the file to be as an export wrote it. */
-  boolean hasDigest() {
-    return hasDigest;
   }
 
   /** Whether the file is an export. */

@@ -40,6 +40,7 @@ final class JsonLine {
   private final Map<String, Long> numbers = new LinkedHashMap<>();
   private long @Nullable [] refs;
   private byte @Nullable [] data;
+  private boolean lost;
 
   private JsonLine(long line, JsonParser json) {
     this.line = line;
@@ -72,13 +73,12 @@ final class JsonLine {
         json.writeStringField("nextId", Long.toString(start.nextId()));
       }
       case Part.Stored(BulkCalls.Item item) -> {
-        json.writeStringField("id", Long.toString(item.id()));
-        json.writeArrayFieldStart("refs");
-        for (long ref : item.refs()) {
-          json.writeString(Long.toString(ref));
-        }
-        json.writeEndArray();
+        writeIdAndRefs(json, item.id(), item.refs());
         json.writeBinaryField("data", item.body());
+      }
+      case Part.Lost lost -> {
+        writeIdAndRefs(json, lost.id(), lost.refs());
+        json.writeBooleanField("lost", true);
       }
       case Part.Gone gone -> {
         json.writeStringField("reclaimed", Long.toString(gone.first()));
@@ -97,6 +97,15 @@ final class JsonLine {
     json.writeEndObject();
   }
 
+  private static void writeIdAndRefs(JsonGenerator json, long id, long[] refs) throws IOException {
+    json.writeStringField("id", Long.toString(id));
+    json.writeArrayFieldStart("refs");
+    for (long ref : refs) {
+      json.writeString(Long.toString(ref));
+    }
+    json.writeEndArray();
+  }
+
   private Part read() throws IOException {
     if (!json.isExpectedStartObjectToken()) {
       throw flaw("each line must be one JSON object, like " + EXAMPLE);
@@ -110,7 +119,7 @@ final class JsonLine {
       throw flaw("more follows the object; put one on each line, and end lines with LF or CRLF");
     }
     Part part = toPart();
-    if (!numbers.isEmpty() || (!(part instanceof Part.Stored) && (refs != null || data != null))) {
+    if (!numbers.isEmpty() || (part.object().isEmpty() && (refs != null || data != null || lost))) {
       throw flaw("fields of different kinds of line are mixed; an object is like " + EXAMPLE);
     }
     return part;
@@ -129,6 +138,13 @@ final class JsonLine {
       }
       case "id", "version", "export", "tid", "later", "nextId", "reclaimed", "count", "objects" ->
           repeated = numbers.put(name, number(name)) != null;
+      case "lost" -> {
+        repeated = lost;
+        lost = true;
+        if (!json.hasToken(JsonToken.VALUE_TRUE)) {
+          throw flaw("\"lost\" must be true, or be left out");
+        }
+      }
       case "digest" -> repeated = numbers.put(name, digest()) != null;
       default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
     }
@@ -154,9 +170,14 @@ final class JsonLine {
           : new Part.End(take("objects"));
     }
     numbers.remove("version");
-    return new Part.Stored(
-        new BulkCalls.Item(
-            take("id"), refs == null ? new long[0] : refs, data == null ? new byte[0] : data));
+    long id = take("id");
+    long[] references = refs == null ? new long[0] : refs;
+    if (lost && data != null) {
+      throw flaw("an object whose body is lost has no \"data\"");
+    }
+    return lost
+        ? new Part.Lost(id, references)
+        : new Part.Stored(new BulkCalls.Item(id, references, data == null ? new byte[0] : data));
   }
 
   private long take(String name) {

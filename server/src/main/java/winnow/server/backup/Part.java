@@ -3,6 +3,7 @@ package winnow.server.backup;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import winnow.database.store.BulkCalls;
 import winnow.model.codec.Tag;
 
@@ -34,6 +35,19 @@ sealed interface Part {
   @Tag(5)
   record Later(long tid, long nextId) implements Part {}
 
+  /** An object whose body was damaged in every copy. */
+  @Tag(6)
+  record Lost(long id, long[] refs) implements Part {}
+
+  /** The object that the record holds, if any. A lost body is given as empty. */
+  default Optional<BulkCalls.Item> object() {
+    return switch (this) {
+      case Stored stored -> Optional.of(stored.item());
+      case Lost lost -> Optional.of(new BulkCalls.Item(lost.id(), lost.refs(), new byte[0]));
+      default -> Optional.empty();
+    };
+  }
+
   /** What a digest counts for in the sum, so that no record can move past a {@link Later}. */
   static long weighted(long digest, int latersSoFar) {
     return digest * (2L * latersSoFar + 1);
@@ -48,6 +62,7 @@ sealed interface Part {
       case Start start -> digest(0, start.tid(), start.nextId(), new long[0], new byte[0]);
       case Stored(BulkCalls.Item item) ->
           digest(1, item.id(), item.refs().length, item.refs(), item.body());
+      case Lost lost -> digest(6, lost.id(), lost.refs().length, lost.refs(), new byte[0]);
       case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
       case Later later -> digest(5, later.tid(), later.nextId(), new long[0], new byte[0]);
       case End _, EndWithDigest _ -> 0;

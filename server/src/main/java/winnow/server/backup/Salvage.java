@@ -21,7 +21,7 @@ public final class Salvage {
   /**
    * Commits after {@code tid} are left out; some store had reached {@code newestTid}.
    *
-   * @param lost objects whose body is damaged in every copy, and was written as empty
+   * @param lost objects whose body is damaged in every copy, and is marked as lost
    */
   public record Result(long tid, long newestTid, long objects, IdSet lost) {}
 
@@ -55,7 +55,7 @@ public final class Salvage {
   private static Result fill(ExportFile file, Remains remains) {
     // Only the ledger knew the next id. An import goes on above the ids in the file.
     file.start(remains.tid(), 0);
-    remains.readObjects(file::addObjects);
+    remains.readObjects(items -> file.addObjects(items, remains.lost()));
     remains.readReclaimed(file::addReclaimed);
     return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost());
   }

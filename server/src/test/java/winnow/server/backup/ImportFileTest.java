@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
@@ -131,9 +130,9 @@ class ImportFileTest {
         QUIET,
         file -> {
           file.start(99, 100);
-          file.addObjects(List.of(item(0, 1, 7, 9, 50), item(7, 70, 51), item(9, 90)));
+          file.addObjects(List.of(item(0, 1, 7, 9, 50), item(7, 70, 51), item(9, 90)), new IdSet());
           file.later(200, 300);
-          file.addObjects(List.of(item(0, 2, 8), item(8, 80)));
+          file.addObjects(List.of(item(0, 2, 8), item(8, 80)), new IdSet());
           file.addReclaimed(IdSet.of(7, 50, 51));
           return true;
         });
@@ -265,20 +264,50 @@ class ImportFileTest {
     long high = 1L << 62;
     assertThat(check(export(false, high + 1, item(0, 0, high), item(high, 0))).objects())
         .isEqualTo(2);
-    assertThat(check(export(true, 9, item(0, 0, 8))).dangling())
+    assertThat(
+            ImportFile.check(
+                    List.of(Files.write(folder.resolve("file"), export(true, 9, item(0, 0, 8)))),
+                    true,
+                    QUIET)
+                .dangling())
         .singleElement()
         .asString()
         .contains("object 0 refers to 8");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-stores-dangling-references.md",
-      withExceptions = AssertionError.class)
   void anExportWithADanglingReferenceIsRefusedThoughItsDigestIsRight() {
     assertThatThrownBy(() -> check(export(true, 9, item(0, 0, 8))))
         .isInstanceOf(TransferFailure.class)
-        .hasMessageContaining("object 0 refers to 8");
+        .hasMessageContaining("object 0 refers to 8")
+        .hasMessageContaining("--missing-as-lost");
+  }
+
+  @Test
+  void aLostBodyIsMarkedInBothFormsUntilALaterPassReplacesIt() throws IOException {
+    for (boolean binary : List.of(true, false)) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      ExportFile.stream(
+          bytes,
+          binary,
+          QUIET,
+          file -> {
+            file.start(99, 10);
+            file.addObjects(
+                List.of(item(0, 0, 7), item(7, 0, 8), item(8, 0), item(9, 0)), IdSet.of(7, 8, 9));
+            file.later(100, 10);
+            file.addObjects(List.of(item(8, 0)), new IdSet());
+            file.addReclaimed(IdSet.of(9));
+            return true;
+          });
+
+      ImportFile file = check(bytes.toByteArray());
+      assertThat(file.lost()).isEqualTo(IdSet.of(7));
+      assertThat(file.objects()).isEqualTo(3);
+      assertThat(file.unreached().objects()).isZero();
+    }
+    assertThatThrownBy(() -> check("{\"id\": 0, \"lost\": true, \"data\": \"aGk=\"}"))
+        .hasMessageContaining("has no \"data\"");
   }
 
   @Test
@@ -407,7 +436,7 @@ class ImportFileTest {
 
   private static boolean rootOfAMegabyte(ExportFile file) {
     file.start(99, 1);
-    file.addObjects(List.of(item(0, 1 << 20)));
+    file.addObjects(List.of(item(0, 1 << 20)), new IdSet());
     return true;
   }
 
@@ -424,7 +453,7 @@ class ImportFileTest {
         QUIET,
         file -> {
           file.start(99, nextId);
-          file.addObjects(List.of(items));
+          file.addObjects(List.of(items), new IdSet());
           file.addReclaimed(IdSet.of(20, 21));
           return true;
         });

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Courier;
@@ -14,6 +15,7 @@ import winnow.database.backup.Loading;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.Kinds;
+import winnow.database.store.objects.Body;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -185,6 +187,46 @@ class TransferStoriesTest {
         .hasMessageContaining("an import is under way");
     assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("an import"));
     assertThatThrownBy(() -> begin(2)).hasMessageContaining("another import has begun");
+  }
+
+  @Test
+  void anImportIsNotFinishedWhileAReferenceWouldDangle() {
+    Loading loading = begin();
+    send(loading, items.subList(0, 39));
+    long last = items.getLast().id();
+
+    assertThatThrownBy(() -> run(() -> loading.finish(courier, 39, NEXT_ID, new IdSet(), "")))
+        .hasMessageContaining("were not added: [" + last + "]");
+    send(loading, items);
+    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(last), "")))
+        .hasMessageContaining("also given as reclaimed");
+    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, last, new IdSet(), "")))
+        .hasMessageContaining("the next id must be above");
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void aBodyThatIsImportedAsLostStaysLostThroughRestartsAndNewCopies() {
+    Item lost = new Item(items.removeLast().id(), new long[0], new byte[0]);
+    items.add(lost);
+    Loading loading = begin();
+    send(loading, items.subList(0, 39));
+    run(() -> loading.send(courier, partitionOf(lost), List.of(lost), IdSet.of(lost.id())));
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+    story.restart(story.fleet.nodes(Role.STORE));
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      story.world.runFor(60_000);
+      assertThat(story.status().lostBodies()).isOne();
+      store.wipe();
+      store.start();
+    }
+    story.world.runFor(60_000);
+
+    assertThat(story.status().lostBodies()).isOne();
+    assertThat(call(() -> Exporter.take(courier, _ -> {})).lost()).isEqualTo(IdSet.of(lost.id()));
+    assertThat(IntStream.range(0, 256).map(b -> Body.checksum(new byte[] {(byte) b})))
+        .doesNotContain(Body.CHECKSUM_OF_NO_BYTE);
   }
 
   @Test

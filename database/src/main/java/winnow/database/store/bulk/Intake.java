@@ -1,9 +1,12 @@
 package winnow.database.store.bulk;
 
+import java.util.stream.LongStream;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
 import winnow.database.store.Totals;
 import winnow.database.store.objects.Header;
+import winnow.database.store.objects.HeaderPage;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -15,6 +18,8 @@ import winnow.runtime.Unavailable;
  * partition got, so a copy that missed any, or that replays the log from its start, knows it.
  */
 public final class Intake {
+  private static final int LINKS_AN_ANSWER = 65_536;
+
   private final Replica replica;
   private final Contents contents;
 
@@ -37,23 +42,62 @@ public final class Intake {
 
   public BulkCalls.Loaded load(BulkCalls.Load request) {
     long tid = request.tid();
-    replica.awaitPosition(tid);
-    replica.paceIdly();
-    if (contents.totals().loading != tid) {
-      throw new Unavailable("the import that began at " + tid + " is not under way");
-    }
+    awaitTurn(tid);
     for (BulkCalls.Item item : request.items()) {
       Header present = contents.headers().get(item.id());
-      if (present == null) {
-        contents.write(tid, Write.creating(item.id(), item.refs(), item.body()));
-      } else if (present.version() != tid) {
-        long[] before = present.refs(replica.rows());
-        contents.write(tid, Write.replacing(item.id(), before, item.refs(), item.body()));
+      if (present != null && present.version() == tid) {
+        continue;
+      }
+      Write write =
+          present == null
+              ? Write.creating(item.id(), item.refs(), item.body())
+              : Write.replacing(item.id(), present.refs(replica.rows()), item.refs(), item.body());
+      if (request.lost().contains(item.id())) {
+        contents.writeLost(tid, write);
+      } else {
+        contents.write(tid, write);
       }
     }
     long objects = loaded();
     replica.awaitSaved();
     return new BulkCalls.Loaded(objects);
+  }
+
+  /** It reads no body. */
+  public BulkCalls.Links links(BulkCalls.GetLinks request) {
+    awaitTurn(request.tid());
+    if (loaded() != request.objects()) {
+      throw new Unavailable("this copy does not hold all of the import");
+    }
+    contents.headers().flush();
+    IdSet objects = new IdSet();
+    IdSet referenced = new IdSet();
+    long[] links = {0};
+    long next =
+        HeaderPage.walk(
+            replica.rows(),
+            request.from(),
+            _ -> true,
+            contents.tuning().reading().streamObjects(),
+            header -> {
+              if (header.version() == request.tid()) {
+                long[] refs = header.refs(replica.rows());
+                objects.add(header.id());
+                LongStream.of(refs).forEach(referenced::add);
+                links[0] += 1 + refs.length;
+              }
+              return links[0] < LINKS_AN_ANSWER;
+            });
+    return new BulkCalls.Links(objects, referenced, next);
+  }
+
+  /** In a fiber. */
+  private void awaitTurn(long tid) {
+    replica.awaitPosition(tid);
+    replica.paceIdly();
+    if (contents.totals().loading != tid) {
+      throw new Unavailable("the import that began at " + tid + " is not under way");
+    }
   }
 
   public boolean holdsAll(Notice.Base base) {

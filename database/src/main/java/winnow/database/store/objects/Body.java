@@ -12,6 +12,9 @@ import winnow.database.store.segments.Space;
 public record Body(long address, int size, int checksum) {
   public static final Body EMPTY = new Body(0, 0, 0);
 
+  /** No body of one byte has this checksum. */
+  public static final int CHECKSUM_OF_NO_BYTE = 1;
+
   public static int checksum(byte[] bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);

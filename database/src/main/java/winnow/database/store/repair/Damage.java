@@ -103,6 +103,11 @@ public final class Damage {
     return true;
   }
 
+  /** Notes a new body that no copy has ever had. */
+  public void addLost(Header header) {
+    put(new Entry(header.id(), header.version(), replica.time().clockMs(), true));
+  }
+
   Optional<Entry> get(long id, long version) {
     return isEmpty()
         ? Optional.empty()

@@ -124,7 +124,7 @@ record BackedUpState(
               && !found.reclaimed().contains(id)
               && found.objects().add(id)) {
             items.add(version.item());
-            if (page.lost().contains(id) && version.item().body().length == 0) {
+            if (page.isLost(version)) {
               found.lost().add(id);
             }
           }

@@ -138,7 +138,7 @@ public final class Backup implements AutoCloseable {
     lost.forEach(
         id ->
             notes.accept(
-                "The body of object %d is damaged in every copy, and is backed up as empty."
+                "The body of object %d is damaged in every copy, and is backed up as lost."
                     .formatted(id)));
   }
 

@@ -71,14 +71,23 @@ public final class Restore {
     return ids.reclaimed().copy();
   }
 
-  /** The objects whose body was damaged in every copy, and is empty in the backup. */
-  public long[] lost() {
-    return ids.lost().toArray();
+  /** The objects whose body was damaged in every copy, and is restored as lost. */
+  public IdSet lost() {
+    return ids.lost().copy();
   }
 
   /** The ids that are referred to and missing, as they were in the database. */
   public long[] dangling() {
     return dangling.toArray();
+  }
+
+  /** Throws if references would dangle. */
+  public void requireNoneMissing() {
+    if (!dangling.isEmpty()) {
+      throw new TransferFailure(
+          "these ids are referred to and missing: %s. %s"
+              .formatted(TransferFailure.some(dangling), Import.MISSING_AS_LOST));
+    }
   }
 
   /** What an operator should know about the folder, although it does not harm this state. */
@@ -97,14 +106,21 @@ public final class Restore {
 
   /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
+    requireNoneMissing();
+    loadWithMissingAsLost(cluster);
+  }
+
+  /** The same, and each of the {@link #dangling} ids becomes an object whose body is lost. */
+  public void loadWithMissingAsLost(Visit cluster) {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
     Import load = Import.begin(cluster, loadName(), newest.place().position());
     try {
       send(load);
+      load.addMissing(dangling);
       load.finish(
-          objects(),
+          objects() + dangling.size(),
           Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),
-          reclaimed(),
+          ids.reclaimed().without(dangling),
           "the database was restored from a backup, as of TID " + tid());
     } catch (TransferFailure | BadFile e) {
       throw new TransferFailure(
@@ -137,11 +153,24 @@ public final class Restore {
         items -> {
           Import.Writer free = idle.poll();
           Import.Writer writer = free == null ? load.writer() : free;
-          items.forEach(item -> writer.add(item.id(), item.refs(), item.body()));
+          items.forEach(item -> add(item, writer));
           idle.add(writer);
           long more = items.stream().mapToLong(BulkCalls.Item::bytes).sum();
           progress.at("loading", sent.addAndGet(more), bytes);
         });
     idle.forEach(Import.Writer::flush);
+  }
+
+  /** A running backup may have rescued a body since the check. */
+  private void add(BulkCalls.Item item, Import.Writer writer) {
+    if (item.body().length == 0 && isLost(item.id())) {
+      writer.addLost(item.id(), item.refs());
+    } else {
+      writer.add(item.id(), item.refs(), item.body());
+    }
+  }
+
+  private synchronized boolean isLost(long id) {
+    return ids.lost().contains(id);
   }
 }

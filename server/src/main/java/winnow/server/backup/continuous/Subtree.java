@@ -63,8 +63,8 @@ public final class Subtree {
   }
 
   /** The members whose body was damaged in every copy, and is empty in the backup. */
-  public long[] lost() {
-    return lost.toArray();
+  public IdSet lost() {
+    return lost.copy();
   }
 
   private void walk(WinnowClient client, ScratchGraph graph, IdSet inBackup) {

@@ -43,7 +43,7 @@ public final class RescuedBodies {
   /** Takes each piece of the base's scan. */
   void noteLost(Piece piece) {
     if (piece instanceof Piece.Versions page) {
-      page.versions().stream().filter(it -> isLost(page, it)).map(Key::new).forEach(wanted::add);
+      page.versions().stream().filter(page::isLost).map(Key::new).forEach(wanted::add);
     }
   }
 
@@ -66,7 +66,7 @@ public final class RescuedBodies {
     goOn.run();
     if (piece instanceof Piece.Versions page) {
       for (BulkCalls.Version version : page.versions()) {
-        if (!isLost(page, version) && wanted.remove(new Key(version))) {
+        if (!page.isLost(version) && wanted.remove(new Key(version))) {
           try {
             file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
           } catch (BadFile e) {
@@ -75,10 +75,6 @@ public final class RescuedBodies {
         }
       }
     }
-  }
-
-  private static boolean isLost(Piece.Versions page, BulkCalls.Version version) {
-    return page.lost().contains(version.item().id()) && version.item().body().length == 0;
   }
 
   private static String fileOf(Stretch base) {
