@@ -196,6 +196,7 @@ class ContinuousBackupTest {
       Path second = scratch.resolve("second");
       assertThat(command("backup", "--once", "--dir", target, "--to", second).err()).isEmpty();
       Restore first = interruptedRestore(visit);
+      assertThat(command("up", "--dir", target).err()).contains("until an import or a restore");
       rewrite(id, "newer");
       backUpOnce();
 
@@ -268,6 +269,31 @@ class ContinuousBackupTest {
     }
     assertThat(command("restore", "--check", "--from", folder).out())
         .contains("sound for 2 objects");
+  }
+
+  @Test
+  void aSubtreeOfSmallPagesComesBackOnNodesWithLittleMemory() {
+    live.close();
+    live = TestCluster.throwaway(scratch, TestCluster.smallest().grace(GRACE).memoryMib(256));
+    client = live.client();
+    long top = child(0, "folder");
+    for (int i = 0; i < 4; i++) {
+      client.update(
+          tx -> {
+            List<Long> pages =
+                Stream.generate(() -> tx.create(List.of(), text("x".repeat(400))))
+                    .limit(3_000)
+                    .toList();
+            tx.link(top, tx.create(pages, text("chapter")));
+          });
+    }
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, top));
+    await("all are reclaimed", () -> client.status().getObjectsReclaimed() == 12_005);
+
+    assertThat(
+            command("restore-subtree", top, "--under", 0, "--from", folder, "--dir", dir()).out())
+        .contains("Restored 12,005 objects");
   }
 
   @Test

@@ -36,7 +36,7 @@ final class SavedHistories {
         histories.stream().filter(history -> partitionsIn(history) == partitionsIn(all)).toList();
     if (whole.size() != 1) {
       throw new TransferFailure(
-          "these stores followed different histories of the ledger. In the order given, "
+          "these stores followed different histories of the ledger, or stopped too many elections apart to tell. In the order given, "
               + histories.stream()
                   .map(history -> describe(history, stores))
                   .collect(Collectors.joining("; "))

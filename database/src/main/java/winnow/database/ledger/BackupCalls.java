@@ -1,6 +1,8 @@
 package winnow.database.ledger;
 
+import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Topology;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 
@@ -35,9 +37,15 @@ public final class BackupCalls {
    *
    * @param reclaimedInAll counts the objects up to the last of {@code reclaimed}
    * @param openLoad the name of the import or restore that is under way, or 0
+   * @param gaps where the ledger stood still, or may have lost commits
    */
   public record News(
-      Link link, IdSet reclaimed, long reclaimedInAll, LedgerCalls.Newest newest, long openLoad) {}
+      Link link,
+      IdSet reclaimed,
+      long reclaimedInAll,
+      LedgerCalls.Newest newest,
+      long openLoad,
+      List<Topology.Gap> gaps) {}
 
   /**
    * For the status.

@@ -57,6 +57,11 @@ public final class CommitMemory {
     return bytes + (long) BYTES_PER_WRITE * objects;
   }
 
+  /** Whether a commit of so many bytes and writes is taken however little memory a node has. */
+  public static boolean fitsEveryNode(long bytes, int writes) {
+    return weigh(bytes, writes) <= LARGE_BYTES;
+  }
+
   /**
    * Why a node with this heap can never take the commit, or nothing. The commit is not measured if
    * the heap takes all that the API allows.

@@ -104,10 +104,14 @@ final class ExportFile {
   }
 
   private static void refuseExisting(Path path) throws IOException {
+    BasicFileAttributes found;
     try {
-      Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      found = Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     } catch (NoSuchFileException e) {
       return;
+    }
+    if (found.isDirectory()) {
+      throw new TransferFailure(path + " is a folder; the first argument names the new file");
     }
     throw new TransferFailure(path + " exists; choose another name, or remove it");
   }

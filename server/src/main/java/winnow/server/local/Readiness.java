@@ -47,6 +47,13 @@ final class Readiness {
     return status.path("healthy").asBoolean() && status.path("nodes").size() >= nodes;
   }
 
+  /** Whether the database takes no commits because an import or a restore has not ended. */
+  boolean awaitsImport() {
+    return ask(gateways.getFirst() + "/v1/status", "").stream()
+        .flatMap(reply -> reply.path("blockers").valueStream())
+        .anyMatch(blocker -> blocker.asText().startsWith("an import is under way"));
+  }
+
   /** From the last status. */
   Optional<Duration> grace() {
     return status.optional("graceMs").map(millis -> Duration.ofMillis(millis.asLong()));

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.database.ledger.BackupCalls;
 import winnow.model.IdSet;
+import winnow.model.Topology;
 import winnow.server.backup.folder.BackupFolder;
 import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.Extent;
@@ -183,6 +184,22 @@ class BackupFolderTest {
     folder.beginBase();
     logThrough(60);
     assertThat(coverage()).endsWith("TIDs 10 to 30, 20 to 20, 50 to 60");
+  }
+
+  @Test
+  void aGapInTheLedgersTidsIsNotCoveredEvenOnceTheLedgerHasForgottenIt() {
+    scanned(0, 10);
+    var head =
+        new Stretch.Head(
+            90,
+            new BackupCalls.Place(90, 0),
+            0,
+            0,
+            List.of(new Topology.Gap(2, 8, false), new Topology.Gap(40, 70, false)));
+    folder.update(folder.catalog().stretches().getLast(), it -> it.logged(head, List.of()));
+    logThrough(95);
+
+    assertThat(coverage()).endsWith("TIDs 10 to 40, 70 to 95");
   }
 
   @Test

@@ -434,6 +434,13 @@ class ImportFileTest {
     }
   }
 
+  @Test
+  void anExportOntoAFolderDoesNotAdviseRemovingIt() {
+    assertThatThrownBy(() -> ExportFile.write(folder, true, QUIET, ImportFileTest::rootOfAMegabyte))
+        .hasMessageContaining("is a folder")
+        .hasMessageNotContaining("remove");
+  }
+
   private static boolean rootOfAMegabyte(ExportFile file) {
     file.start(99, 1);
     file.addObjects(List.of(item(0, 1 << 20)), new IdSet());

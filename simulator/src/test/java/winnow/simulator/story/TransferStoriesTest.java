@@ -92,7 +92,8 @@ class TransferStoriesTest {
     Loading loading = begin();
     send(loading, items);
     IdSet reclaimed = new IdSet();
-    LongStream.range(1, 60).forEach(block -> reclaimed.addRun(block << 14, 4_096));
+    LongStream.range(1, 60)
+        .forEach(block -> reclaimed.addRun((1 << 18) + 3 * block * 4_096, 4_096));
 
     run(() -> loading.finish(courier, 40, NEXT_ID, reclaimed.copy(), "restored"));
     story.world.runFor(2_000);

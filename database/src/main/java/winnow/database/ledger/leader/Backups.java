@@ -69,7 +69,8 @@ final class Backups {
             ? Link.BROKEN
             : knownAfter == since.reclaimed() ? Link.WHOLE : Link.FORGOTTEN;
     LedgerState.Import load = state.lastImport();
-    return new BackupCalls.News(link, ids, inAll, state.newest(), load.open() ? load.load() : 0);
+    return new BackupCalls.News(
+        link, ids, inAll, state.newest(), load.open() ? load.load() : 0, state.topology().gaps());
   }
 
   Request.Done hear(BackupCalls.Report report) {

@@ -46,9 +46,7 @@ record BackedUpState(
 
   private static TransferFailure uncovered(Path folder, Catalog catalog, OptionalLong at) {
     long tid = at.orElse(0);
-    boolean lost =
-        catalog.stretches().stream()
-            .anyMatch(it -> it.start().tid() < tid && tid < it.start().resumesAt());
+    boolean lost = catalog.stretches().stream().anyMatch(it -> it.doubts(tid));
     return new TransferFailure(
         "the backup in %s cannot restore %s: %s%s"
             .formatted(

@@ -19,6 +19,7 @@ import winnow.model.IdSet;
 import winnow.model.message.LedgerCalls;
 import winnow.server.backup.Visit;
 import winnow.server.backup.folder.BackupFolder;
+import winnow.server.backup.folder.BadFile;
 import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.Stretch;
 
@@ -156,7 +157,7 @@ public final class Backup implements AutoCloseable {
     long began = System.nanoTime();
     beginBaseIfDue();
     LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
-    boolean reachedEnd = log.step(end);
+    boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();
     boolean current =
@@ -170,6 +171,18 @@ public final class Backup implements AutoCloseable {
       currentAsOfNanos.set(began);
     }
     return !reachedEnd;
+  }
+
+  /** The log may meet a missing file before the next inspection does. A new base then follows. */
+  private boolean stepUnlessDamaged(LedgerCalls.Newest end) {
+    try {
+      return log.step(end);
+    } catch (BadFile e) {
+      if (!folder.findsNewestDamaged()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private void beginBaseIfDue() {

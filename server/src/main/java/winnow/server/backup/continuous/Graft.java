@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.database.ledger.CommitMemory;
 import winnow.database.store.BulkCalls;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
@@ -24,8 +25,9 @@ import winnow.v1.Write;
  * until then. If this is interrupted, the hold lapses and they go like any orphans.
  */
 public final class Graft {
-  private static final int WRITES_A_COMMIT = 10_000;
-  private static final long BYTES_A_COMMIT = 4 << 20;
+  /** So many empty objects fit every node's memory. */
+  private static final int WRITES_A_COMMIT = 5_000;
+
   private static final Duration HOLD = Duration.ofSeconds(30);
 
   private final WinnowClient client;
@@ -107,8 +109,7 @@ public final class Graft {
     for (BulkCalls.Item item : items) {
       int index = Arrays.binarySearch(oldIds, item.id());
       if (index >= 0) {
-        if (unsent.getWritesCount() == WRITES_A_COMMIT
-            || unsentBytes + item.bytes() > BYTES_A_COMMIT) {
+        if (!CommitMemory.fitsEveryNode(unsentBytes + item.bytes(), unsent.getWritesCount() + 1)) {
           send();
         }
         Write.Builder write =

@@ -202,6 +202,7 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
   /** The place is never before the TID, so that losing the TID's history breaks the link. */
   private static Stretch.Head headAt(long through, BackupCalls.News news) {
     var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
-    return new Stretch.Head(through, place, news.newest().nextId(), news.newest().term());
+    return new Stretch.Head(
+        through, place, news.newest().nextId(), news.newest().term(), news.gaps());
   }
 }

@@ -138,6 +138,19 @@ public final class BackupFolder implements AutoCloseable {
     }
   }
 
+  /**
+   * Inspects the newest stretch, which {@link #expire} never deletes. Throws if the folder itself
+   * has gone, as when its disk is unmounted, since a new base would go to another disk.
+   */
+  public boolean findsNewestDamaged() {
+    if (!Folders.exists(path.resolve(LOCK))) {
+      throw new BadFile(path.resolve(LOCK), "is missing");
+    }
+    Stretch newest = catalog.stretches().getLast();
+    markIfFails(newest, () -> files(newest).glance());
+    return catalog.stretches().getLast().damaged();
+  }
+
   public boolean isFull() {
     try {
       return Files.getFileStore(path).getUsableSpace() < LITTLE_ROOM_BYTES;

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import winnow.model.Topology;
 
 /**
  * What a backup durably holds, and which TIDs that covers.
@@ -64,6 +65,14 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
           covered.add(new Covered(i, from, from));
         }
         from = stretch.start().resumesAt();
+      }
+      for (Topology.Gap gap : stretch.head().gaps()) {
+        if (from < gap.before() && gap.before() <= stretch.head().through()) {
+          if (from <= gap.after()) {
+            covered.add(new Covered(i, from, gap.after()));
+          }
+          from = gap.before();
+        }
       }
       if (from <= stretch.head().through()) {
         covered.add(new Covered(i, from, stretch.head().through()));

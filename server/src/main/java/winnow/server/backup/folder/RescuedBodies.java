@@ -40,6 +40,13 @@ public final class RescuedBodies {
     }
   }
 
+  /** If there is such a file, it has its label and its end. */
+  static void glance(Path folder, Stretch base) {
+    if (Folders.exists(folder.resolve(fileOf(base)))) {
+      FrameReader.requireEnded(folder, fileOf(base));
+    }
+  }
+
   /** Takes each piece of the base's scan. */
   void noteLost(Piece piece) {
     if (piece instanceof Piece.Versions page) {

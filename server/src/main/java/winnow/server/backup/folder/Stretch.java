@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import winnow.database.backup.Pass;
 import winnow.database.ledger.BackupCalls;
 import winnow.model.Position;
+import winnow.model.Topology;
 import winnow.model.codec.Since;
 
 /**
@@ -48,8 +49,18 @@ public record Stretch(
    * The log has every commit through a TID, and all that was reclaimed up to a place.
    *
    * @param term the one that the place is in
+   * @param gaps oldest first. A TID inside one may be of commits that the ledger has lost
    */
-  public record Head(long through, BackupCalls.Place place, long nextId, @Since(3) long term) {
+  public record Head(
+      long through,
+      BackupCalls.Place place,
+      long nextId,
+      @Since(3) long term,
+      @Since(3) List<Topology.Gap> gaps) {
+    public Head(long through, BackupCalls.Place place, long nextId, long term) {
+      this(through, place, nextId, term, List.of());
+    }
+
     public Position position() {
       return new Position(place.position(), term);
     }
@@ -71,6 +82,12 @@ public record Stretch(
     return wholeFrom != 0;
   }
 
+  /** Whether the ledger skipped the TID, perhaps because it had lost the commits around it. */
+  public boolean doubts(long tid) {
+    return (start.tid() < tid && tid < start.resumesAt())
+        || head.gaps().stream().anyMatch(gap -> gap.after() < tid && tid < gap.before());
+  }
+
   public Stretch scanning(List<Position> seen) {
     return new Stretch(start, wholeFrom, scannedMs, head, log, new Scan(seen, 0, 0), damaged);
   }
@@ -81,7 +98,14 @@ public record Stretch(
   }
 
   public Stretch logged(Head newHead, List<LogFile> newLog) {
-    return new Stretch(start, wholeFrom, scannedMs, newHead, newLog, scan, damaged);
+    // The ledger forgets old gaps.
+    List<Topology.Gap> gaps =
+        Stream.concat(head.gaps().stream(), newHead.gaps().stream())
+            .filter(gap -> gap.before() > start.tid())
+            .distinct()
+            .toList();
+    var next = new Head(newHead.through(), newHead.place(), newHead.nextId(), newHead.term(), gaps);
+    return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged);
   }
 
   Stretch withDamage() {

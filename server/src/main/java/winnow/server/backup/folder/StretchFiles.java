@@ -8,6 +8,7 @@ record StretchFiles(Path folder, Stretch stretch, int partitions) {
   /** Each is there, with its label and its length. */
   void glance() {
     stretch.scanFiles(partitions).forEach(name -> FrameReader.requireEnded(folder, name));
+    RescuedBodies.glance(folder, stretch);
     for (int i = 0; i < stretch.log().size(); i++) {
       FrameReader.requireLength(folder, stretch.logFile(i), stretch.log().get(i).durable());
     }

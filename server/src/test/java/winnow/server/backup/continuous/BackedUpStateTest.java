@@ -2,6 +2,8 @@ package winnow.server.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +88,35 @@ class BackedUpStateTest {
     BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
     assertThat(state.read(items::addAll).lost().isEmpty()).isTrue();
     assertThat(items).map(BulkCalls.Item::body).containsExactly(new byte[] {1});
+  }
+
+  @Test
+  void aFileOfRescuedBodiesIsInspected() throws IOException {
+    scan(1, 30, 30, false);
+    Stretch base = folder.catalog().stretches().getLast();
+    publish(base.folder() + "/rescued", draftAt(20));
+    folder.inspect();
+    assertThat(folder.catalog().stretches()).noneMatch(Stretch::damaged);
+
+    Files.writeString(path.resolve(base.folder() + "/rescued"), "damaged");
+    folder.inspect();
+
+    assertThat(folder.catalog().stretches().getLast().damaged()).isTrue();
+  }
+
+  @Test
+  void aLostBodyThatWasMendedWithAnEmptyOneIsNotLost() {
+    var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
+    var versions =
+        List.of(new BulkCalls.Version(empty, 40, 99), new BulkCalls.Version(empty, 45, 0));
+    log(50, new Piece.Versions(versions, IdSet.of(DRAFT), 0));
+
+    assertThat(lostAt(40)).isEqualTo(IdSet.of(DRAFT));
+    assertThat(lostAt(45)).isEqualTo(new IdSet());
+  }
+
+  private IdSet lostAt(long tid) {
+    return BackedUpState.of(path, folder.catalog(), OptionalLong.of(tid)).read(_ -> {}).lost();
   }
 
   private void log(long through, Piece piece) {

@@ -98,6 +98,21 @@ class BackupProofsTest {
   }
 
   @Test
+  void aRunningBackupWhoseNewestLogFileIsRemovedTakesANewBase() throws IOException {
+    try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
+      commit();
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+      Path file = path.resolve(catalog().stretches().getLast().logFile(0));
+      Files.delete(file);
+      long tid = commit();
+
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+      assertThat(notes).anyMatch(note -> note.startsWith(file + " is missing"));
+      assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(tid);
+    }
+  }
+
+  @Test
   void aDamagedCatalogIsNamedAndItsCopyTakesItsPlace() throws IOException {
     Files.writeString(path.resolve("catalog"), "damaged");
     assertThat(restore(OptionalLong.empty()).notes()).singleElement().asString().contains("copy");
