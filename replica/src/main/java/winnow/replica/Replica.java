@@ -39,6 +39,12 @@ public interface Replica {
 
   Disk disk();
 
+  /**
+   * This copy's share of the disk's free space above {@code keptBytes}, less its unsaved changes. It
+   * is negative if they do not fit.
+   */
+  long roomForRows(long keptBytes);
+
   /** Where the state keeps files of its own. They are not copied: see {@link #filling}. */
   String filesFolder();
 

@@ -64,9 +64,6 @@ class FollowingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hashed-ids-are-purged-slowly.md",
-      withExceptions = AssertionError.class)
   void aLargeSetOfHashedIdsIsFoldedWithinTwoMinutes() {
     Scene single = new Scene(1, 1, 1, 0);
     IdSet scattered = new IdSet();

@@ -1,5 +1,7 @@
 package winnow.collector.index;
 
+import winnow.model.message.Heartbeat;
+import winnow.replica.pacing.RowRoom;
 import java.util.List;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
@@ -51,7 +53,9 @@ final class RowRemoval {
   private void turn() {
     List<DeadRows.Batch> batches = ofWhollyReleasedSets();
     long rows = batches.stream().mapToLong(DeadRows.Batch::size).sum();
-    if (rows > LARGE_ROWS && rows * LARGE_SHARE > census.rows()) {
+    if (rows > 0 && RowRoom.forRewriting(replica) <= 0) {
+      compaction.runIfWorthIt();
+    } else if (rows > LARGE_ROWS && rows * LARGE_SHARE > census.rows()) {
       replica.rewriteAlone(
           () -> {
             remove(batches);
@@ -73,16 +77,29 @@ final class RowRemoval {
     return released.batches().stream().filter(batch -> batch.executedAt() < before).toList();
   }
 
+  /** It ends early if the disk has no room. A batch that was cut short is done again. */
   private void remove(List<DeadRows.Batch> batches) {
     for (DeadRows.Batch batch : batches) {
       for (IdSet rest = released.ids(batch.name()); !rest.isEmpty(); ) {
         Slice slice = Slice.await(replica, batch.clockMs() + Replica.LAZY_MS, STEPS_A_SLICE);
+        boolean cramped = replica.disk().space() != Heartbeat.Space.AMPLE;
+        if (cramped && !awaitRoom()) {
+          return;
+        }
         do {
           rest.take(ROWS_A_STEP).forEach(removeRow);
-        } while (!rest.isEmpty() && slice.hasRoom());
+        } while (!rest.isEmpty() && !cramped && slice.hasRoom());
       }
       released.remove(batch.name());
       afterBatch.run();
     }
+  }
+
+  /** In a fiber: false if the disk has no room even once all is saved. */
+  private boolean awaitRoom() {
+    if (RowRoom.forRewriting(replica) <= 0) {
+      replica.awaitSaved();
+    }
+    return RowRoom.forRewriting(replica) > 0;
   }
 }

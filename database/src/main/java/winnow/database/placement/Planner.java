@@ -31,13 +31,13 @@ public final class Planner {
   private final Founding founding;
 
   /**
-   * A topology that a round left as it was, without asking how far any copy is. It stays right
+   * A topology that a round left as it was, without asking how far any copy is, and with no disk full. It stays right
    * until a node changes, and a round over thousands of nodes would hold up commits for
    * milliseconds.
    */
   private @Nullable Topology settled;
 
-  private boolean askedOfCopies;
+  private boolean mayChangeUnseen;
 
   public Planner(Roster roster, Founding founding) {
     this.roster = roster;
@@ -103,7 +103,7 @@ public final class Planner {
         && last.nodes().stream().noneMatch(node -> !node.up() && unwanted(node))) {
       return null;
     }
-    askedOfCopies = false;
+    mayChangeUnseen = false;
     List<List<String>> stores = place(last, Role.STORE, founding.stores(), nodes.values(), clockMs);
     List<List<String>> collectors =
         place(last, Role.COLLECTOR, founding.collectors(), nodes.values(), clockMs);
@@ -134,7 +134,7 @@ public final class Planner {
     if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
       return next;
     }
-    settled = askedOfCopies ? null : last;
+    settled = mayChangeUnseen ? null : last;
     return null;
   }
 
@@ -164,8 +164,11 @@ public final class Planner {
     Map<String, Spread.Holder> holders = new TreeMap<>();
     for (Node node : nodes) {
       if (node.member().role() == role) {
+        Heartbeat heard = roster.last(node.member().name());
+        boolean full = heard != null && heard.full();
+        mayChangeUnseen |= full;
         holders.put(
-            node.member().name(), new Spread.Holder(node.member(), node.up(), unwanted(node)));
+            node.member().name(), new Spread.Holder(node.member(), node.up(), unwanted(node), full));
       }
     }
     List<List<Spread.Holder>> partitions = new ArrayList<>();
@@ -180,11 +183,11 @@ public final class Planner {
             holders.values(),
             partitions,
             (name, partition) -> {
-              askedOfCopies = true;
+              mayChangeUnseen = true;
               return roster.serves(name, partition);
             },
             (name, partition) -> {
-              askedOfCopies = true;
+              mayChangeUnseen = true;
               return roster.caughtUp(name, partition, clockMs);
             });
     if (!partitions.getFirst().isEmpty()) {

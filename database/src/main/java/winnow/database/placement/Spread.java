@@ -43,20 +43,22 @@ final class Spread {
     final String rack;
     final boolean up;
     final boolean unwanted;
+    final boolean full;
     private int load;
     private int leads;
     private int seconds;
     private int arrivals;
 
-    Holder(Member member, boolean up, boolean unwanted) {
+    Holder(Member member, boolean up, boolean unwanted, boolean full) {
       name = member.name();
       rack = member.rack().isEmpty() ? "node " + name : member.rack();
       this.up = up;
       this.unwanted = unwanted;
+      this.full = full;
     }
 
     private boolean hasRoom() {
-      return arrivals < MAX_ARRIVALS;
+      return arrivals < MAX_ARRIVALS && !full;
     }
   }
 
@@ -197,13 +199,17 @@ final class Spread {
     newcomer.load++;
   }
 
-  /** The first in this order of the nodes that could take a copy, on a new rack if there is one. */
+  /**
+   * The first in this order of the nodes that could take a copy, on a new rack if there is one. A
+   * node whose disk is full comes last: it would never finish the copy, and would stop commits.
+   */
   private Optional<Holder> best(
       List<Holder> copies, List<Holder> staying, Comparator<Holder> order) {
     return open.stream()
         .filter(holder -> !copies.contains(holder))
         .min(
-            Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, staying))
+            Comparator.<Holder, Boolean>comparing(holder -> holder.full)
+                .thenComparing(holder -> sharesRack(holder, staying))
                 .thenComparing(order));
   }
 

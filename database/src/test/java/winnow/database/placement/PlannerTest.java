@@ -1,5 +1,6 @@
 package winnow.database.placement;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -28,6 +29,7 @@ class PlannerTest {
   private final Map<String, Member> running = new TreeMap<>();
   private final Map<String, Long> durable = new HashMap<>();
   private Topology topology = Topology.unplaced(1, PARTITIONS);
+  private final Set<String> full = new HashSet<>();
   private boolean newCopiesCatchUp = true;
   private Topology lastReady = topology;
 
@@ -49,6 +51,21 @@ class PlannerTest {
     start(8, 16);
     settle();
     assertWellSpread(16);
+  }
+
+  @Test
+  void aFullNodeGetsNoCopyUntilItHasRoom() {
+    start(0, 8);
+    settle();
+    full.add("store-8");
+    start(8, 9);
+    round(Set.of("store-0"));
+    settle();
+    assertThat(loads()).doesNotContainKeys("store-0", "store-8");
+
+    full.clear();
+    settle();
+    assertWellSpread(8);
   }
 
   @Test
@@ -199,7 +216,7 @@ class PlannerTest {
                     1,
                     world.millis(),
                     false,
-                    Heartbeat.Space.AMPLE,
+                    full.contains(name) ? Heartbeat.Space.FULL : Heartbeat.Space.AMPLE,
                     0,
                     IntStream.range(0, PARTITIONS)
                         .filter(partition -> names(lastReady, partition).contains(name))

@@ -71,6 +71,39 @@ class PlanTest {
     assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
   }
 
+  @Test
+  void withoutRoomTheBodiesGoAndTheHeadersWaitEvenAfterARestart() {
+    stores.fill(IDS, SIZE);
+    stores.settle();
+    stores.disk().fill(200_000);
+    log.execute(log.condemn(LongStream.range(0, 500).map(page -> 16 * page), 0));
+    stores.world.runFor(30_000);
+    assertThat(stores.world.machine("a").isUp()).isTrue();
+    assertThat(stores.counter("store_purged_objects")).isEqualTo(500);
+    assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    assertThat(headers()).isEqualTo(IDS);
+
+    stores.world.machine("a").crash();
+    stores.disk().relent();
+    stores.start("a");
+    stores.settle();
+
+    assertThat(headers()).isEqualTo(log.objects.size());
+    assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void headersAfterAPlanAreOverdueLongBeforeThePromiseEnds() {
+    stores.fill(IDS, SIZE);
+    long sweep = log.condemn(LongStream.range(0, IDS / 2), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    log.execute(sweep);
+    stores.world.runUntil(() -> stores.counter("store_purged_objects") > 0);
+
+    assertThat(stores.replica().lastBriefOverdueMs).isGreaterThan(-120_000);
+  }
+
   private int headers() {
     return HeaderPage.scan(stores.replica().rows(), _ -> true, 0, IDS).size();
   }

@@ -47,6 +47,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   final PartitionState<StoreKind.Writes> store;
   boolean diskHeld;
+  long lastBriefOverdueMs;
   boolean stalled;
   boolean savesHeld;
   long memoryAsked;
@@ -234,6 +235,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @Override
   public void paceBriefly(long overdueMs) {
     pace(overdueMs);
+    lastBriefOverdueMs = overdueMs;
   }
 
   @Override
@@ -242,6 +244,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
       pace(overdueMs);
     } while (diskHeld);
     return slice.get();
+  }
+
+  @Override
+  public long roomForRows(long keptBytes) {
+    return disk().freeBytes() - keptBytes;
   }
 
   @Override

@@ -124,6 +124,11 @@ public final class Lane<S> {
     return host.heap().scaled(Math.clamp(each, LEAST_UNSAVED_BYTES, MOST_UNSAVED_BYTES));
   }
 
+  /** About how many there are, since lanes are filled evenly. */
+  int copiesOnNode() {
+    return host.lanes() * Math.max(1, keepers.size());
+  }
+
   void noteOverfull(LocalReplica<S> replica) {
     overfull.add(replica);
   }

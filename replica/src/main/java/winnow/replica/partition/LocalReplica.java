@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.replica.pacing.RowRoom;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.Position;
@@ -152,6 +153,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
   void apply(StreamCalls.Records records, boolean stillBehind) {
     awaitRoom(1);
+    awaitDiskRoom();
     scope.run(
         () -> {
           rows.charge(records.bytesFor(partition()));
@@ -185,6 +187,15 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     scope.run(saver::saveIfDue);
     while (!isStopped() && (saver.isFullerThan(share) || lane.isOverfull())) {
       lane.loop().sleep(ROOM_POLL_MS);
+    }
+  }
+
+  /** A copy that waits still answers what it has, whereas a failed write stops the node. */
+  private void awaitDiskRoom() {
+    while (!isStopped()
+        && lane.pacer().isDiskFilling()
+        && disk().freeBytes() < RowRoom.lastBytes(disk())) {
+      lane.loop().sleep(CHORES_MS);
     }
   }
 
@@ -312,6 +323,12 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   @Override
   public Disk disk() {
     return folder.disk();
+  }
+
+  /** A row is on the disk twice while the table moves it from its log to its files. */
+  @Override
+  public long roomForRows(long keptBytes) {
+    return (disk().freeBytes() - keptBytes) / 2 / lane.copiesOnNode() - rows.unsavedBytes();
   }
 
   @Override

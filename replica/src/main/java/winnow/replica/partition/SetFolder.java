@@ -12,13 +12,16 @@ import winnow.replica.Rows;
 import winnow.runtime.Keys;
 
 /**
- * Folds executed sets into the reclaimed ids, one step of each at every tick, so that an Execute
- * takes the same short time at any size. The steps follow from the log alone, and so are alike on
+ * Folds executed sets into the reclaimed ids, a step of each at every tick, so that an Execute
+ * takes the same short time at any size. A set that would take too long gets more steps. The steps follow from the log alone, and so are alike on
  * all copies.
  */
 final class SetFolder {
   private static final char KIND = 'F';
   private static final Codec<Progress> CODEC = Codec.of(Progress.class);
+
+  /** No set takes more ticks than this, which is 100 s. */
+  private static final int MOST_TICKS = 1_000;
 
   /** Hears of each step. */
   interface Receiver {
@@ -50,9 +53,13 @@ final class SetFolder {
 
   void tick() {
     for (OpenSet set : List.copyOf(reclaimed.unfolded())) {
-      Progress progress = progress(set);
-      IdSet ids = set.condemned().slice(progress.next(), step.ids(), step.blocks());
-      fold(set, ids, progress.clockMs(), true);
+      long owed = set.condemned().size() / MOST_TICKS;
+      do {
+        Progress progress = progress(set);
+        IdSet ids = set.condemned().slice(progress.next(), step.ids(), step.blocks());
+        fold(set, ids, progress.clockMs(), true);
+        owed -= ids.size();
+      } while (owed > 0 && reclaimed.unfolded().contains(set));
     }
   }
 

@@ -144,9 +144,6 @@ class OutageStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stalled-store-keeps-bodies-in-the-log.md",
-      withExceptions = AssertionError.class)
   void aStoreWithAStalledDiskKeepsNoReclaimedBodyInTheLogPastThePromise() {
     story.settle();
     story.world.machine("store-1").setSlowestOffload(86_400_000);
@@ -158,6 +155,18 @@ class OutageStoriesTest {
     story.world.runFor(Story.GRACE_MS + 600_000);
 
     assertThat(cut[0].stores()).as("where the log is cut").isGreaterThanOrEqualTo(written);
+  }
+
+  @Test
+  void aStoreThatMakesNothingDurableIsNotHealthy() {
+    story.settle();
+    story.world.machine("store-1").setSlowestOffload(86_400_000);
+    story.child(ROOT);
+
+    story.world.runFor(40_000);
+
+    assertThat(story.status().healthy()).isFalse();
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("store-1"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -26,6 +26,7 @@ import winnow.world.MemoryDisk;
 /** Space must come back when nothing else stirs the disk, and when there is hardly any left. */
 class SpaceStoriesTest {
   private final Story story = new Story();
+  private long dropped;
 
   @Test
   void coldScatteredObjectsGiveTheirSpaceBackAfterAllWritingStops() {
@@ -131,11 +132,93 @@ class SpaceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-disk-purge-rewrites-pages.md",
-      withExceptions = AssertionError.class)
   void purgingOneObjectOfEachPageOnAFullDiskStopsNoStore() {
     assertStoresSurviveDetaching(i -> i % 16 == 0);
+  }
+
+  @Test
+  void aFullDiskStillFreesTheBodiesOfScatteredObjects() {
+    long[] ids = linkedObjects(i -> i % 16 == 0, 5_000);
+    List<Node> stores = cramp(Role.STORE);
+    story.unlink(ROOT, dropped);
+    long before = story.diskBytes(Role.STORE);
+    story.world.runFor(30_000);
+
+    assertThat(stores).allMatch(store -> store.machine().isUp());
+    assertThat(story.diskBytes(Role.STORE)).isLessThan(before - 3 * 400 * 4_000);
+    assertThat(story.present(ids)).hasSize(6_000);
+  }
+
+  @Test
+  void emptyingOneObjectOfEachPageOnAFullDiskStopsNoStore() {
+    long[] ids = linkedObjects(_ -> false, 0);
+    List<Node> stores = cramp(Role.STORE);
+    story.world.runFor(2_000);
+
+    int emptied = 0;
+    for (int from = 0; from < ids.length; from += 16 * 50) {
+      long[] some = IntStream.range(from / 16, from / 16 + 50).mapToLong(i -> ids[16 * i]).toArray();
+      try {
+        story.tryOnce(
+            story.transaction(0, draft -> Arrays.stream(some).forEach(id -> draft.write(id).clear())));
+        emptied++;
+      } catch (Unavailable refused) {
+        story.world.runFor(1_000);
+      }
+    }
+    story.world.runFor(10_000);
+
+    assertThat(stores).as("after %d commits", emptied).allMatch(store -> store.machine().isUp());
+    story.unlink(ROOT, dropped);
+  }
+
+  @Test
+  void removingScatteredRowsOnAFullDiskStopsNoCollector() {
+    long[] ids = linkedObjects(i -> i % 16 == 0, 0);
+    story.unlink(ROOT, dropped);
+    story.world.runUntil(() -> story.counted("survivors_released") > 0);
+    List<Node> collectors = fillToTheLast(Role.COLLECTOR);
+    story.world.runFor(30_000);
+
+    assertThat(collectors).allMatch(node -> node.machine().isUp());
+    collectors.forEach(node -> node.machine().disk().relent());
+    story.settle();
+    assertThat(story.present(ids)).hasSize(6_000);
+  }
+
+  @Test
+  void storesThatRunOutOfSpaceWaitAndGoOnOnceThereIsRoom() {
+    long[] ids = story.folder(3, 10);
+    story.settle();
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    stores.forEach(store -> store.machine().disk().setTotalBytes(20 << 20));
+    stores.forEach(store -> store.machine().disk().fill(3_000));
+    story.world.runFor(300_000);
+
+    assertThat(stores).allMatch(store -> store.machine().isUp());
+    assertThat(story.present(ids)).hasSize(ids.length);
+    assertThat(story.status().healthy()).isFalse();
+    stores.forEach(store -> store.machine().disk().relent());
+    story.unlink(ROOT, ids[0]);
+    story.settle();
+    assertThat(story.present(ids)).isEmpty();
+  }
+
+  @Test
+  void pruningOnAFullDiskWaitsForRoom() {
+    long[] ids = story.folder(3_000, 10);
+    story.order(new Order.SetGrace(60_000));
+    for (int round = 0; round < 3; round++) {
+      story.commit(10, draft -> Arrays.stream(ids).forEach(draft::write));
+    }
+    story.world.runFor(10_000);
+    List<Node> stores = fillToTheLast(Role.STORE);
+    story.world.runFor(90_000);
+
+    assertThat(stores).allMatch(store -> store.machine().isUp());
+    stores.forEach(store -> store.machine().disk().relent());
+    story.world.runFor(90_000);
+    assertThat(story.counted("store_pruned_versions")).isGreaterThanOrEqualTo(3 * 3 * ids.length);
   }
 
   @Test
@@ -163,9 +246,21 @@ class SpaceStoriesTest {
 
   /** Detaches 400 of 6,400 objects, chosen by their places in the order of ids. */
   private void assertStoresSurviveDetaching(IntPredicate isDetached) {
+    long[] ids = linkedObjects(isDetached, 0);
+    List<Node> stores = cramp(Role.STORE);
+
+    story.unlink(ROOT, dropped);
+    story.world.runFor(60_000);
+
+    assertThat(stores).as("stores that are up").allMatch(store -> store.machine().isUp());
+    assertThat(story.present(ids)).hasSize(6_000);
+  }
+
+  /** 6,400 objects with 16 references each. The chosen hang from {@link #dropped}, with bodies. */
+  private long[] linkedObjects(IntPredicate isDetached, int bodyBytes) {
     long[] tags = story.folder(200, 0);
     long kept = story.child(ROOT);
-    long dropped = story.child(ROOT);
+    dropped = story.child(ROOT);
     long[] ids = story.newIds(6_400);
     Arrays.sort(ids);
     story.commit(
@@ -178,18 +273,34 @@ class SpaceStoriesTest {
             story.world.random().ints(16, 0, 200).forEach(tag -> draft.link(id, tags[tag]));
           }
         });
-    story.world.runFor(30_000);
-    List<Node> stores = story.fleet.nodes(Role.STORE);
-    for (Node store : stores) {
-      store.machine().disk().setTotalBytes(2 << 20);
-      store.machine().disk().fill(40_000);
+    if (bodyBytes > 0) {
+      story.commit(
+          bodyBytes,
+          draft -> IntStream.range(0, ids.length).filter(isDetached).forEach(i -> draft.write(ids[i])));
     }
+    story.world.runFor(30_000);
+    return ids;
+  }
 
-    story.unlink(ROOT, dropped);
-    story.world.runFor(60_000);
+  /** Leaves 40,000 bytes free, which is under half of the reserve. */
+  private List<Node> cramp(Role role) {
+    List<Node> nodes = story.fleet.nodes(role);
+    for (Node node : nodes) {
+      MemoryDisk disk = node.machine().disk();
+      disk.setTotalBytes(disk.allocatedBytes("") < 1 << 20 ? 2 << 20 : 4 << 20);
+      disk.fill(40_000);
+    }
+    return nodes;
+  }
 
-    assertThat(stores).as("stores that are up").allMatch(store -> store.machine().isUp());
-    assertThat(story.present(ids)).hasSize(6_000);
+  /** Leaves 10,000 bytes free, which is a hundredth of the reserve. */
+  private List<Node> fillToTheLast(Role role) {
+    List<Node> nodes = story.fleet.nodes(role);
+    for (Node node : nodes) {
+      node.machine().disk().setTotalBytes(20 << 20);
+      node.machine().disk().fill(10_000);
+    }
+    return nodes;
   }
 
   private static void fill(Node node) {

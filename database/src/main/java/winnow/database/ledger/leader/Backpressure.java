@@ -93,12 +93,12 @@ final class Backpressure {
   /** Why there is no room for the commit, or nothing. It never waits. */
   String objectionTo(Propose proposal) {
     return disks
-        .objectionTo(proposal, proposal.commit().bytes())
+        .objectionTo(proposal)
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
   void admitted(Commit commit) {
-    disks.admitted(commit.bytes());
+    disks.admitted(commit);
   }
 
   /**

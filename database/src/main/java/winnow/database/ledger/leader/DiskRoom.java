@@ -1,5 +1,10 @@
 package winnow.database.ledger.leader;
 
+import winnow.database.store.objects.HeaderPage;
+import winnow.model.log.Write;
+import winnow.model.log.Commit;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,24 +69,36 @@ final class DiskRoom {
     }
   }
 
-  void admitted(long bytes) {
-    admitted += bytes;
+  void admitted(Commit commit) {
+    admitted += bytesOnDisk(commit);
   }
 
   /** Why there is no room for the commit. */
-  Optional<String> objectionTo(Propose proposal, long bytes) {
+  Optional<String> objectionTo(Propose proposal) {
     if (proposal.grows() && !fullNode.isEmpty()) {
       return Optional.of(
           "the disk of "
               + fullNode
               + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
     }
+    long bytes = bytesOnDisk(proposal.commit());
     Limit limit = limits.get(Kind.of(proposal));
     return limit == null || admitted + 2 * bytes <= limit.until()
         ? Optional.empty()
         : Optional.of(
-            "the disk of %s is full, or nearly: it has no room for a commit of %d bytes until space is reclaimed or added"
+            "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"
                 .formatted(limit.node(), bytes));
+  }
+
+  /** Changing an object writes its whole page of headers again, and only stores know its size. */
+  private static long bytesOnDisk(Commit commit) {
+    LongSet pages = new LongOpenHashSet();
+    for (Write write : commit.writes()) {
+      if (!write.creates()) {
+        pages.add(HeaderPage.numberOf(write.id()));
+      }
+    }
+    return commit.bytes() + (long) pages.size() * HeaderPage.MAX_ROW_BYTES;
   }
 
   private void note(Heartbeat node) {

@@ -1,5 +1,6 @@
 package winnow.database.store.freeing;
 
+import winnow.model.message.Heartbeat;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -56,10 +57,15 @@ public final class Evacuation {
     }
     int dense = segments.length - sparse.size();
     if (sparse.size() >= Math.max(tuning.cleaning().sparseSegments(), dense)) {
-      for (long from = 0; from >= 0; ) {
+      for (long from = 0; from >= 0 && hasRoom(); ) {
         from = evacuateSome(sparse, from);
       }
     }
+  }
+
+  /** It appends bodies and rewrites pages before anything comes back, and can wait for ever. */
+  private boolean hasRoom() {
+    return replica.disk().space() == Heartbeat.Space.AMPLE;
   }
 
   private long evacuateSome(LongSet sparse, long from) {

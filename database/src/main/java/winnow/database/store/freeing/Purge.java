@@ -1,5 +1,7 @@
 package winnow.database.store.freeing;
 
+import winnow.database.store.objects.Headers;
+import winnow.replica.pacing.RowRoom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -23,9 +25,14 @@ import winnow.replica.pacing.Slice;
  * <p>Removing a few headers from a page writes all the others again, and the table grows until it
  * is compacted. After a burst that is most of the table. So where a plan has erased the bodies,
  * such headers count as purged at once, and go at leisure. The reclaimed ids hide them meanwhile.
+ * On a disk with no {@link RowRoom}, all headers stay in that way, and only their bodies go.
  */
 public final class Purge {
   private static final long GATHER_MS = 250;
+  private static final long ROOM_POLL_MS = 1_000;
+
+  /** Work gets all of the loop eight minutes past its deadline, which must be within the ten. */
+  private static final long SLACK_AFTER_A_PLAN_MS = 90_000;
 
   private final Replica replica;
   private final Contents contents;
@@ -75,7 +82,7 @@ public final class Purge {
     if (planner.isFreeing(dueMs)) {
       replica.loop().sleep(GATHER_MS);
     } else {
-      turn(bulk, planner.hasFreed(dueMs) ? Replica.LAZY_MS : 0);
+      turn(bulk, planner.hasFreed(dueMs) ? SLACK_AFTER_A_PLAN_MS : 0);
     }
   }
 
@@ -89,16 +96,17 @@ public final class Purge {
       gathered.addAll(backlog.get(items++).work());
     }
     IdSet erased = planner.erasedAmong(gathered);
-    remove(
+    IdSet left = remove(
         gathered.without(erased),
         () -> Slice.await(replica, dueMs + slackMs, tuning.pagesASlice()),
         removed -> {
           countPurged(removed);
           contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
         });
-    if (!erased.isEmpty()) {
-      atLeisure.add(dueMs, erased);
-      countPurged(erased.size());
+    left.addAll(erased);
+    if (!left.isEmpty()) {
+      atLeisure.add(dueMs, left);
+      countPurged(left.size());
     }
     backlog.removeOldest(items);
     planner.purged(gathered);
@@ -106,45 +114,78 @@ public final class Purge {
 
   /** It stops resting if these headers could outnumber the living. */
   private void leisureTurn() {
-    IdSet ids = atLeisure.get(0).work();
-    remove(
+    Backlog.Item<IdSet> item = atLeisure.get(0);
+    IdSet ids = item.work();
+    IdSet left = remove(
         ids,
         () -> {
           if (atLeisure.size() * ids.size() < contents.totals().objects) {
             replica.loop().sleep(tuning.leisureMs());
           }
-          return Slice.await(
-              replica, replica.time().clockMs() + Replica.LAZY_MS, tuning.pagesASlice());
+          Slice slice = lazySlice();
+          while (RowRoom.forRewriting(replica) <= 0) {
+            callForCompaction();
+            replica.loop().sleep(ROOM_POLL_MS);
+            slice = lazySlice();
+          }
+          return slice;
         },
         removed -> removedAtLeisure += removed);
     atLeisure.removeOldest(1);
-    if (atLeisure.size() == 0) {
-      contents.totals().removedRowBytes += removedAtLeisure * Totals.HEADER_BYTES;
-      removedAtLeisure = 0;
+    if (!left.isEmpty()) {
+      atLeisure.add(item.dueMs(), left);
+    } else if (atLeisure.size() == 0) {
+      callForCompaction();
     }
   }
 
-  /** A header and its body go in one step, so an item that a crash cut short can be done again. */
-  private void remove(IdSet reclaimed, Supplier<Slice> slices, LongConsumer onRemoved) {
+  private Slice lazySlice() {
+    return Slice.await(replica, replica.time().clockMs() + Replica.LAZY_MS, tuning.pagesASlice());
+  }
+
+  private void callForCompaction() {
+    contents.totals().removedRowBytes += removedAtLeisure * Totals.HEADER_BYTES;
+    removedAtLeisure = 0;
+  }
+
+  /**
+   * Frees all bodies, and returns the ids whose headers stay for lack of room. No header goes
+   * without its body, so an item that a crash cut short can be done again.
+   */
+  private IdSet remove(IdSet reclaimed, Supplier<Slice> slices, LongConsumer onRemoved) {
+    IdSet left = new IdSet();
     long[] ids = reclaimed.toArray();
     for (int next = 0; next < ids.length; ) {
       Slice slice = slices.get();
       Ranges.Builder bodies = new Ranges.Builder();
+      long room = RowRoom.forRewriting(replica);
+      boolean rewrites = room > 0;
       int removed = 0;
       do {
         contents.headers().expect(ids, next);
         long page = HeaderPage.numberOf(ids[next]);
         for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
-          Header header = contents.headers().remove(ids[next]);
-          if (header != null) {
-            bodies.add(header.body().address(), header.body().end());
+          long id = ids[next];
+          Header header = rewrites ? contents.headers().remove(id) : contents.headers().get(id);
+          if (header == null) {
+            continue;
+          }
+          bodies.add(header.body().address(), header.body().end());
+          if (rewrites) {
             removed++;
+          } else {
+            left.add(id);
           }
         }
-      } while (next < ids.length && slice.hasRoom());
+        room -= HeaderPage.MAX_ROW_BYTES;
+      } while (next < ids.length && slice.hasRoom() && (room > 0 || !rewrites));
+      if (rewrites && room < Headers.MAX_CACHED_BYTES) {
+        contents.headers().flush();
+      }
       contents.deaths().add(bodies.build(), replica.time().clockMs());
       onRemoved.accept(removed);
     }
+    return left;
   }
 
   private void countPurged(long objects) {

@@ -1,5 +1,6 @@
 package winnow.database.store.objects;
 
+import winnow.database.store.Totals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,9 @@ import winnow.runtime.Keys;
 public final class HeaderPage {
   private static final int BITS = 4;
   private static final int SLOTS = 1 << BITS;
+
+  /** No row is larger: each number takes at most ten bytes. */
+  public static final int MAX_ROW_BYTES = SLOTS * (Totals.HEADER_BYTES + 10 * Headers.MAX_INLINE_REFS);
 
   private static final byte[] NO_ROW = {};
 

@@ -16,6 +16,9 @@ public final class Headers {
 
   private static final int CACHED_PAGES = 256;
 
+  /** The most that changed pages can take before the rows show them. */
+  public static final int MAX_CACHED_BYTES = CACHED_PAGES * HeaderPage.MAX_ROW_BYTES;
+
   /** A scan takes over once misses run in order for longer than a document's would. */
   private static final int READ_AHEAD_PAGES = 64;
 

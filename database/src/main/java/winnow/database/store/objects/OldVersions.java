@@ -1,5 +1,6 @@
 package winnow.database.store.objects;
 
+import winnow.replica.pacing.RowRoom;
 import static winnow.database.store.objects.OldRow.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -203,7 +204,10 @@ public final class OldVersions {
     Notice.Tick start = replica.time();
     while (isDue(start)) {
       replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
-
+      if (RowRoom.forFreeing(replica) <= 0) {
+        replica.loop().sleep(POLL_MS);
+        continue;
+      }
       List<Replaced> versions = takeOldest(start);
       Ranges.Builder bodies = new Ranges.Builder();
       for (Replaced version : versions) {
