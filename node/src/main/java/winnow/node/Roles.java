@@ -67,8 +67,8 @@ public final class Roles {
     Relay.start(host, new Membership(host, peers), kinds());
   }
 
-  public static void startStore(Host host, Peers peers) {
-    Replicas.start(
+  public static Replicas startStore(Host host, Peers peers) {
+    return Replicas.start(
         host,
         new Membership(host, peers),
         new Extended<>(

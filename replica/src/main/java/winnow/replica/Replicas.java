@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import winnow.runtime.Promise;
 public final class Replicas {
   private final Membership membership;
   private final Role role;
-  private final List<Consumer<Integer>> lanes = new ArrayList<>();
+  private final List<Consumer<Consumer<Lane<?>>>> lanes = new ArrayList<>();
   private final int[] partitionsByLane;
 
   /** A partition keeps its lane until the node stops, so only one loop ever touches its folder. */
@@ -39,13 +40,30 @@ public final class Replicas {
       Loop loop = host.newLoop(role.word() + "-" + i);
       Promise<Lane<?>> lane = new Promise<>();
       loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory)));
-      lanes.add(partition -> loop.execute(() -> lane.await().review(partition)));
+      lanes.add(work -> loop.execute(() -> work.accept(lane.await())));
     }
   }
 
-  public static void start(Host host, Membership membership, ReplicaKind<?> kind) {
+  public static Replicas start(Host host, Membership membership, ReplicaKind<?> kind) {
     Replicas replicas = new Replicas(host, membership, kind);
     membership.watch(host.newLoop("placement"), replicas::review);
+    return replicas;
+  }
+
+  /**
+   * Before an orderly stop, from any thread: makes what has been committed durable, so that the
+   * folders hold it without the ledger. {@code onSaved} never runs if a disk is stalled.
+   */
+  public void saveAll(Runnable onSaved) {
+    AtomicInteger left = new AtomicInteger(lanes.size());
+    for (Consumer<Consumer<Lane<?>>> onLane : lanes) {
+      onLane.accept(
+          lane -> lane.saveAll(() -> {
+                        if (left.decrementAndGet() == 0) {
+                          onSaved.run();
+                        }
+                      }));
+    }
   }
 
   private void review() {
@@ -55,7 +73,7 @@ public final class Replicas {
     }
     placedHere(topology).forEach(this::assignLane);
     foundOnDisk.forEach(this::assignLane);
-    laneOf.forEach((partition, lane) -> lanes.get(lane).accept(partition));
+    laneOf.forEach((partition, lane) -> lanes.get(lane).accept(it -> it.review(partition)));
   }
 
   private Set<Integer> placedHere(Topology topology) {

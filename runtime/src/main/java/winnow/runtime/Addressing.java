@@ -1,5 +1,6 @@
 package winnow.runtime;
 
+import winnow.model.Member;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,13 +60,18 @@ public final class Addressing {
   /** Only nodes that hold partitions are called by name. A ledger member is known by its place. */
   public void learn(Topology topology) {
     Map<String, String> names = new HashMap<>();
+    Map<String, String> namesUp = new HashMap<>();
     for (Topology.Node node : topology.nodes()) {
-      Role role = node.member().role();
-      if ((role == Role.STORE || role == Role.COLLECTOR)
-          && (node.up() || !names.containsKey(node.member().address()))) {
-        names.put(node.member().address(), node.member().name());
+      Member member = node.member();
+      if (member.role() == Role.STORE || member.role() == Role.COLLECTOR) {
+        names.putIfAbsent(member.address(), member.name());
+        if (node.up()) {
+          // One of the two is dead, and the other must not answer for it. No node has this name.
+          namesUp.merge(member.address(), member.name(), (one, other) -> one + " or " + other);
+        }
       }
     }
+    names.putAll(namesUp);
     database = topology.founded();
     known = topology;
     namesByAddress = names;

@@ -142,6 +142,22 @@ class BackupTest {
   }
 
   @Test
+  void salvageAfterDownHasTheLastCommit() {
+    Path dir = folder.resolve("cluster");
+    Path saved = folder.resolve("saved");
+    try (LocalRun run = new LocalRun(dir)) {
+      for (int i = 0; i < 5; i++) {
+        run.client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
+      }
+      run.cluster.down();
+    }
+
+    Salvage.write(List.of(dir.resolve("store-1")), saved, true, QUIET, _ -> {});
+
+    assertThat(ImportFile.check(saved, QUIET).objects()).isEqualTo(6);
+  }
+
+  @Test
   void aStoresFolderIsPrivateAndSalvageChangesNothingInIt() throws IOException {
     Path dir = folder.resolve("cluster");
     Path store = Files.createDirectories(dir.resolve("store-1"));

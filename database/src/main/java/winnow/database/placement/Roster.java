@@ -134,12 +134,13 @@ public final class Roster {
     return progress != null && serves(name, partition) && progress.upkeep().unchecked();
   }
 
-  /** Whether the copy counts toward the three: it is near the log, and its bodies are checked. */
+  /** Whether the copy counts toward the three: it is near the log, saves, and is checked. */
   public boolean caughtUp(String name, int partition, long clockMs) {
     Progress progress = progress(name, partition);
     return progress != null
         && serves(name, partition)
         && !progress.upkeep().unchecked()
+        && clockMs - progress.durableMs() <= Progress.MOST_UNSAVED_MS
         && clockMs - progress.clockMs() <= CAUGHT_UP_MS;
   }
 

@@ -23,8 +23,11 @@ public record Truncation(
   /** How long the log waits for a node that is down, and how much of it is kept for one. */
   private static final long PATIENCE_MS = 60_000;
 
-  /** How far a copy that is up, or being made, may hold the log back. */
-  private static final long MAX_PIN_MS = 3_600_000;
+  /** How far an index copy that is up, or being made, may hold the log back. */
+  private static final long MAX_INDEX_PIN_MS = 3_600_000;
+
+  /** The same for a store. Its part of the log has bodies, which must be erased in ten minutes. */
+  private static final long MAX_STORE_PIN_MS = 300_000;
 
   public Cut next(Cut last) {
     long stores = advance(last.stores(), Role.STORE);
@@ -41,6 +44,12 @@ public record Truncation(
 
   private long spanMs(long from, long to) {
     return ageMs.applyAsLong(from) - ageMs.applyAsLong(to);
+  }
+
+  private boolean mayPin(Role role, long needs, long safe) {
+    return role == Role.STORE
+        ? spanMs(needs, safe) < MAX_STORE_PIN_MS
+        : needs == 0 || spanMs(needs, safe) < MAX_INDEX_PIN_MS;
   }
 
   private long advance(long last, Role role) {
@@ -68,7 +77,7 @@ public record Truncation(
         if (!shortOfSpace
             && awaited
             && needs >= last
-            && (needs == 0 || spanMs(needs, safe) < MAX_PIN_MS)) {
+            && mayPin(role, needs, safe)) {
           cut = Math.min(cut, needs);
         }
       }

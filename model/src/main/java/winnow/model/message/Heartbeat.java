@@ -81,6 +81,7 @@ public record Heartbeat(
    * @param clockMs the log's clock at {@code position}
    * @param settledMs the log's clock when its oldest unfinished work fell due; {@code clockMs} if
    *     there is none
+   * @param durableMs the log's clock at {@code durable}
    */
   public record Progress(
       int partition,
@@ -89,10 +90,14 @@ public record Heartbeat(
       long durable,
       long clockMs,
       long settledMs,
+      long durableMs,
       Upkeep upkeep) {
+    /** A copy that has not saved so much of the log does not count, however far it has applied. */
+    public static final long MOST_UNSAVED_MS = 20_000;
+
     public Progress(
         int partition, boolean serving, long position, long durable, long clockMs, long settledMs) {
-      this(partition, serving, position, durable, clockMs, settledMs, Upkeep.NONE);
+      this(partition, serving, position, durable, clockMs, settledMs, clockMs, Upkeep.NONE);
     }
   }
 

@@ -5,7 +5,7 @@ package winnow.model.message;
  *
  * @param erasedMs its files hold no body that died before this time, on the log's clock. {@link
  *     #UNKNOWN} while it has files that it cannot speak for
- * @param unchecked it is new or has met damage, and has yet to check and repair all its bodies
+ * @param unchecked it is new or has met damage, and has yet to check and repair all its bodies, or to replace a damaged table
  * @param lostBodies how many bodies are damaged here and in every other copy
  * @param lostIds the first few of the objects that those belong to
  */
@@ -17,6 +17,10 @@ public record Upkeep(long erasedMs, boolean unchecked, long lostBodies, long[] l
 
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
+
+  public Upkeep asUnchecked() {
+    return new Upkeep(erasedMs, true, lostBodies, lostIds);
+  }
 
   public Upkeep withErasureUnknown() {
     return new Upkeep(UNKNOWN, unchecked, lostBodies, lostIds);

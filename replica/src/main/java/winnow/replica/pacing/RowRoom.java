@@ -33,7 +33,7 @@ public final class RowRoom {
     return replica.roomForRows(lastBytes(replica.disk()));
   }
 
-  /** What no copy takes, not even to follow the log, so that the node can go on and can start. */
+  /** What neither background work nor an index takes, so that the node can go on and can start. */
   public static long lastBytes(Disk disk) {
     return Math.min(disk.reserveBytes() / 16, ENOUGH_TO_GO_ON_BYTES);
   }

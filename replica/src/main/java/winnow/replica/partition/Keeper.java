@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -99,6 +100,10 @@ final class Keeper<S> {
       throw new Unavailable("this copy of partition " + partition + " is not open");
     }
     return new RoutingCalls.Location(whole == null ? place() : whole.place());
+  }
+
+  Promise<Boolean> saveThrough(long tid) {
+    return replica == null ? Promise.of(true) : replica.saveThrough(tid);
   }
 
   Siblings siblings() {

@@ -1,5 +1,8 @@
 package winnow.replica.partition;
 
+import winnow.model.message.LedgerCalls;
+import winnow.runtime.Unavailable;
+import winnow.runtime.Promise;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ import winnow.runtime.Network;
 public final class Lane<S> {
   private static final long DISK_CHECK_MS = 1_000;
   private static final long TURN_POLL_MS = 20;
+  private static final long LAST_QUESTION_MS = 500;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
   private static final long NODE_EXCESS_BYTES = 32 << 20;
   private static final long NODE_CACHE_BYTES = 96 << 20;
@@ -83,6 +87,25 @@ public final class Lane<S> {
         .computeIfAbsent(
             partition, _ -> Keeper.start(this, partition, () -> keepers.remove(partition)))
         .review();
+  }
+
+  /** Saves every copy, with all commits so far if the ledger still answers. */
+  public void saveAll(Runnable onSaved) {
+    loop.spawn(() -> {
+    long lastCommit = askLastCommit();
+    Promise.awaitAll(keepers.values().stream().map(it -> it.saveThrough(lastCommit)).toList());
+    onSaved.run();
+    });
+  }
+
+  private long askLastCommit() {
+    try {
+      return keepers.isEmpty()
+          ? 0
+          : routes.askLedger(new LedgerCalls.GetNewest(), LAST_QUESTION_MS).lastCommit();
+    } catch (Unavailable e) {
+      return 0;
+    }
   }
 
   void follow(LocalReplica<S> replica) {

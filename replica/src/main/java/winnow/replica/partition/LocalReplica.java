@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.model.Role;
 import winnow.replica.pacing.RowRoom;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -82,7 +83,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
     this.rows = new Overlay(scope, table, lane::cacheLimit);
     this.saver =
-        new Saver(scope, table, rows, this, opened.bookmark().position(), lane.host().counters());
+        new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
     this.unfinished = Unfinished.in(this, rows);
     this.applier =
@@ -178,6 +179,19 @@ final class LocalReplica<S> implements Replica, Saver.Source {
         });
   }
 
+  /** Completes once all is durable, with the log through {@code tid} if that arrives soon. */
+  Promise<Boolean> saveThrough(long tid) {
+    return scope.fork(
+        () -> {
+          try {
+            awaitPosition(tid);
+          } catch (Unavailable behindTheLog) {
+            // What it has is still worth saving.
+          }
+          return saver.next().await();
+        });
+  }
+
   /** By how much its unsaved changes pass its limit. */
   long excessBytes() {
     return rows.unsavedBytes() - unsavedLimit();
@@ -190,9 +204,10 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     }
   }
 
-  /** A copy that waits still answers what it has, whereas a failed write stops the node. */
+  /** The ledger keeps room on the stores' disks, but no commit is refused for an index's sake. */
   private void awaitDiskRoom() {
     while (!isStopped()
+        && lane.role() == Role.COLLECTOR
         && lane.pacer().isDiskFilling()
         && disk().freeBytes() < RowRoom.lastBytes(disk())) {
       lane.loop().sleep(CHORES_MS);
@@ -222,6 +237,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
                 saver.durable(),
                 time().clockMs(),
                 applier.settledMs(),
+                saver.durableMs(),
                 upkeep()));
   }
 
@@ -262,7 +278,8 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   private Upkeep upkeep() {
-    return onlyGeneration ? applier.upkeep() : applier.upkeep().withErasureUnknown();
+    Upkeep own = onlyGeneration ? applier.upkeep() : applier.upkeep().withErasureUnknown();
+    return keeper.isDamaged() && lane.role() == Role.STORE ? own.asUnchecked() : own;
   }
 
   private void damaged(Damaged damage) {

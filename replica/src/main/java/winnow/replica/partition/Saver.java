@@ -1,5 +1,7 @@
 package winnow.replica.partition;
 
+import winnow.model.message.Heartbeat;
+import winnow.model.log.Notice;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +30,14 @@ final class Saver {
 
     long position();
 
+    Notice.Tick time();
+
     /** How much memory unsaved rows may take before their writers must wait. */
     long unsavedLimit();
   }
 
   private record Save(
-      long position, Runnable files, Overlay.Layer rows, Promise<Boolean> written) {}
+      long position, long clockMs, Runnable files, Overlay.Layer rows, Promise<Boolean> written) {}
 
   private final Loop loop;
   private final KeyValues table;
@@ -43,15 +47,17 @@ final class Saver {
   private final ArrayDeque<Save> queue = new ArrayDeque<>();
   private @Nullable Promise<Boolean> awaited;
   private long durable;
+  private long durableMs;
   private long lastBegunAt;
 
   Saver(
-      Loop loop, KeyValues table, Overlay overlay, Source source, long durable, Counters counters) {
+      Loop loop, KeyValues table, Overlay overlay, Source source, Bookmark saved, Counters counters) {
     this.loop = loop;
     this.table = table;
     this.overlay = overlay;
     this.source = source;
-    this.durable = durable;
+    this.durable = saved.position();
+    this.durableMs = saved.time().clockMs();
     this.saves = counters.get("replica_saves");
     // Copies that open together should not save together.
     this.lastBegunAt = loop.millis() - loop.random().nextLong(BUSY_INTERVAL_MS);
@@ -59,6 +65,11 @@ final class Saver {
 
   long durable() {
     return durable;
+  }
+
+  /** The log's clock at {@link #durable}. */
+  long durableMs() {
+    return durableMs;
   }
 
   /** Begins a save if it is time for one. */
@@ -69,7 +80,7 @@ final class Saver {
     long waited = loop.millis() - lastBegunAt;
     long fresh = overlay.freshBytes();
     if (fresh > source.unsavedLimit() / 3
-        || (awaited != null && waited >= AWAITED_INTERVAL_MS)
+        || ((awaited != null || isFarAhead()) && waited >= AWAITED_INTERVAL_MS)
         || (fresh > 0 && waited >= BUSY_INTERVAL_MS)
         || (source.position() > durable && waited >= IDLE_INTERVAL_MS)) {
       begin();
@@ -97,12 +108,17 @@ final class Saver {
     return snapshot;
   }
 
+  /** A copy that has just caught up does not count until that is durable. */
+  private boolean isFarAhead() {
+    return source.time().clockMs() - durableMs > Heartbeat.Progress.MOST_UNSAVED_MS;
+  }
+
   private Promise<Boolean> begin() {
     Promise<Boolean> written = awaited == null ? new Promise<>() : awaited;
     awaited = null;
     lastBegunAt = loop.millis();
     Runnable files = source.flush();
-    queue.add(new Save(source.position(), files, overlay.freeze(), written));
+    queue.add(new Save(source.position(), source.time().clockMs(), files, overlay.freeze(), written));
     if (queue.size() == 1) {
       loop.spawn(this::writeOldest);
     }
@@ -118,6 +134,7 @@ final class Saver {
         });
     overlay.dropOldest();
     durable = save.position();
+    durableMs = save.clockMs();
     saves.increment();
     save.written().complete(true);
     queue.removeFirst();

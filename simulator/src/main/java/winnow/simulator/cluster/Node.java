@@ -1,5 +1,7 @@
 package winnow.simulator.cluster;
 
+import winnow.runtime.Promise;
+import winnow.replica.Replicas;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class Node {
   private final Machine machine;
   private final @Nullable Seat seat;
   private List<Database> lanes = List.of();
+  private @Nullable Replicas replicas;
   private boolean retired;
   private boolean foundedAlone;
 
@@ -62,10 +65,17 @@ public final class Node {
     switch (role()) {
       case LEDGER -> startLedger(host, peers, Objects.requireNonNull(seat));
       case RELAY -> Roles.startRelay(host, peers);
-      case STORE -> Roles.startStore(host, peers);
+      case STORE -> replicas = Roles.startStore(host, peers);
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> lanes = Roles.startGateway(host, peers);
     }
+  }
+
+  /** Lets a store save, as it does when it is asked to stop. */
+  public void saveBeforeStopping() {
+    Promise<Boolean> saved = new Promise<>();
+    Objects.requireNonNull(replicas).saveAll(() -> saved.complete(true));
+    world.runUntil(saved::isDone);
   }
 
   /** Starts a ledger member as the only one of that quorum, as a wrong list of members would. */

@@ -39,6 +39,22 @@ class DamageStoriesTest {
   }
 
   @Test
+  void aDamagedTableThatNoPeerCanReplaceDoesNotCountAsHealthy() {
+    Story story = new Story();
+    story.settle();
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    for (Node store : stores) {
+      store.machine().disk().openFile("partitions/0/1/damaged").close();
+      store.machine().crash();
+    }
+    stores.forEach(Node::start);
+    story.world.runFor(30_000);
+
+    assertThat(story.present(Story.ROOT)).hasSize(1);
+    assertThat(story.status().healthy()).isFalse();
+  }
+
+  @Test
   void aNewCopyRepairsWhatArrivedDamagedBeforeItCounts() {
     for (int seed = 0; seed < 4; seed++) {
       Story story = story(seed);

@@ -27,6 +27,16 @@ class SalvageStoriesTest {
   private final long[] folder = story.folder(12, 3_000);
 
   @Test
+  void aStoreThatStopsInOrderHasTheLastCommit() {
+    presentOnceSaved();
+    long last = story.child(folder[0]);
+
+    story.fleet.node("store-1").saveBeforeStopping();
+
+    assertThat(objects(remains(stop("store-1")))).containsKey(last);
+  }
+
+  @Test
   void partitionsThatStoppedAtDifferentTimesGiveOneSnapshot() {
     long dead = story.child(Story.ROOT);
     story.unlink(Story.ROOT, dead);

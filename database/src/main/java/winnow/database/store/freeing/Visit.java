@@ -1,5 +1,6 @@
 package winnow.database.store.freeing;
 
+import winnow.replica.pacing.RowRoom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,7 +130,9 @@ final class Visit {
 
   /** Returns the bytes to move. */
   private int remap(Region before, Repack repack) {
-    if (repack.movedBytes() > 0) {
+    if (repack.movedBytes() > 0 && !hasRoomFor(repack)) {
+      putMap(before, repack.unmoved());
+    } else if (repack.movedBytes() > 0) {
       if (!markSaved) {
         replica.awaitSaved();
         markSaved = true;
@@ -139,6 +142,11 @@ final class Visit {
       putMap(before, repack.after());
     }
     return repack.movedBytes();
+  }
+
+  /** Moving takes space before it gives any. Dead bytes are erased without it too. */
+  private boolean hasRoomFor(Repack repack) {
+    return !replica.disk().isFull() || repack.movedBytes() <= RowRoom.forFreeing(replica);
   }
 
   /** Bytes that cannot be read stay where they are, for a repair to find. */
