@@ -1,13 +1,24 @@
-# On full disks, purging scattered objects stops every store (open)
+# On full disks, purging scattered objects stopped every store
 
 - **Found by** an independent tester (a model).
 - **Steps.** Three stores of 200 MiB, so with a reserve of 10 MiB, hold 400,000 objects with 16 references each: 18 MB of tables. The disks fill to 9.6 MiB free.
   One commit then detaches a folder that lists every 16th object, or empties those objects.
-- **How it shows.** The commit is acknowledged. Within 15 s all three stores stop with `No space left on device`, and reads are `UNAVAILABLE`. They stop again at each start.
-  With as many objects of consecutive ids, no store stops.
-- **Cause, by reading.** Headers are stored 16 to a row (`HeaderPage`), with up to 16 references each. Changing or purging one object writes its whole page again.
-  - `Purge` never looks at the free space, so it writes the whole table again when the dead are scattered.
-  - `DiskRoom` charges a commit its own bytes, which leave out the 15 neighbours.
-  - A table is not compacted on such a disk, so the replaced pages stay. All copies do the same at the same time.
-- **What a fix needs.** Purging and pruning that wait, or go in steps, while the disk is in its reserve, and a charge for the pages that a commit rewrites. None has been tried.
-- **Test.** `SpaceStoriesTest.purgingOneObjectOfEachPageOnAFullDiskStopsNoStore`, which is expected to fail. `purgingNeighboursOnAFullDiskStopsNoStore` is its control. The commit that empties objects has no test.
+- **How it showed.** The commit was acknowledged. Within 15 s all three stores stopped with `No space left on device`, and again at each start.
+- **Cause.** Headers are stored 16 to a row. Changing or purging one writes its whole page again, and a table is not compacted on such a disk.
+  `Purge` never looked at the free space, and `DiskRoom` charged a commit only its own bytes.
+- **The same mistake elsewhere.** Pruning, a collector's removal of rows and its following of the log, and the emptying of old segments. A new test also showed that
+  the cleaner moved its first region, up to 1 MiB in each partition, whatever was free.
+- **Fix.** `RowRoom` says how much a copy's background work may write, from the free space less what is unsaved. [store.md](../../docs/store.md#on-a-full-disk) has the table.
+  Without room, a purge frees the bodies and leaves the headers in its backlog, as it did after a plan. `DiskRoom` charges the largest possible page for each page that a commit changes.
+
+| option | why not |
+| --- | --- |
+| The whole purge waits | Bodies would never be freed, so a detach could not cure a full disk |
+| Wait only inside the reserve | The purge itself would make a disk full, for good if the table cannot be compacted |
+| Stores stop following the log when almost nothing is left, as collectors do | Tried. Reads then wait for ever, since they need a position that moves on. Following an idle log takes almost nothing |
+| Stores report each page's size when a commit is validated | Exact, but gateways validate from their cache too |
+
+- **Cost.** A commit that changes many scattered objects needs 6 KiB free for each, most of which it will not use. On a very full disk, the space of small
+  scattered bodies does not come back. Each slice of a purge asks the file system for its free space.
+- **Tests.** In `SpaceStoriesTest`: `purgingOneObjectOfEachPage…`, `emptyingOneObjectOfEachPage…`, `aFullDiskStillFrees…` and `aCollectorWithoutRoom…`.
+  `PlanTest.withoutRoomTheBodiesGoAndTheHeadersWaitEvenAfterARestart` covers the cleaner. The checks in `RowRemoval` and `Evacuation` have no test of their own.

@@ -1,7 +1,9 @@
-# A set of hashed ids is purged at a fixed, slow rate (open)
+# A set of hashed ids was purged at a fixed, slow rate
 
 - **Found by** an independent tester (a model).
-- **How it shows.** Each partition purges 2,560 hashed ids a second, however idle it is. A set with over 1.5 million of them in one partition misses the 10 minutes: 1,701,701 took 703 s.
-- **Cause.** `SetFolder` folds one step at each tick of 100 ms, and a step ends at 256 blocks. Each hashed id has a block to itself.
-- **Not yet tried.** A step that grows with the set's size or age, so that any set takes at most two minutes. Both follow from the log, so all copies would still agree.
-- **Test.** `FollowingTest.aLargeSetOfHashedIdsIsFoldedWithinTwoMinutes`, expected to fail.
+- **How it showed.** Each partition purged 2,560 hashed ids a second, however idle it was. A set of 1,701,701 took 703 s.
+- **Cause.** `SetFolder` folded one step at each tick of 100 ms, and a step ends at 256 blocks. Each hashed id has a block to itself.
+- **Fix.** A tick takes steps until it has folded a thousandth of the set, so any set is folded in 100 s. That follows from the log, so all copies agree.
+- **Options.** Larger steps would do the same, but a collector names its batches of dead rows by the steps, and a copy that replays across an upgrade must find the same names.
+- **Cost.** A tick takes longer for sets of over 256,000 hashed ids, or 16 million consecutive ones, in one partition.
+- **Test.** `FollowingTest.aLargeSetOfHashedIdsIsFoldedWithinTwoMinutes`.

@@ -40,8 +40,8 @@ public interface Replica {
   Disk disk();
 
   /**
-   * This copy's share of the disk's free space above {@code keptBytes}, less its unsaved changes. It
-   * is negative if they do not fit.
+   * This copy's share of the disk's free space above {@code keptBytes}, less its unsaved changes.
+   * It is negative if they do not fit.
    */
   long roomForRows(long keptBytes);
 

@@ -1,12 +1,12 @@
 package winnow.replica;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -58,11 +58,13 @@ public final class Replicas {
     AtomicInteger left = new AtomicInteger(lanes.size());
     for (Consumer<Consumer<Lane<?>>> onLane : lanes) {
       onLane.accept(
-          lane -> lane.saveAll(() -> {
-                        if (left.decrementAndGet() == 0) {
-                          onSaved.run();
-                        }
-                      }));
+          lane ->
+              lane.saveAll(
+                  () -> {
+                    if (left.decrementAndGet() == 0) {
+                      onSaved.run();
+                    }
+                  }));
     }
   }
 

@@ -1,12 +1,12 @@
 package winnow.runtime;
 
-import winnow.model.Member;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Lineage;
+import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;

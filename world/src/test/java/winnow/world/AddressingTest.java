@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.model.Role;
 import winnow.model.Member;
+import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.runtime.Addressing;
@@ -33,6 +33,7 @@ class AddressingTest {
     Addressing collector = new Addressing();
     collector.introduce("collector", 0);
     Probe probe = new Probe(0);
-    return collector.answer(caller.envelopeFor(ADDRESS, probe), probe, () -> "the collector's answer");
+    return collector.answer(
+        caller.envelopeFor(ADDRESS, probe), probe, () -> "the collector's answer");
   }
 }

@@ -1,11 +1,11 @@
 package winnow.collector.index;
 
-import winnow.model.message.Heartbeat;
-import winnow.replica.pacing.RowRoom;
 import java.util.List;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
+import winnow.model.message.Heartbeat;
 import winnow.replica.Replica;
+import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 
 /**

@@ -31,9 +31,9 @@ public final class Planner {
   private final Founding founding;
 
   /**
-   * A topology that a round left as it was, without asking how far any copy is, and with no disk full. It stays right
-   * until a node changes, and a round over thousands of nodes would hold up commits for
-   * milliseconds.
+   * A topology that a round left as it was, without asking how far any copy is, and with no disk
+   * full. It stays right until a node changes, and a round over thousands of nodes would hold up
+   * commits for milliseconds.
    */
   private @Nullable Topology settled;
 
@@ -168,7 +168,8 @@ public final class Planner {
         boolean full = heard != null && heard.full();
         mayChangeUnseen |= full;
         holders.put(
-            node.member().name(), new Spread.Holder(node.member(), node.up(), unwanted(node), full));
+            node.member().name(),
+            new Spread.Holder(node.member(), node.up(), unwanted(node), full));
       }
     }
     List<List<Spread.Holder>> partitions = new ArrayList<>();

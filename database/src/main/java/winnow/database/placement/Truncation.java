@@ -27,7 +27,7 @@ public record Truncation(
   private static final long MAX_INDEX_PIN_MS = 3_600_000;
 
   /** The same for a store. Its part of the log has bodies, which must be erased in ten minutes. */
-  private static final long MAX_STORE_PIN_MS = 300_000;
+  private static final long MAX_STORE_PIN_MS = 420_000;
 
   public Cut next(Cut last) {
     long stores = advance(last.stores(), Role.STORE);
@@ -74,10 +74,7 @@ public record Truncation(
         boolean awaited =
             roster.silentMs(copy.member().name()) < PATIENCE_MS
                 || (progress != null && spanMs(needs, safe) < PATIENCE_MS);
-        if (!shortOfSpace
-            && awaited
-            && needs >= last
-            && mayPin(role, needs, safe)) {
+        if (!shortOfSpace && awaited && needs >= last && mayPin(role, needs, safe)) {
           cut = Math.min(cut, needs);
         }
       }

@@ -1,9 +1,9 @@
 package winnow.database.placement;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

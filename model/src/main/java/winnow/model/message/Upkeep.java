@@ -5,7 +5,8 @@ package winnow.model.message;
  *
  * @param erasedMs its files hold no body that died before this time, on the log's clock. {@link
  *     #UNKNOWN} while it has files that it cannot speak for
- * @param unchecked it is new or has met damage, and has yet to check and repair all its bodies, or to replace a damaged table
+ * @param unchecked it is new or has met damage, and has yet to check and repair all its bodies, or
+ *     to replace a damaged table
  * @param lostBodies how many bodies are damaged here and in every other copy
  * @param lostIds the first few of the objects that those belong to
  */

@@ -1,6 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**

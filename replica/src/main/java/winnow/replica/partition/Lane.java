@@ -1,8 +1,5 @@
 package winnow.replica.partition;
 
-import winnow.model.message.LedgerCalls;
-import winnow.runtime.Unavailable;
-import winnow.runtime.Promise;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
@@ -26,6 +24,8 @@ import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * One loop of a store or collector, with the partitions that live on it. Those that are current
@@ -91,11 +91,13 @@ public final class Lane<S> {
 
   /** Saves every copy, with all commits so far if the ledger still answers. */
   public void saveAll(Runnable onSaved) {
-    loop.spawn(() -> {
-    long lastCommit = askLastCommit();
-    Promise.awaitAll(keepers.values().stream().map(it -> it.saveThrough(lastCommit)).toList());
-    onSaved.run();
-    });
+    loop.spawn(
+        () -> {
+          long lastCommit = askLastCommit();
+          Promise.awaitAll(
+              keepers.values().stream().map(it -> it.saveThrough(lastCommit)).toList());
+          onSaved.run();
+        });
   }
 
   private long askLastCommit() {

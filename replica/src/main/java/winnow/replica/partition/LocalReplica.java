@@ -1,10 +1,9 @@
 package winnow.replica.partition;
 
-import winnow.model.Role;
-import winnow.replica.pacing.RowRoom;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.Position;
+import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
@@ -16,6 +15,7 @@ import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
+import winnow.replica.pacing.RowRoom;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Addressing;
@@ -82,8 +82,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.table = opened.table();
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
     this.rows = new Overlay(scope, table, lane::cacheLimit);
-    this.saver =
-        new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
+    this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
     this.unfinished = Unfinished.in(this, rows);
     this.applier =

@@ -1,10 +1,10 @@
 package winnow.replica.partition;
 
-import winnow.model.message.Heartbeat;
-import winnow.model.log.Notice;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 import winnow.runtime.Counters;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -51,7 +51,12 @@ final class Saver {
   private long lastBegunAt;
 
   Saver(
-      Loop loop, KeyValues table, Overlay overlay, Source source, Bookmark saved, Counters counters) {
+      Loop loop,
+      KeyValues table,
+      Overlay overlay,
+      Source source,
+      Bookmark saved,
+      Counters counters) {
     this.loop = loop;
     this.table = table;
     this.overlay = overlay;
@@ -118,7 +123,8 @@ final class Saver {
     awaited = null;
     lastBegunAt = loop.millis();
     Runnable files = source.flush();
-    queue.add(new Save(source.position(), source.time().clockMs(), files, overlay.freeze(), written));
+    queue.add(
+        new Save(source.position(), source.time().clockMs(), files, overlay.freeze(), written));
     if (queue.size() == 1) {
       loop.spawn(this::writeOldest);
     }

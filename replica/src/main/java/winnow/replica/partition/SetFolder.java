@@ -13,8 +13,8 @@ import winnow.runtime.Keys;
 
 /**
  * Folds executed sets into the reclaimed ids, a step of each at every tick, so that an Execute
- * takes the same short time at any size. A set that would take too long gets more steps. The steps follow from the log alone, and so are alike on
- * all copies.
+ * takes the same short time at any size. A set that would take too long gets more steps. The steps
+ * follow from the log alone, and so are alike on all copies.
  */
 final class SetFolder {
   private static final char KIND = 'F';

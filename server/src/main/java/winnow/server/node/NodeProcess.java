@@ -2,8 +2,10 @@ package winnow.server.node;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,12 +31,13 @@ import winnow.platform.net.Transport;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.replica.Peers;
+import winnow.replica.Replicas;
 import winnow.runtime.Host;
 import winnow.server.api.ApiServer;
 
 /**
- * One node, as a process. There is no orderly shutdown to get wrong: a node must survive a crash at
- * any moment, so that is also how it stops.
+ * One node, as a process. A node must survive a crash at any moment, so that is also how it stops.
+ * A store only saves first, so that its folder can be salvaged without the ledger.
  */
 public final class NodeProcess {
   /** Part of the line that a node prints once it has started. */
@@ -43,6 +46,7 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FAILED = 1;
   private static final int LOG_PATIENCE_SECONDS = 2;
+  private static final Duration LAST_SAVE = Duration.ofSeconds(10);
 
   private final NodeSettings node;
   private final Secret secret;
@@ -124,10 +128,22 @@ public final class NodeProcess {
     switch (node.role()) {
       case LEDGER -> startLedger(host, peers);
       case RELAY -> Roles.startRelay(host, peers);
-      case STORE -> Roles.startStore(host, peers);
+      case STORE -> saveAtExit(Roles.startStore(host, peers));
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
     }
+  }
+
+  private static void saveAtExit(Replicas replicas) {
+    Runnable save =
+        () -> {
+          CountDownLatch saved = new CountDownLatch(1);
+          replicas.saveAll(saved::countDown);
+          if (!Uninterruptibles.awaitUninterruptibly(saved, LAST_SAVE)) {
+            System.err.println("The node stops before it has saved; the ledger has the rest.");
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(save));
   }
 
   private void startLedger(Host host, Peers peers) {

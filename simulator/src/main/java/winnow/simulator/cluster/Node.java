@@ -1,7 +1,5 @@
 package winnow.simulator.cluster;
 
-import winnow.runtime.Promise;
-import winnow.replica.Replicas;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +9,9 @@ import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.replica.Peers;
+import winnow.replica.Replicas;
 import winnow.runtime.Host;
+import winnow.runtime.Promise;
 import winnow.simulator.quorum.Quorum;
 import winnow.simulator.quorum.Seat;
 import winnow.world.Machine;

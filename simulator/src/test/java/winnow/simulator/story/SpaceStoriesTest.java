@@ -1,6 +1,5 @@
 package winnow.simulator.story;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.gateway.Api;
 import winnow.model.Role;
@@ -157,10 +157,12 @@ class SpaceStoriesTest {
 
     int emptied = 0;
     for (int from = 0; from < ids.length; from += 16 * 50) {
-      long[] some = IntStream.range(from / 16, from / 16 + 50).mapToLong(i -> ids[16 * i]).toArray();
+      long[] some =
+          IntStream.range(from / 16, from / 16 + 50).mapToLong(i -> ids[16 * i]).toArray();
       try {
         story.tryOnce(
-            story.transaction(0, draft -> Arrays.stream(some).forEach(id -> draft.write(id).clear())));
+            story.transaction(
+                0, draft -> Arrays.stream(some).forEach(id -> draft.write(id).clear())));
         emptied++;
       } catch (Unavailable refused) {
         story.world.runFor(1_000);
@@ -182,7 +184,8 @@ class SpaceStoriesTest {
 
     assertThat(collectors).allMatch(node -> node.machine().isUp());
     collectors.forEach(node -> node.machine().disk().relent());
-    story.settle();
+    story.world.runFor(60_000);
+    assertThat(story.status().healthy()).isTrue();
     assertThat(story.present(Arrays.copyOf(ids, 32))).hasSize(30);
   }
 
@@ -258,7 +261,8 @@ class SpaceStoriesTest {
     if (bodyBytes > 0) {
       story.commit(
           bodyBytes,
-          draft -> IntStream.range(0, ids.length).filter(isDetached).forEach(i -> draft.write(ids[i])));
+          draft ->
+              IntStream.range(0, ids.length).filter(isDetached).forEach(i -> draft.write(ids[i])));
     }
     story.world.runFor(30_000);
     return ids;

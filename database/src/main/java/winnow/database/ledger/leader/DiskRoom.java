@@ -1,8 +1,5 @@
 package winnow.database.ledger.leader;
 
-import winnow.database.store.objects.HeaderPage;
-import winnow.model.log.Write;
-import winnow.model.log.Commit;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -11,7 +8,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import winnow.database.ledger.CommitCalls.Propose;
+import winnow.database.store.objects.HeaderPage;
 import winnow.model.Role;
+import winnow.model.log.Commit;
+import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 
 /**

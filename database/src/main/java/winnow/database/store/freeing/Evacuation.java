@@ -1,6 +1,5 @@
 package winnow.database.store.freeing;
 
-import winnow.model.message.Heartbeat;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
 import winnow.database.store.segments.Ranges;
 import winnow.database.store.segments.SegmentFiles;
+import winnow.model.message.Heartbeat;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 

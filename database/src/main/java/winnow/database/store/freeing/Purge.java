@@ -1,7 +1,5 @@
 package winnow.database.store.freeing;
 
-import winnow.database.store.objects.Headers;
-import winnow.replica.pacing.RowRoom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -12,9 +10,11 @@ import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
+import winnow.database.store.objects.Headers;
 import winnow.database.store.segments.Ranges;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 
 /**
@@ -96,13 +96,14 @@ public final class Purge {
       gathered.addAll(backlog.get(items++).work());
     }
     IdSet erased = planner.erasedAmong(gathered);
-    IdSet left = remove(
-        gathered.without(erased),
-        () -> Slice.await(replica, dueMs + slackMs, tuning.pagesASlice()),
-        removed -> {
-          countPurged(removed);
-          contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
-        });
+    IdSet left =
+        remove(
+            gathered.without(erased),
+            () -> Slice.await(replica, dueMs + slackMs, tuning.pagesASlice()),
+            removed -> {
+              countPurged(removed);
+              contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
+            });
     left.addAll(erased);
     if (!left.isEmpty()) {
       atLeisure.add(dueMs, left);
@@ -116,21 +117,22 @@ public final class Purge {
   private void leisureTurn() {
     Backlog.Item<IdSet> item = atLeisure.get(0);
     IdSet ids = item.work();
-    IdSet left = remove(
-        ids,
-        () -> {
-          if (atLeisure.size() * ids.size() < contents.totals().objects) {
-            replica.loop().sleep(tuning.leisureMs());
-          }
-          Slice slice = lazySlice();
-          while (RowRoom.forRewriting(replica) <= 0) {
-            callForCompaction();
-            replica.loop().sleep(ROOM_POLL_MS);
-            slice = lazySlice();
-          }
-          return slice;
-        },
-        removed -> removedAtLeisure += removed);
+    IdSet left =
+        remove(
+            ids,
+            () -> {
+              if (atLeisure.size() * ids.size() < contents.totals().objects) {
+                replica.loop().sleep(tuning.leisureMs());
+              }
+              Slice slice = lazySlice();
+              while (RowRoom.forRewriting(replica) <= 0) {
+                callForCompaction();
+                replica.loop().sleep(ROOM_POLL_MS);
+                slice = lazySlice();
+              }
+              return slice;
+            },
+            removed -> removedAtLeisure += removed);
     atLeisure.removeOldest(1);
     if (!left.isEmpty()) {
       atLeisure.add(item.dueMs(), left);

@@ -1,6 +1,5 @@
 package winnow.database.store.freeing;
 
-import winnow.replica.pacing.RowRoom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import winnow.database.store.segments.Segments;
 import winnow.database.store.segments.Space;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
+import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.Keys;
 

@@ -1,6 +1,5 @@
 package winnow.database.store.objects;
 
-import winnow.database.store.Totals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.Kinds;
+import winnow.database.store.Totals;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -26,7 +26,8 @@ public final class HeaderPage {
   private static final int SLOTS = 1 << BITS;
 
   /** No row is larger: each number takes at most ten bytes. */
-  public static final int MAX_ROW_BYTES = SLOTS * (Totals.HEADER_BYTES + 10 * Headers.MAX_INLINE_REFS);
+  public static final int MAX_ROW_BYTES =
+      SLOTS * (Totals.HEADER_BYTES + 10 * Headers.MAX_INLINE_REFS);
 
   private static final byte[] NO_ROW = {};
 

@@ -1,6 +1,5 @@
 package winnow.database.store.objects;
 
-import winnow.replica.pacing.RowRoom;
 import static winnow.database.store.objects.OldRow.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -21,6 +20,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.replica.pacing.RowRoom;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
