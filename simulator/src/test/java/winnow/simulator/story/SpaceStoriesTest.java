@@ -145,7 +145,7 @@ class SpaceStoriesTest {
     story.world.runFor(30_000);
 
     assertThat(stores).allMatch(store -> store.machine().isUp());
-    assertThat(story.diskBytes(Role.STORE)).isLessThan(before - 3 * 400 * 4_000);
+    assertThat(story.diskBytes(Role.STORE)).isLessThan(before - 3L * 400 * 4_000);
     assertThat(story.present(Arrays.copyOf(ids, 32))).hasSize(30);
   }
 
@@ -203,7 +203,7 @@ class SpaceStoriesTest {
     assertThat(stores).allMatch(store -> store.machine().isUp());
     stores.forEach(store -> store.machine().disk().relent());
     story.world.runFor(90_000);
-    assertThat(story.counted("store_pruned_versions")).isGreaterThanOrEqualTo(3 * 3 * ids.length);
+    assertThat(story.counted("store_pruned_versions")).isGreaterThanOrEqualTo(3L * 3 * ids.length);
   }
 
   @Test
