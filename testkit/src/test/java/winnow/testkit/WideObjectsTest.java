@@ -1,5 +1,17 @@
 package winnow.testkit;
 
+import winnow.v1.StatusReply;
+import winnow.v1.PreviewRequest;
+import winnow.v1.ChangesReply;
+import winnow.v1.AuditReply;
+import winnow.server.backup.continuous.Restore;
+import winnow.server.backup.continuous.Backup;
+import winnow.client.Subscription;
+import com.google.common.io.MoreFiles;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.OptionalLong;
+import java.time.Duration;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -23,7 +35,7 @@ import winnow.v1.ReadRequest;
 import winnow.v1.Write;
 
 /**
- * The stores' calls and jobs meet objects as large as the least memory allows. A node that runs out
+ * The nodes' calls and jobs meet objects as large as the least memory allows. A node that runs out
  * of heap stops, and nothing here starts it again.
  */
 class WideObjectsTest {
@@ -34,8 +46,8 @@ class WideObjectsTest {
   private static final int BLOCK = 4_096;
 
   @Test
-  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(@TempDir Path dir) {
-    var options = TestCluster.smallest().partitions(16).memoryMib(256);
+  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(@TempDir Path dir) throws IOException {
+    var options = TestCluster.smallest().stores(3).partitions(16).memoryMib(256);
     try (TestCluster cluster = TestCluster.throwaway(dir, options);
         Visit nodes = cluster.visit()) {
       cluster.awaitHealthy();
@@ -44,6 +56,8 @@ class WideObjectsTest {
       List<Long> list = createFiles(client, folder + 1);
       long first = client.commit(commit(write(folder, 0).addAllRefs(list)));
       long version = first;
+      Path backups = dir.resolve("backup");
+      Backup backup = new Backup(nodes, backups, Backup.Retention.STANDARD, _ -> {});
       List<Long> reordered = new ArrayList<>(list);
       for (int edit = 0; edit < EDITS; edit++) {
         Collections.rotate(reordered.subList(1, WIDTH - 1), 1);
@@ -57,10 +71,19 @@ class WideObjectsTest {
       assertThat(emptyTogether(client, folder, first)).isZero();
       assertThat(Export.write(nodes, dir.resolve("export"), true, (_, _, _) -> {}).objects())
           .isEqualTo(2L + FILES + LARGE_BODIES);
-      assertThat(client.operator().audit().getIndexMismatches()).isZero();
+      assertThat(commitsWriting(client, folder, first, version)).isEqualTo(EDITS);
+      assertThat(objectsIn(backup, backups)).isEqualTo(2L + FILES + LARGE_BODIES);
+      replaceAStore(cluster);
+      assertThat(client.operator().audit())
+          .returns(0L, AuditReply::getIndexMismatches)
+          .returns(0L, AuditReply::getReplicaMismatches);
+      assertThat(client.operator().preview(PreviewRequest.getDefaultInstance()).getSubtreesList())
+          .anyMatch(subtree -> subtree.getTop() == folder && subtree.getObjects() == 1 + FILES);
       client.operator().rebuild();
       assertThat(client.operator().audit().getIndexMismatches()).isZero();
+      client.commit(commit(write(folder + 1 + FILES, 0).addAllRefs(list)));
       assertThat(emptyTogether(client, folder, version)).isEqualTo(1);
+      sweep(client, 2L + FILES + LARGE_BODIES);
 
       cluster.awaitHealthy();
       assertThat(cluster.nodes())
@@ -84,6 +107,49 @@ class WideObjectsTest {
     for (long i = 0; i < LARGE_BODIES; i++) {
       client.commit(commit(write(first + i * BLOCK, 0).setData(body)));
     }
+  }
+
+  /** Counts them in the change feed. */
+  private static long commitsWriting(WinnowClient client, long id, long after, long through) {
+    long commits = 0;
+    try (Subscription feed = client.subscribe(after)) {
+      for (long tid = after; tid < through; ) {
+        ChangesReply page = feed.next();
+        commits += page.getCommitsList().stream().filter(it -> it.getWrittenList().contains(id)).count();
+        tid = page.getTid();
+      }
+    }
+    return commits;
+  }
+
+  /** Stops the backup, and reads its newest state. */
+  private static long objectsIn(Backup running, Path folder) {
+    try (running) {
+      running.finishOneRun();
+    }
+    Restore restore = new Restore(folder, OptionalLong.empty(), (_, _, _) -> {});
+    LongAdder objects = new LongAdder();
+    restore.read(items -> objects.add(items.size()));
+    return objects.sum();
+  }
+
+  private static void replaceAStore(TestCluster cluster) throws IOException {
+    cluster.local().kill("store-1");
+    MoreFiles.deleteDirectoryContents(cluster.local().folder("store-1"));
+    cluster.local().start("store-1");
+    cluster.awaitHealthy();
+  }
+
+  /** Nothing here is linked from the root. */
+  private static void sweep(WinnowClient client, long orphans) {
+    client.operator().setGrace(Duration.ofSeconds(1));
+    Time.await(
+        Time.PROMISE,
+        () -> "orphans or their space are left: " + client.status(),
+        () -> {
+          StatusReply status = client.status();
+          return status.getObjectsReclaimed() == orphans && status.getPurgeLagMs() == 0;
+        });
   }
 
   /** Many clients try to empty the folder. Returns how many did. All others must conflict. */
