@@ -32,9 +32,9 @@ final class Connection {
   private final long attemptMs;
   private @Nullable Pipe pipe;
 
-  Connection(String host, int port, ChannelCredentials credentials, WinnowClient.Builder settings) {
-    token = settings.token;
-    attemptMs = settings.attemptTimeout.toMillis();
+  Connection(String host, int port, ChannelCredentials credentials, String token, long attemptMs) {
+    this.token = token;
+    this.attemptMs = attemptMs;
     channel =
         Grpc.newChannelBuilderForAddress(host, port, credentials)
             .directExecutor()

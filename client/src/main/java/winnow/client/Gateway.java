@@ -1,5 +1,7 @@
 package winnow.client;
 
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
@@ -30,7 +32,7 @@ import winnow.v1.ReadRequest;
 import winnow.v1.WinnowGrpc;
 
 /**
- * The connections to one gateway. After it fails a call it is suspect, until it answers a probe: so
+ * The connections to one gateway. After it fails a call it is in doubt, until it answers a probe: so
  * a frozen gateway delays the calls that were already on their way, and no later ones.
  */
 final class Gateway {
@@ -40,6 +42,17 @@ final class Gateway {
 
     void failed(Failure failure, boolean timedOut);
   }
+
+  /** How far it is in doubt. A call goes to a gateway with the least. */
+  enum Doubt {
+    NONE,
+    FAILED,
+    CALL_UNANSWERED,
+    PROBE_UNANSWERED
+  }
+
+  /** A stream of changes. {@code line} is to be left when it is cancelled. */
+  record Feed(BlockingClientCall<?, ChangesReply> stream, LongCallConnections.Line line) {}
 
   private static final Executor AFTER_PROBE_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Runnable::run);
@@ -52,7 +65,8 @@ final class Gateway {
   private final URI url;
   private final List<Connection> connections;
   private final AtomicInteger turn = new AtomicInteger();
-  private final AtomicBoolean suspect = new AtomicBoolean();
+  private final LongCallConnections longCalls;
+  private final AtomicReference<Doubt> doubt = new AtomicReference<>(Doubt.NONE);
 
   Gateway(URI url, WinnowClient.Builder settings) {
     this.url = url;
@@ -61,23 +75,48 @@ final class Gateway {
         secure ? tls(settings.trustedCertificates) : InsecureChannelCredentials.create();
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
 
-    connections =
-        Stream.generate(() -> new Connection(url.getHost(), port, credentials, settings))
-            .limit(settings.connectionsPerGateway)
-            .toList();
+    String token = settings.token;
+    long attemptMs = settings.attemptTimeout.toMillis();
+    Supplier<Connection> connect = () -> new Connection(url.getHost(), port, credentials, token, attemptMs);
+    connections = Stream.generate(connect).limit(settings.connectionsPerGateway).toList();
+    longCalls = new LongCallConnections(connect);
   }
 
   URI url() {
     return url;
   }
 
-  boolean isSuspect() {
-    return suspect.get();
+  Doubt doubt() {
+    return doubt.get();
   }
 
   /** Sends a call on a stream of its own. */
   <Q, R> void send(MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
     next().send(method, request, timeoutMs, watched(listener::answered, listener));
+  }
+
+  /** The same for a call that may wait for long. */
+  <Q, R> void sendSlow(MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
+    LongCallConnections.Line line = longCalls.take();
+    Listener<R> watched = watched(listener::answered, listener);
+    line.connection()
+        .send(
+            method,
+            request,
+            timeoutMs,
+            new Listener<>() {
+              @Override
+              public void answered(R reply) {
+                line.leave();
+                watched.answered(reply);
+              }
+
+              @Override
+              public void failed(Failure failure, boolean timedOut) {
+                line.leave();
+                watched.failed(failure, timedOut);
+              }
+            });
   }
 
   void read(ReadRequest request, long timeoutMs, Listener<ReadReply> listener) {
@@ -104,14 +143,14 @@ final class Gateway {
     }
   }
 
-  BlockingClientCall<?, ChangesReply> follow(ChangesRequest request) {
-    Connection connection = next();
-    connection.redial();
-    return connection.follow(request);
+  Feed follow(ChangesRequest request) {
+    LongCallConnections.Line line = longCalls.take();
+    return new Feed(line.connection().follow(request), line);
   }
 
   void close() {
     connections.forEach(Connection::close);
+    longCalls.close();
   }
 
   private boolean pipe(PipedCall.Builder call, long timeoutMs, Listener<PipedReply> listener) {
@@ -136,8 +175,11 @@ final class Gateway {
 
       @Override
       public void failed(Failure failure, boolean timedOut) {
-        if (failure.getError() == Failure.Error.UNAVAILABLE && suspect.compareAndSet(false, true)) {
-          AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
+        if (failure.getError() == Failure.Error.UNAVAILABLE) {
+          Doubt raised = timedOut ? Doubt.CALL_UNANSWERED : Doubt.FAILED;
+          if (doubt.getAndUpdate(old -> old.compareTo(raised) > 0 ? old : raised) == Doubt.NONE) {
+            AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
+          }
         }
         onFailure.failed(failure, timedOut);
       }
@@ -167,6 +209,7 @@ final class Gateway {
           @Override
           public void failed(Failure failure, boolean timedOut) {
             if (failure.getError() == Failure.Error.UNAVAILABLE) {
+              doubt.set(timedOut ? Doubt.PROBE_UNANSWERED : Doubt.FAILED);
               AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
             } else {
               trust();
@@ -177,7 +220,7 @@ final class Gateway {
 
   private void trust() {
     connections.forEach(Connection::redial);
-    suspect.set(false);
+    doubt.set(Doubt.NONE);
   }
 
   private static ChannelCredentials tls(@Nullable Path trusted) {

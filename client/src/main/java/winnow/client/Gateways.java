@@ -111,7 +111,8 @@ final class Gateways {
   /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
   <Q extends Message, R> CompletableFuture<R> callSlow(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    return new Call<>(alone(method), request, turn.getAndIncrement(), patience.toMillis(), patience)
+    Method<Q, R> slow = (gateway, it, timeoutMs, listener) -> gateway.sendSlow(method, it, timeoutMs, listener);
+    return new Call<>(slow, request, turn.getAndIncrement(), patience.toMillis(), patience)
         .start();
   }
 
@@ -161,15 +162,16 @@ final class Gateways {
     gateways.forEach(Gateway::close);
   }
 
-  /** The first gateway from {@code start} on that is not suspect; if all are, that one. */
+  /** The first gateway from {@code start} on among those that are least in doubt. */
   private int pick(int start) {
-    for (int i = 0; i < gateways.size(); i++) {
+    int best = Math.floorMod(start, gateways.size());
+    for (int i = 1; i < gateways.size(); i++) {
       int candidate = Math.floorMod(start + i, gateways.size());
-      if (!gateways.get(candidate).isSuspect()) {
-        return candidate;
+      if (gateways.get(candidate).doubt().compareTo(gateways.get(best).doubt()) < 0) {
+        best = candidate;
       }
     }
-    return Math.floorMod(start, gateways.size());
+    return best;
   }
 
   /** One request's attempts, which run one at a time. */

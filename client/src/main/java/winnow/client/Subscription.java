@@ -25,7 +25,7 @@ public final class Subscription implements AutoCloseable {
   private static final long RETRY_PAUSE_MS = 100;
 
   private final Gateways gateways;
-  private @Nullable BlockingClientCall<?, ChangesReply> stream;
+  private Gateway.@Nullable Feed feed;
   private boolean closed;
   private int gateway;
   private long tid;
@@ -83,7 +83,7 @@ public final class Subscription implements AutoCloseable {
     if (closed || gateways.isClosed()) {
       throw new WinnowException(Failure.Error.UNAVAILABLE, "the subscription was closed");
     }
-    BlockingClientCall<?, ChangesReply> current = stream;
+    Gateway.Feed current = feed;
     if (current == null) {
       var request = ChangesRequest.newBuilder().setAfter(tid).setWaitMs(HEARTBEAT_MS).build();
       // A caller that is itself a gRPC handler must not lend its deadline to the stream.
@@ -93,16 +93,17 @@ public final class Subscription implements AutoCloseable {
       } finally {
         Context.ROOT.detach(callers);
       }
-      stream = current;
+      feed = current;
     }
-    return current;
+    return current.stream();
   }
 
   private synchronized void hangUp() {
-    BlockingClientCall<?, ChangesReply> current = stream;
+    Gateway.Feed current = feed;
     if (current != null) {
-      current.cancel("the subscriber has left", null);
-      stream = null;
+      current.stream().cancel("the subscriber has left", null);
+      current.line().leave();
+      feed = null;
     }
   }
 }

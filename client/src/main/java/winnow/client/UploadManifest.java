@@ -44,19 +44,10 @@ final class UploadManifest implements AutoCloseable {
     manifest = Write.newBuilder().setId(id);
   }
 
-  /** Commits chunks, of which more will follow. */
-  void append(List<Write> chunks) {
-    if (manifest.getVersion() == 0) {
-      usedNanos = System.nanoTime();
-      keepAlive();
-    }
-    commit(chunks);
-  }
-
   /** Commits the last chunks and the manifest's body, and returns its id. */
   long finish(List<Write> chunks, ByteString body) {
     manifest.setData(body);
-    commit(chunks);
+    append(chunks);
     return id;
   }
 
@@ -65,9 +56,15 @@ final class UploadManifest implements AutoCloseable {
     closed = true;
   }
 
-  private void commit(List<Write> chunks) {
+  /** Commits chunks, with the manifest that refers to them. */
+  void append(List<Write> chunks) {
     chunks.forEach(chunk -> manifest.addRefs(chunk.getId()));
     long sentNanos = System.nanoTime();
+    if (manifest.getVersion() == 0) {
+      usedNanos = sentNanos;
+      // A small upload has mostly ended by then, and needs no status.
+      keepAliveAfter(PAUSE_WHILE_WINDOW_UNKNOWN_MS);
+    }
     manifest.setVersion(
         client.commit(CommitRequest.newBuilder().addAllWrites(chunks).addWrites(manifest).build()));
     usedNanos = sentNanos;
@@ -87,8 +84,11 @@ final class UploadManifest implements AutoCloseable {
       begin(uses, () -> client.newIdAsync().thenCompose(this::createReferrer));
       pauseMs = everyMs;
     }
-    CompletableFuture.delayedExecutor(
-            Math.min(pauseMs, MAX_PAUSE_MS), TimeUnit.MILLISECONDS, Runnable::run)
+    keepAliveAfter(Math.min(pauseMs, MAX_PAUSE_MS));
+  }
+
+  private void keepAliveAfter(long pauseMs) {
+    CompletableFuture.delayedExecutor(pauseMs, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(this::keepAlive);
   }
 

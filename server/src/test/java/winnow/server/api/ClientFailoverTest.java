@@ -1,5 +1,8 @@
 package winnow.server.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +94,46 @@ class ClientFailoverTest {
   }
 
   @Test
+  void moreLongCallsThanOneConnectionCarriesLeaveRoomForOtherCalls() throws Exception {
+    first.database.stall();
+    try (WinnowClient client =
+        WinnowClient.builder(List.of(first.url()), TestGateway.APPLICATION).connect()) {
+      var poll = ChangesRequest.newBuilder().setAfter(5).setWaitMs(60_000).build();
+      int each = 1_100;
+      for (int i = 0; i < each; i++) {
+        Thread.startVirtualThread(new FutureTask<>(() -> client.changes(poll)));
+        Thread.startVirtualThread(new FutureTask<>(client.subscribe(5)::next));
+      }
+      assertThat(first.database.stalledCalls.tryAcquire(2 * each, 50, TimeUnit.SECONDS)).isTrue();
+
+      var commit = client.commitAsync(COMMIT);
+
+      Polling.await("the commit arrives", () -> !first.database.commits.isEmpty());
+      first.database.release();
+      assertThat(commit.join().getTid()).isPositive();
+    }
+  }
+
+  @Test
+  void aSilentGatewayIsStillAvoidedWhileTheOtherRefusesSomeCalls() throws Exception {
+    first.database.stall();
+    try (WinnowClient client = connect(first.url(), second.url())) {
+      while (first.database.commits.isEmpty()) {
+        client.commit(COMMIT);
+      }
+      int sentToTheSilent = first.database.commits.size();
+      Polling.await("a second probe", () -> first.database.stalledCalls.availablePermits() >= sentToTheSilent + 2);
+      int sentToTheOther = second.database.commits.size();
+      second.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "the stores are behind");
+
+      var _ = client.commitAsync(COMMIT);
+      Polling.await("five attempts", () -> second.database.commits.size() >= sentToTheOther + 5);
+
+      assertThat(first.database.commits).hasSize(sentToTheSilent);
+    }
+  }
+
+  @Test
   void callsThatAreGivenUpDoNotCloseTheConnectionUnderTheRest() throws Exception {
     ManagedChannel channel =
         ManagedChannelBuilder.forAddress("127.0.0.1", first.server.port()).usePlaintext().build();
@@ -156,13 +199,14 @@ class ClientFailoverTest {
     return gateway.database.stalledCalls.availablePermits() > 0;
   }
 
-  @Test
-  void anUploadIsKeptInUseWhileACommitOfItsChunksGetsNoAnswer() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5 << 20})
+  void anUploadIsKeptInUseWhileACommitOfItsChunksGetsNoAnswer(int bytes) throws Exception {
     first.database.stallBodies();
     try (WinnowClient client = first.client()) {
       var upload =
           new FutureTask<>(
-              () -> client.attachments().write(new ByteArrayInputStream(new byte[5 << 20])));
+              () -> client.attachments().write(new ByteArrayInputStream(new byte[bytes])));
       Thread.startVirtualThread(upload);
       List<Api.Transaction> commits = first.database.commits;
       Polling.await(

@@ -1,0 +1,8 @@
+# While one kind of call was refused, a frozen gateway went on getting a third of the rest
+
+- **Found by** an independent tester (a model), who had the clients.
+- **How it showed.** With the collectors down, one gateway frozen and five `referrers` calls a second, 193 of 591 reads took 2 s or more.
+- **Cause.** Any `UNAVAILABLE` made a gateway suspect, also one that it had answered itself. With all suspect, the client took them in turn.
+- **Fix.** Doubt has degrees: a failure, an unanswered call, an unanswered probe. A call goes to a gateway with the least.
+- **Options.** Trusting a gateway that answers `UNAVAILABLE` would keep calls on one that is cut off from the ledger.
+- **Test.** `ClientFailoverTest.aSilentGatewayIsStillAvoidedWhileTheOtherRefusesSomeCalls`.
