@@ -1,7 +1,5 @@
 package winnow.client;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
@@ -15,9 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.ChangesReply;
@@ -32,8 +31,8 @@ import winnow.v1.ReadRequest;
 import winnow.v1.WinnowGrpc;
 
 /**
- * The connections to one gateway. After it fails a call it is in doubt, until it answers a probe: so
- * a frozen gateway delays the calls that were already on their way, and no later ones.
+ * The connections to one gateway. After it fails a call it is in doubt, until it answers a probe:
+ * so a frozen gateway delays the calls that were already on their way, and no later ones.
  */
 final class Gateway {
   /** How one attempt ended. It is told on the network's threads, and must not block. */
@@ -77,7 +76,8 @@ final class Gateway {
 
     String token = settings.token;
     long attemptMs = settings.attemptTimeout.toMillis();
-    Supplier<Connection> connect = () -> new Connection(url.getHost(), port, credentials, token, attemptMs);
+    Supplier<Connection> connect =
+        () -> new Connection(url.getHost(), port, credentials, token, attemptMs);
     connections = Stream.generate(connect).limit(settings.connectionsPerGateway).toList();
     longCalls = new LongCallConnections(connect);
   }
@@ -96,7 +96,8 @@ final class Gateway {
   }
 
   /** The same for a call that may wait for long. */
-  <Q, R> void sendSlow(MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
+  <Q, R> void sendSlow(
+      MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
     LongCallConnections.Line line = longCalls.take();
     Listener<R> watched = watched(listener::answered, listener);
     line.connection()

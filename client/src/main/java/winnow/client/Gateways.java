@@ -111,9 +111,9 @@ final class Gateways {
   /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
   <Q extends Message, R> CompletableFuture<R> callSlow(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    Method<Q, R> slow = (gateway, it, timeoutMs, listener) -> gateway.sendSlow(method, it, timeoutMs, listener);
-    return new Call<>(slow, request, turn.getAndIncrement(), patience.toMillis(), patience)
-        .start();
+    Method<Q, R> slow =
+        (gateway, it, timeoutMs, listener) -> gateway.sendSlow(method, it, timeoutMs, listener);
+    return new Call<>(slow, request, turn.getAndIncrement(), patience.toMillis(), patience).start();
   }
 
   /** Waits for a call, and throws its failure with the caller's own stack. */

@@ -1,37 +1,37 @@
 package winnow.testkit;
 
-import winnow.v1.StatusReply;
-import winnow.v1.PreviewRequest;
-import winnow.v1.ChangesReply;
-import winnow.v1.AuditReply;
-import winnow.server.backup.continuous.Restore;
-import winnow.server.backup.continuous.Backup;
-import winnow.client.Subscription;
-import com.google.common.io.MoreFiles;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.OptionalLong;
-import java.time.Duration;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.client.Subscription;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.server.backup.Export;
 import winnow.server.backup.Visit;
+import winnow.server.backup.continuous.Backup;
+import winnow.server.backup.continuous.Restore;
+import winnow.v1.AuditReply;
+import winnow.v1.ChangesReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReadRequest;
+import winnow.v1.StatusReply;
 import winnow.v1.Write;
 
 /**
@@ -115,7 +115,8 @@ class WideObjectsTest {
     try (Subscription feed = client.subscribe(after)) {
       for (long tid = after; tid < through; ) {
         ChangesReply page = feed.next();
-        commits += page.getCommitsList().stream().filter(it -> it.getWrittenList().contains(id)).count();
+        commits +=
+            page.getCommitsList().stream().filter(it -> it.getWrittenList().contains(id)).count();
         tid = page.getTid();
       }
     }

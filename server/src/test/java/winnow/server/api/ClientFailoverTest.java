@@ -1,8 +1,5 @@
 package winnow.server.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.database.gateway.Api;
@@ -122,7 +122,9 @@ class ClientFailoverTest {
         client.commit(COMMIT);
       }
       int sentToTheSilent = first.database.commits.size();
-      Polling.await("a second probe", () -> first.database.stalledCalls.availablePermits() >= sentToTheSilent + 2);
+      Polling.await(
+          "a second probe",
+          () -> first.database.stalledCalls.availablePermits() >= sentToTheSilent + 2);
       int sentToTheOther = second.database.commits.size();
       second.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "the stores are behind");
 

@@ -175,6 +175,19 @@ final class ToldMutants {
               "rows read"),
           new Told(
               new Mutant(
+                  "disk_hurry", swap("replica/pacing/Pacer", "Math.max(hurry, ", "Math.max(0, ")),
+              "SlowStoreStoriesTest",
+              "itsLagLevelsOff",
+              "worst purge lag"),
+          new Told(
+              new Mutant(
+                  "spread_old_anchor",
+                  never(SPREAD_FLOOD, "adopted && halted.halt() != Halt.CLAIMED")),
+              SPREAD_SEARCH,
+              "marksThatWereTakenOverKeepNoCandidate",
+              "searches begun anew"),
+          new Told(
+              new Mutant(
                   "spread_horizon",
                   drop("collector/search/Search", "horizon = Math.min(horizon, flood.since());")),
               SPREAD_SEARCH,

@@ -93,6 +93,30 @@ class SpreadSearchStoriesTest {
   }
 
   @Test
+  void marksThatWereTakenOverKeepNoCandidate() {
+    long[] list = story.newIds(2 * LINKS);
+    long tail = list[list.length - 1];
+    story.commit(
+        draft -> {
+          draft.create(list).link(ROOT, list[0]).link(ROOT, tail);
+          for (int i = 1; i < list.length; i++) {
+            draft.link(list[i - 1], list[i]);
+          }
+        });
+    story.unlink(ROOT, tail);
+    story.world.runUntil(() -> story.counted("searches_spread") > 0);
+    story.world.runFor(2_000);
+    story.fleet.node(coordinator).machine().crash();
+    story.world.runUntil(() -> story.counted("searches_resumed") > 0);
+    long retried = story.counted("sweeps_retried");
+    long kept = story.counted("candidates_kept");
+
+    story.world.runUntil(() -> story.counted("candidates_kept") > kept);
+
+    assertThat(story.counted("sweeps_retried")).as("searches begun anew").isGreaterThan(retried);
+  }
+
+  @Test
   void theSetNamesEveryCopyThatAWorkerRead() {
     Set<SweepRecord.Searched> read = new HashSet<>();
     Set<SweepRecord.Searched> named = new HashSet<>();

@@ -35,7 +35,9 @@ class SummaryTest {
     assertThat(number(summary, "dead_mb")).isBetween(15.0, 40.0);
     assertThat(number(summary, "back_pct")).isGreaterThanOrEqualTo(90);
     assertThat(number(summary, "space_s")).isPositive();
-    assertThat(number(summary, "peak_mb")).isGreaterThanOrEqualTo(number(summary, "before_mb"));
+    assertThat(number(summary, "peak_mb") - number(summary, "before_mb"))
+        .as("the rise in MB, against the manual's 16 MiB for each of the two partitions")
+        .isLessThan(2 * (16 << 20) / 1e6);
   }
 
   @ParameterizedTest
