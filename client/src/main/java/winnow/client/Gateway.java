@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +88,7 @@ final class Gateway {
   }
 
   Doubt doubt() {
-    return doubt.get();
+    return Objects.requireNonNull(doubt.get());
   }
 
   /** Sends a call on a stream of its own. */
