@@ -88,12 +88,11 @@ groups:
           summary: The backup has lacked commits for over 2 minutes. Start it before the grace window has passed.
 
       - alert: WinnowBackupSilent
-        # A new ledger leader knows of a backup only once it has heard from it.
         expr: max(winnow_backup_restorable) == 0 and max(max_over_time(winnow_backup_restorable[1d])) == 1
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: A backup that ran within the last day no longer reports. Start it again.
+          summary: The backup could restore something within the last day, and no longer can. See what it prints.
 
       - alert: WinnowNodeDown
         expr: min by (node) (winnow_node_up) == 0

@@ -5,7 +5,6 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import winnow.platform.Folders;
 import winnow.server.backup.Export;
 
 @Command(
@@ -23,10 +22,7 @@ final class ExportCommand extends TransferCommand {
             ? Export.stream(
                 visit(), new FileOutputStream(FileDescriptor.out), target.binary(), progress())
             : Export.write(visit(), target.file, target.binary(), progress());
-    PrintWriter notes =
-        piped || !Folders.isFile(target.file)
-            ? spec.commandLine().getErr()
-            : spec.commandLine().getOut();
+    PrintWriter notes = target.notes(spec.commandLine());
     notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
     ExportTarget.failIfBodiesAreLost(result.lost());
   }

@@ -1,9 +1,12 @@
 package winnow.cli;
 
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.model.IdSet;
+import winnow.platform.Folders;
 import winnow.server.backup.Compression;
 
 /** The options of a command that writes an export. */
@@ -21,6 +24,15 @@ final class ExportTarget {
 
   boolean binary() {
     return !jsonLines && !Compression.plainName(file).endsWith(".jsonl");
+  }
+
+  /**
+   * Where to report the result. A pipe may be standard output, which must hold the export alone.
+   */
+  PrintWriter notes(CommandLine command) {
+    return !file.toString().equals("-") && Folders.isFile(file)
+        ? command.getOut()
+        : command.getErr();
   }
 
   static void failIfBodiesAreLost(IdSet lost) {

@@ -39,6 +39,9 @@ final class ImportCommand extends TransferCommand {
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
     describe(checked);
     say("Reclaiming is paused, as after every import. Start it with 'winnow resume'.");
+    if (checked.restores()) {
+      say(Losses.SETTINGS);
+    }
     failIfBodiesAreLost(checked);
   }
 

@@ -4,9 +4,12 @@ import picocli.CommandLine.Option;
 import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
 
-/** How commands that move a whole database treat what that database had lost. */
+/** How commands that move a whole database treat what it had lost, or does not pass on. */
 final class Losses {
   static final String MISSING = "These ids were missing, and become objects whose body is lost:";
+
+  static final String SETTINGS =
+      "First set the old database's grace window, sweep limit and holds again: they do not come with its objects.";
 
   @Option(
       names = "--missing-as-lost",

@@ -53,6 +53,7 @@ final class RestoreCommand extends TransferCommand {
       restore.loadWithMissingAsLost(cluster);
       say("Restored " + state + ". The index is being built.");
       say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
+      say(Losses.SETTINGS);
     }
     if (restore.dangling().length > 0) {
       say(Losses.MISSING + " " + TransferFailure.some(IdSet.of(restore.dangling())));

@@ -35,7 +35,7 @@ final class SalvageCommand implements Runnable {
             target.binary(),
             new ProgressNotes(err),
             damage -> err.println("A copy is passed over: " + damage));
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = target.notes(spec.commandLine());
     out.printf(
         "Salvaged the %,d objects that the root reached at TID %d.%n"
             + "Later commits are NOT in the file; the furthest store had got %,d ms further.%n",

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -222,28 +223,29 @@ class ContinuousBackupTest {
     long lost = child(0, body);
     await("the store has written the body", () -> damage(body));
     // A later save shows that the first is complete, and a restart empties the store's memory.
-    child(0, "written later");
+    long later = child(0, "written later");
     await("the store has saved again", () -> damage("written later"));
     live.local().kill("store-1");
     live.local().start("store-1");
 
+    String both = new TreeSet<>(List.of(lost, later)).toString();
     Output backup = backUpOnce();
     Output restore = command("restore", "--check", "--from", folder);
 
     assertThat(backup.out()).contains("The body of object " + lost + " is damaged");
     assertThat(backup.exitCode()).isZero();
     assertThat(restore.out()).contains("sound for 3 objects");
-    assertThat(restore.err()).contains("stay lost", "[" + lost);
+    assertThat(restore.err()).contains("stay lost", both);
 
     Path export = scratch.resolve("export");
-    assertThat(command("export", "--dir", dir(), export).err()).contains("[" + lost);
+    assertThat(command("export", "--dir", dir(), export).err()).contains(both);
     assertStaysLost(lost, "restore", "--from", folder);
     assertStaysLost(lost, "import", export);
 
     client.update(tx -> tx.unlink(0, lost));
     await("it is reclaimed", () -> client.status().getObjectsReclaimed() > 0);
     Object[] graft = {"restore-subtree", lost, "--under", 0, "--from", folder, "--dir", dir()};
-    assertThat(command(graft).err()).contains("[" + lost, "--lost-as-empty");
+    assertThat(command(graft).err()).contains("[" + lost + "]", "--lost-as-empty");
     assertThat(client.read(0).getRefsList()).hasSize(1);
     assertThat(command(ObjectArrays.concat(graft, "--lost-as-empty")).out()).contains("Restored");
   }
@@ -330,6 +332,10 @@ class ContinuousBackupTest {
       Files.writeString(Path.of(map + ".partial"), "left by a run that was interrupted");
       assertThat(command(restore).out()).contains("Restored 25,000 objects");
       assertThat(command(restore).err()).contains(map + " exists");
+
+      // As after a run that was killed between its link and the renaming.
+      Files.move(map, Path.of(map + ".partial"));
+      assertThat(command(restore).out()).contains("An earlier run has restored");
     }
 
     Map<Long, Long> renamed =
@@ -351,7 +357,7 @@ class ContinuousBackupTest {
       Object[] target = {"--dir", fresh.local().dir()};
       assertThat(command(ObjectArrays.concat(words, target, Object.class)).exitCode()).isOne();
       WinnowClient restored = fresh.client();
-      await("the status counts it", () -> restored.status().getLostBodies() > 0);
+      await("the status counts it", () -> restored.status().getLostBodies() == 2);
       ReadRequest read = ReadRequest.newBuilder().addIds(id).build();
       long version = restored.versions(read).getObjects(0).getVersion();
       CommitRequest.Builder mend = CommitRequest.newBuilder();

@@ -1,11 +1,14 @@
 package winnow.cli.operator;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,11 +68,16 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
-    if (client.read(parent).getState() != StoredObject.State.PRESENT) {
+    StoredObject under = client.read(parent);
+    if (under.getState() != StoredObject.State.PRESENT) {
       return screen.refuse("the parent " + parent + " is not an object in this database");
     }
     if (map != null && Folders.exists(map)) {
       return screen.refuse(map + " exists; give --map a new file");
+    }
+    OptionalLong linkedBefore = draftedTop();
+    if (linkedBefore.isPresent() && under.getRefsList().contains(linkedBefore.getAsLong())) {
+      return finishEarlierRun(client, screen, linkedBefore.getAsLong());
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -96,7 +104,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
 
     long top = graft.newId(id);
     screen.result(
-        StoredObject.newBuilder().setId(top).setState(StoredObject.State.PRESENT).build(),
+        present(top),
         () -> {
           screen.line(
               "Restored %s as of TID %d, which refer to %s that the database still has."
@@ -113,6 +121,40 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
           "winnow: the copies of these objects are empty, since their bodies are lost: " + lost);
     }
     return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().isEmpty() ? 0 : 1;
+  }
+
+  private int finishEarlierRun(WinnowClient client, Screen screen, long top) {
+    nameMap();
+    screen.result(
+        present(top),
+        () ->
+            screen.line(
+                "An earlier run has restored object %d as %d, and %d refers to it."
+                    .formatted(id, top, parent)));
+    return RelinkCommand.isReached(client, screen, top, parent) ? 0 : 1;
+  }
+
+  private static StoredObject present(long top) {
+    return StoredObject.newBuilder().setId(top).setState(StoredObject.State.PRESENT).build();
+  }
+
+  /** The top's new id in the map that an interrupted run has left. */
+  private OptionalLong draftedTop() {
+    if (map == null || !Folders.exists(draft())) {
+      return OptionalLong.empty();
+    }
+    String old = id + " ";
+    try (Stream<String> lines = Files.lines(draft(), StandardCharsets.ISO_8859_1)) {
+      return lines
+          .filter(line -> line.startsWith(old))
+          .flatMap(line -> Stream.ofNullable(Longs.tryParse(line.substring(old.length()))))
+          .mapToLong(Long::longValue)
+          // New ids are higher. A lower one is what remains of a line that was cut short.
+          .filter(top -> top > id)
+          .findFirst();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + draft() + ": " + e, e);
+    }
   }
 
   /** The new ids are nowhere else, so they are durable before the subtree is linked. */

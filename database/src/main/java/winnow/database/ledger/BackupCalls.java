@@ -3,6 +3,7 @@ package winnow.database.ledger;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 
@@ -47,11 +48,6 @@ public final class BackupCalls {
       long openLoad,
       List<Topology.Gap> gaps) {}
 
-  /**
-   * For the status.
-   *
-   * @param tid the newest that the backup can restore, or 0
-   * @param position it lacks no commit up to here. With no TID, where it began
-   */
-  public record Report(long tid, long position) implements Request<Request.Done> {}
+  /** For the status. */
+  public record Report(LedgerRecord.BackedUp progress) implements Request<Request.Done> {}
 }

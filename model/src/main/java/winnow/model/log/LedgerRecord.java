@@ -114,6 +114,16 @@ public sealed interface LedgerRecord extends LogRecord {
   record IndexFault(long seenAt, String reason, boolean storesFirst) implements LedgerRecord {}
 
   /**
+   * How far a continuous backup has got.
+   *
+   * @param backup tells its folder from that of any other
+   * @param tid the newest that it can restore, or 0
+   * @param position it lacks no commit up to here. With no TID, where it began
+   */
+  @Tag(97)
+  record BackedUp(long backup, long tid, long position) implements LedgerRecord {}
+
+  /**
    * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from
    * {@code nextId}, so that none from the lost part of the log is given again.
    */

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
+import winnow.database.ledger.BackupCalls;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.Kinds;
@@ -19,6 +20,7 @@ import winnow.database.store.objects.Body;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Write;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -268,6 +270,31 @@ class TransferStoriesTest {
 
     assertThatThrownBy(this::begin).hasMessageContaining("has data already");
     assertThat(story.present(story.child(Story.ROOT))).hasSize(1);
+  }
+
+  @Test
+  void theStatusShowsTheFurthestBackupAndItsLagOutlivesAnElection() {
+    long early = story.child(Story.ROOT);
+    long late = story.child(Story.ROOT);
+    report(1, late);
+    report(2, early);
+    assertThat(story.status().backup().tid()).isEqualTo(late);
+
+    story.child(Story.ROOT);
+    story.world.runFor(60_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    assertThat(story.status().backup().tid()).isEqualTo(late);
+    assertThat(story.status().backup().lagMs()).isGreaterThan(50_000);
+
+    // It has found its files damaged.
+    report(1, 0);
+    assertThat(story.status().backup().tid()).isEqualTo(early);
+  }
+
+  private void report(long backup, long tid) {
+    call(
+        () ->
+            courier.askLedger(new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, tid))));
   }
 
   /** From the root through one object in each block. */

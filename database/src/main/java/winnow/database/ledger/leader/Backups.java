@@ -1,18 +1,18 @@
 package winnow.database.ledger.leader;
 
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.BackupCalls;
 import winnow.database.ledger.BackupCalls.Link;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 
 /**
- * What the leader does for continuous backups: it remembers the newest reclaimed sets, and how far
- * a backup has got. Both end with the term, and neither holds anything back.
+ * What the leader does for continuous backups: it remembers the newest reclaimed sets until its
+ * term ends, and logs how far each backup has got. Neither holds anything back.
  */
 final class Backups {
   private static final long MOST_BYTES = 16 << 20;
@@ -26,7 +26,6 @@ final class Backups {
   private final ArrayDeque<Executed> executed = new ArrayDeque<>();
   private long bytes;
   private boolean asked;
-  private BackupCalls.@Nullable Report last;
 
   /** Includes what is only appended. */
   private long reclaimed;
@@ -73,14 +72,16 @@ final class Backups {
         link, ids, inAll, state.newest(), load.open() ? load.load() : 0, state.topology().gaps());
   }
 
+  /** In a fiber. */
   Request.Done hear(BackupCalls.Report report) {
-    last = report;
+    sequencer.append(report.progress()).await();
     return new Request.Done();
   }
 
   /** The lag is worked out here, so that it grows when the backup has died. */
   Status.Backup describe() {
     long founded = state.topology().founded();
+    LedgerRecord.BackedUp last = state.backups().furthest().orElse(null);
     if (last == null) {
       return new Status.Backup(0, 0, founded);
     }

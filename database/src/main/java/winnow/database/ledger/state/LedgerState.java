@@ -85,7 +85,8 @@ public final class LedgerState {
       @Since(2) List<LedgerCalls.Moment> history,
       @Since(2) IndexStanding index,
       @Since(2) SweepLimit.Saved approvals,
-      @Since(3) long[] lostTerms) {
+      @Since(3) long[] lostTerms,
+      @Since(3) List<LedgerRecord.BackedUp> backups) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -108,7 +109,8 @@ public final class LedgerState {
             List.of(),
             IndexStanding.START,
             SweepLimit.Saved.START,
-            new long[0]);
+            new long[0],
+            List.of());
   }
 
   private final RecentRequests requests;
@@ -118,6 +120,7 @@ public final class LedgerState {
   private final Handovers handovers;
   private final ClockHistory history;
   private final RecentOrders orders;
+  private final BackupReports backups;
   private final List<Status.Pause> pauses;
   private final LongArrayList lostTerms;
   private final Map<String, Hold> holds = new TreeMap<>();
@@ -151,6 +154,7 @@ public final class LedgerState {
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
     orders = new RecentOrders(saved.orders());
+    backups = new BackupReports(saved.backups());
     pauses = new ArrayList<>(saved.pauses());
     if (!saved.reasonOfOldPause().isEmpty()) {
       pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
@@ -190,7 +194,8 @@ public final class LedgerState {
         history.save(),
         index,
         sweepLimit.save(),
-        lostTerms.toLongArray());
+        lostTerms.toLongArray(),
+        backups.save());
   }
 
   void apply(Batch batch) {
@@ -280,6 +285,7 @@ public final class LedgerState {
         topology = placement.topology();
         noteWhoIsDown();
       }
+      case LedgerRecord.BackedUp report -> backups.apply(report);
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
@@ -398,6 +404,10 @@ public final class LedgerState {
 
   public RecentOrders orders() {
     return orders;
+  }
+
+  public BackupReports backups() {
+    return backups;
   }
 
   public ClockHistory history() {

@@ -1,6 +1,9 @@
 package winnow.server.backup.continuous;
 
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -16,6 +19,7 @@ import winnow.database.backup.Courier;
 import winnow.database.backup.TransferFailure;
 import winnow.database.ledger.BackupCalls;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.server.backup.Visit;
 import winnow.server.backup.folder.BackupFolder;
@@ -45,6 +49,7 @@ public final class Backup implements AutoCloseable {
 
   private final Visit cluster;
   private final BackupFolder folder;
+  private final long name;
   private final Retention retention;
   private final Consumer<String> notes;
   private final LogTaker log;
@@ -67,6 +72,7 @@ public final class Backup implements AutoCloseable {
     this.cluster = cluster;
     this.retention = retention;
     this.notes = notes;
+    name = nameOf(path);
     int partitions = cluster.call(Courier::partitions);
     long founded = cluster.call(courier -> courier.cluster().topology().founded());
     folder = BackupFolder.open(path, founded, partitions, notes);
@@ -143,6 +149,19 @@ public final class Backup implements AutoCloseable {
                     .formatted(id)));
   }
 
+  /** The same in each run, so that a report replaces those of earlier runs. */
+  private static long nameOf(Path path) {
+    String machine;
+    try {
+      machine = Files.readString(Path.of("/proc/sys/kernel/hostname"));
+    } catch (IOException e) {
+      machine = "";
+    }
+    return Hashing.murmur3_128()
+        .hashUnencodedChars(machine + path.toAbsolutePath().normalize())
+        .asLong();
+  }
+
   private void prepare() {
     if (folder.catalog().stretches().isEmpty()) {
       log.beginAnew();
@@ -166,7 +185,8 @@ public final class Backup implements AutoCloseable {
     if (current || wholeAt == 0) {
       wholeAt = current || tid == 0 ? end.position() : tid;
     }
-    cluster.askLedger(new BackupCalls.Report(tid, Math.max(tid, wholeAt)));
+    cluster.askLedger(
+        new BackupCalls.Report(new LedgerRecord.BackedUp(name, tid, Math.max(tid, wholeAt))));
     if (current) {
       currentAsOfNanos.set(began);
     }

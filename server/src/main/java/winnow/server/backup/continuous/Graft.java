@@ -72,7 +72,11 @@ public final class Graft {
       send();
       tid = client.operator().relink(newId(subtree.top), parent);
     }
-    client.operator().releaseHold(hold.getName());
+    try {
+      client.operator().releaseHold(hold.getName());
+    } catch (WinnowException e) {
+      // It lapses by itself. To fail now would have the operator link a second copy.
+    }
     return tid;
   }
 
