@@ -29,8 +29,8 @@ A hash of the file's bytes would refuse a file whose line ends were converted, a
 hasher. A sum of the records' hashes has neither fault, and is the same in both forms. It guards against accidents, not forgery. In
 the binary form it also covers what the frames' checksums cannot: a whole frame of reclaimed ids that is missing.
 
-A valid digest shows that the file is what the database held. Such a file is therefore loaded even if it has dangling references:
-a database that has lost an object is the one whose backup is most needed.
+A valid digest shows that the file is what the database held. At first such a file was therefore loaded even if it had dangling references:
+a database that has lost an object is the one whose backup is most needed. It now [needs an option](bugs/import-stores-dangling-references.md), which stores none.
 
 ## A file that changes
 
