@@ -20,5 +20,6 @@
 
 - **Cost.** A commit that changes many scattered objects needs 6 KiB free for each, most of which it will not use. On a very full disk, the space of small
   scattered bodies does not come back. Each slice of a purge asks the file system for its free space.
-- **Tests.** In `SpaceStoriesTest`: `purgingOneObjectOfEachPage…`, `emptyingOneObjectOfEachPage…`, `aFullDiskStillFrees…` and `aCollectorWithoutRoom…`.
+- **On real processes** the steps above stopped all three stores before the fix. After it they keep 9.5 MiB free, also across a restart.
+- **Tests.** In `SpaceStoriesTest`: `purgingOneObjectOfEachPage…`, `emptyingOneObjectOfEachPage…`, `aFullDiskStillFrees…`, `pruningOnAFullDisk…` and `aCollectorWithoutRoom…`.
   `PlanTest.withoutRoomTheBodiesGoAndTheHeadersWaitEvenAfterARestart` covers the cleaner. The checks in `RowRemoval` and `Evacuation` have no test of their own.

@@ -19,7 +19,8 @@ public final class Libc {
   private static final int O_RDONLY = 0;
   private static final int O_WRONLY = 1;
   private static final int FADV_DONTNEED = 4;
-  private static final int KEEP_SIZE_AND_PUNCH_HOLE = 0x01 | 0x02;
+  private static final int KEEP_SIZE = 0x01;
+  private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
   private static final int EINTR = 4;
   private static final int GROUP_AND_OTHERS = 0b000_111_111;
   private static final int AT_FDCWD = -100;
@@ -47,12 +48,21 @@ public final class Libc {
     }
   }
 
-  /** A channel hides its descriptor, so this opens another. An fsync of either covers the file. */
   public static void punchHole(Path file, long offset, long length) throws IOException {
+    fallocate(file, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
+  }
+
+  /** Gives the file so much space, without writing it. Its length stays. */
+  public static void allocate(Path file, long length) throws IOException {
+    fallocate(file, KEEP_SIZE, 0, length);
+  }
+
+  /** A channel hides its descriptor, so this opens another. An fsync of either covers the file. */
+  private static void fallocate(Path file, int mode, long offset, long length) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_WRONLY);
       try {
-        FALLOCATE.make(arena, descriptor, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
+        FALLOCATE.make(arena, descriptor, mode, offset, length);
       } finally {
         CLOSE.makeOnce(arena, descriptor);
       }

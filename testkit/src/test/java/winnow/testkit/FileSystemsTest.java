@@ -3,16 +3,22 @@ package winnow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.client.WinnowClient;
 import winnow.platform.Folders;
 import winnow.platform.disk.FolderDisk;
 import winnow.runtime.DataFile;
+import winnow.server.local.LocalCluster;
 import winnow.testkit.chaos.fault.Volume;
 
 /** A store's use of files, with its data folder on a file system of its own. It needs root. */
@@ -23,12 +29,38 @@ class FileSystemsTest {
 
   @TempDir Path scratch;
 
-  @ParameterizedTest
-  @EnumSource
-  void aSpareFileTakesOnlyWhatIsWrittenAndCanBeDeleted(Volume.Format format) throws IOException {
+  @BeforeEach
+  void requireLoopDevices() {
     assumeTrue(
         System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")),
         "needs root, and loop devices");
+  }
+
+  @Test
+  void aStoreStartsAndServesOnADiskWithNoByteLeft() throws IOException {
+    try (Volume volume = new Volume(scratch)) {
+      Path dir = Files.createDirectory(scratch.resolve("cluster"));
+      Files.createSymbolicLink(dir.resolve("store-1"), volume.folder());
+      var options =
+          new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1);
+      LocalCluster cluster = LocalCluster.up(dir, options);
+      try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
+        client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
+        cluster.kill("store-1");
+        volume.exhaust();
+
+        cluster.up();
+
+        assertThat(client.read(0).getRefsList()).hasSize(1);
+      } finally {
+        cluster.down();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSpareFileTakesOnlyWhatIsWrittenAndCanBeDeleted(Volume.Format format) throws IOException {
     try (Volume volume = new Volume(scratch, format)) {
       Path node = Files.createDirectory(scratch.resolve("node"));
       Files.createSymbolicLink(node.resolve("data"), volume.folder());

@@ -1,5 +1,6 @@
 package winnow.server.local;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -180,8 +180,14 @@ public final class LocalCluster {
   public int down() {
     return exclusively(
         () -> {
-          Collection<ProcessHandle> running = processes.running(Layout.read(dir)).values();
-          Processes.stop(running);
+          Layout layout = Layout.read(dir);
+          Map<String, ProcessHandle> running = processes.running(layout);
+          // With no gateway left, the stores can fetch and save the last commits.
+          for (Role role : List.of(Role.GATEWAY, Role.STORE)) {
+            Processes.stop(
+                Maps.filterKeys(running, name -> layout.slot(name).role() == role).values());
+          }
+          Processes.stop(running.values());
           return running.size();
         });
   }

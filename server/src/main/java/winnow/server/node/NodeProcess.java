@@ -18,12 +18,14 @@ import winnow.consensus.RatisConsensus;
 import winnow.database.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.NativeLibraries;
 import winnow.platform.RealHost;
 import winnow.platform.SetupFailure;
+import winnow.platform.disk.Ballast;
 import winnow.platform.disk.FolderDisk;
 import winnow.platform.disk.Holes;
 import winnow.platform.net.Address;
@@ -32,7 +34,9 @@ import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.replica.Peers;
 import winnow.replica.Replicas;
+import winnow.runtime.Disk;
 import winnow.runtime.Host;
+import winnow.runtime.Loop;
 import winnow.server.api.ApiServer;
 
 /**
@@ -46,6 +50,7 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FAILED = 1;
   private static final int LOG_PATIENCE_SECONDS = 2;
+  private static final long BALLAST_CHECK_MS = 60_000;
   private static final Duration LAST_SAVE = Duration.ofSeconds(10);
 
   private final NodeSettings node;
@@ -93,6 +98,7 @@ public final class NodeProcess {
       if (node.role() == Role.STORE) {
         Path data = FolderDisk.dataFolder(node.dir());
         Folders.create(data);
+        Ballast.dropIfNeeded(node.dir());
         Holes.require(data);
         Holes.requireOwnSegments(data);
       }
@@ -128,9 +134,25 @@ public final class NodeProcess {
     switch (node.role()) {
       case LEDGER -> startLedger(host, peers);
       case RELAY -> Roles.startRelay(host, peers);
-      case STORE -> saveAtExit(Roles.startStore(host, peers));
+      case STORE -> startStore(host, peers);
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
+    }
+  }
+
+  private void startStore(Host host, Peers peers) {
+    saveAtExit(Roles.startStore(host, peers));
+    Loop loop = host.newLoop("ballast");
+    loop.repeat(BALLAST_CHECK_MS, () -> loop.awaitOffloaded(() -> keepBallast(host.disk())));
+  }
+
+  private void keepBallast(Disk disk) {
+    try {
+      if (disk.space() == Heartbeat.Space.AMPLE) {
+        Ballast.take(node.dir());
+      }
+    } catch (IOException e) {
+      LOG.warn("No space could be set aside for a start on a full disk: {}", e.toString());
     }
   }
 

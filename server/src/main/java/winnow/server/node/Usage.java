@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import winnow.database.ledger.CommitMemory;
 import winnow.model.message.Heartbeat;
-import winnow.platform.Folders;
+import winnow.platform.disk.Ballast;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 
@@ -38,7 +38,7 @@ final class Usage {
           long start = loop.millis();
           set(
               host.counters().get("disk_used_bytes"),
-              loop.offload(() -> Folders.allocatedBytes(folder)).await());
+              loop.offload(() -> Ballast.bytesBeside(folder)).await());
           // A folder of very many files is measured less often.
           loop.sleep(100 * Math.min(loop.millis() - start, 600));
         });

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
-import winnow.platform.Folders;
+import winnow.platform.disk.Ballast;
 import winnow.testkit.TestCluster;
 
 /** What the nodes take, in bytes. Those on other machines report it themselves. */
@@ -35,7 +35,7 @@ public final class Footprint {
   static List<Use> diskByNode(TestCluster cluster) {
     return cluster.isLocal()
         ? cluster.nodes().stream()
-            .map(node -> new Use(node.name(), node.role(), Folders.allocatedBytes(node.folder())))
+            .map(node -> new Use(node.name(), node.role(), Ballast.bytesBeside(node.folder())))
             .toList()
         : reported(cluster, "disk_used_bytes");
   }

@@ -66,7 +66,7 @@ public final class Volume implements AutoCloseable {
   }
 
   /** Leaves nothing, so that the nodes' own writes fail. */
-  void exhaust() {
+  public void exhaust() {
     takeAllBut(64L << 20);
     try (var out = Files.newOutputStream(filler, StandardOpenOption.APPEND)) {
       for (byte[] block = new byte[4096]; ; ) {
