@@ -22,7 +22,7 @@ Sweeps take what the tops reach out of their set after the search. Making the to
 | A separate count of everything | Reads each member again, from one coordinator |
 | **The search, and then a plain walk from whatever it kept** | Chosen. Usually all of that is reachable, and the walk is a few rows |
 
-The walk treats a row's last dropped reference as present if a later commit dropped it. Without that, each document with a parent pointer that was deleted shortly before a large detach would count all of it.
+The walk leaves out what a later commit is [known to have cut off](bugs/move-out-split-the-count.md). Without that, each document with a parent pointer that was deleted shortly before a large detach would count all of it.
 A question is never withdrawn on that ground, only once the root reaches the top.
 
 ## What it costs

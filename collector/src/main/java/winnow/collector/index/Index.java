@@ -168,7 +168,7 @@ public final class Index {
   public void noteSupport(long id, long referrer, Rank rank, long position) {
     Row row = era.includes(position) ? rows.get(id) : null;
     if (row != null && !row.rank().isBelow(rank) && isReferrer(referrer, row)) {
-      rows.put(row.with(row.hints().turnedTo(referrer), row.rank()));
+      rows.put(row.turnedTo(referrer, row.rank()));
     }
   }
 
@@ -250,7 +250,10 @@ public final class Index {
       hints = use.via() == id ? hints : hints.supportedBy(use.via());
     }
     int size = use.kind() == Use.Kind.REFERRED ? row.size() : use.size();
-    return new Row(id, size, tid, row.lost(), out, in, hints, rank, row.drop());
+    boolean mayGetFirstHint =
+        !use.creates() && row.hints().first() == Hints.ABSENT && use.referrers().added().length > 0;
+    LastDrop drop = mayGetFirstHint ? row.drop().withHintAt(tid) : row.drop();
+    return new Row(id, size, tid, row.lost(), out, in, hints, rank, drop);
   }
 
   private Row withoutReferrers(Row row, long[] dropped) {
@@ -272,7 +275,7 @@ public final class Index {
         continue;
       }
       if (isReferrer(line.support(), row)) {
-        rows.put(row.with(row.hints().turnedTo(line.support()), line.rank()));
+        rows.put(row.turnedTo(line.support(), line.rank()));
       } else {
         rows.put(row.with(row.hints(), line.rank()));
         unsupported.add(line.id());

@@ -10,31 +10,42 @@ import winnow.model.codec.Encoder;
  * @param parent held the reference; {@link #NO_PARENT} if the commit created the object unlinked
  * @param forgottenThrough the object may have lost other references until this TID
  * @param releasedDue the greatest due TID of a reclaimed referrer that it has lost, or 0
+ * @param hintedAt the referrer that is its first hint, or was last, has been one since this TID at
+ *     the latest; 0 if it has been one for as long as the row has existed
  */
-public record LastDrop(long commit, long parent, long forgottenThrough, long releasedDue) {
+public record LastDrop(
+    long commit, long parent, long forgottenThrough, long releasedDue, long hintedAt) {
   public static final long NO_PARENT = -1;
   public static final LastDrop NONE = new LastDrop(0, NO_PARENT, 0);
 
   public LastDrop(long commit, long parent, long forgottenThrough) {
-    this(commit, parent, forgottenThrough, 0);
+    this(commit, parent, forgottenThrough, 0, 0);
   }
 
   /** It keeps the first of the parents that the commit dropped it from, and forgets the others. */
   LastDrop replacedBy(long laterCommit, long[] parents) {
     long forgotten = parents.length > 1 ? laterCommit : Math.max(commit, forgottenThrough);
-    return new LastDrop(laterCommit, parents.length > 0 ? parents[0] : NO_PARENT, forgotten);
+    return new LastDrop(
+        laterCommit, parents.length > 0 ? parents[0] : NO_PARENT, forgotten, 0, hintedAt);
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
   LastDrop releasedAt(long floor, long due) {
     return new LastDrop(
-        commit, parent, Math.max(floor, forgottenThrough), Math.max(due, releasedDue));
+        commit, parent, Math.max(floor, forgottenThrough), Math.max(due, releasedDue), hintedAt);
+  }
+
+  LastDrop withHintAt(long tid) {
+    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid);
   }
 
   void write(Encoder out, long id, long used) {
     out.signed(commit - used).signed(parent - id).number(forgottenThrough);
-    if (releasedDue != 0) {
+    if (releasedDue != 0 || hintedAt != 0) {
       out.signed(forgottenThrough - releasedDue);
+    }
+    if (hintedAt != 0) {
+      out.number(used - hintedAt);
     }
   }
 
@@ -43,7 +54,8 @@ public record LastDrop(long commit, long parent, long forgottenThrough, long rel
     long commit = used + in.signed();
     long parent = id + in.signed();
     long forgotten = in.number();
-    return new LastDrop(
-        commit, parent, forgotten, in.remaining() > after ? forgotten - in.signed() : 0);
+    long releasedDue = in.remaining() > after ? forgotten - in.signed() : 0;
+    long hintedAt = in.remaining() > after ? used - in.number() : 0;
+    return new LastDrop(commit, parent, forgotten, releasedDue, hintedAt);
   }
 }

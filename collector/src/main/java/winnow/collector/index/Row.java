@@ -73,6 +73,12 @@ public record Row(
     return new Row(id, size, used, lost, referents, referrers, newHints, newRank, drop);
   }
 
+  /** The row with this referrer as its support. No reference to it is newer than its last use. */
+  Row turnedTo(long referrer, Rank newRank) {
+    Row turned = with(hints.turnedTo(referrer), newRank);
+    return hints.first() == referrer ? turned : turned.withDrop(drop.withHintAt(used));
+  }
+
   /** The row with only these referrers left, which must be all but {@code dropped} (ascending). */
   Row withoutReferrers(long[] dropped, Links left) {
     return new Row(id, size, used, lost, referents, left, hints.without(dropped), rank, drop);

@@ -27,8 +27,16 @@ final class Neighbours {
    *
    * @param referrers the likeliest to lead to the root first
    * @param whole whether it has no others
+   * @param hint its first hint, or {@link Hints#ABSENT}
    */
-  record Above(long id, long used, LastDrop drop, long[] referrers, boolean whole) {}
+  record Above(
+      long id,
+      long used,
+      LastDrop drop,
+      long[] referrers,
+      boolean whole,
+      long hint,
+      boolean supported) {}
 
   record GetAbove(int partition, Viewpoint view, IdSet ids) implements Request<Aboves> {}
 
@@ -127,7 +135,15 @@ final class Neighbours {
                 .filter(referrer -> referrer != Hints.ABSENT)
                 .distinct()
                 .toArray();
-        rows.add(new Above(id, row.used(), row.drop(), referrers, row.referrers().isWhole()));
+        rows.add(
+            new Above(
+                id,
+                row.used(),
+                row.drop(),
+                referrers,
+                row.referrers().isWhole(),
+                row.hints().first(),
+                row.isSupported()));
       }
     }
     return new Aboves(rows);

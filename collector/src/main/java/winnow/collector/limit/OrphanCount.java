@@ -32,6 +32,9 @@ public final class OrphanCount {
     }
   }
 
+  /** What the operator has been told of one commit, or is about to be. */
+  private record Asked(long objects, IdSet tops) {}
+
   private final Scout scout;
   private final Search search;
   private final Terms terms;
@@ -85,8 +88,12 @@ public final class OrphanCount {
   /** What the log lacks about the commits that are past the limit, or have been asked about. */
   public List<AskApproval> questions() {
     List<AskApproval> asks = new ArrayList<>();
-    NavigableMap<Long, IdSet> asked = new TreeMap<>();
-    terms.questions().forEach(question -> asked.put(question.commit(), question.tops()));
+    NavigableMap<Long, Asked> asked = new TreeMap<>();
+    terms
+        .questions()
+        .forEach(
+            question ->
+                asked.put(question.commit(), new Asked(question.objects(), question.tops())));
     for (Map.Entry<Long, IdSet> entry : candidatesByCommit.entrySet()) {
       long commit = entry.getKey();
       Optional<Question> standing = terms.standing(commit);
@@ -102,7 +109,10 @@ public final class OrphanCount {
               .orElse(own.size() > terms.limit());
       if (isNews) {
         asks.add(new AskApproval(commit, own.size(), newTops));
-        asked.putIfAbsent(commit, tops);
+        asked.merge(
+            commit,
+            new Asked(own.size(), tops),
+            (old, now) -> new Asked(now.objects(), old.tops()));
       }
     }
     return asks;
@@ -151,28 +161,48 @@ public final class OrphanCount {
 
   /**
    * Leaves out what a later commit has cut off. A commit that has only edited inside a detached set
-   * is not asked about what an earlier question covers.
+   * is not asked about what an earlier question covers, unless that has outgrown its count. A new
+   * index takes every commit for such an edit.
    */
-  private IdSet orphansOf(long commit, IdSet tops, NavigableMap<Long, IdSet> asked) {
+  private IdSet orphansOf(long commit, IdSet tops, NavigableMap<Long, Asked> asked) {
     boolean isAlone =
         commitsMet.size() == 1
             && orphans.size() == search.members().size()
             && asked.entrySet().stream()
                 .allMatch(
-                    other -> other.getKey() == commit || !other.getValue().intersects(orphans));
+                    other ->
+                        other.getKey() == commit || !other.getValue().tops().intersects(orphans));
     if (isAlone) {
       return orphans;
     }
-    Reachability graph = asOf(commit);
-    if (!asked.headMap(commit).isEmpty() && !mayHaveCutOff(commit, tops)) {
-      asked.headMap(commit).values().forEach(graph::assumeReachable);
+    List<Asked> earlier = List.copyOf(asked.headMap(commit).values());
+    if (earlier.isEmpty() || mayHaveCutOff(commit, tops)) {
+      return orphansBelow(tops, asOf(commit));
     }
+    long told =
+        earlier.stream()
+            .filter(it -> it.tops().intersects(orphans))
+            .mapToLong(Asked::objects)
+            .sum();
+    if (told > 0 && orphans.size() - told > terms.limit()) {
+      IdSet all = orphansBelow(tops, asOf(commit));
+      if (all.size() - told > terms.limit()) {
+        return all;
+      }
+    }
+    Reachability graph = asOf(commit);
+    earlier.forEach(it -> graph.assumeReachable(it.tops()));
+    return orphansBelow(tops, graph);
+  }
+
+  private IdSet orphansBelow(IdSet tops, Reachability graph) {
     return neighbours.descend(tops, ids -> graph.detachedAmong(ids.and(orphans)));
   }
 
   /** Whether the commit dropped a top from a parent that was reachable, or that is not known. */
   private boolean mayHaveCutOff(long commit, IdSet tops) {
     Reachability before = asOf(commit - 1);
+    before.trustLaterDrops();
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
       IdSet parents = new IdSet();
       for (Neighbours.Above top : neighbours.above(rest.take(neighbours.batchSize()))) {

@@ -25,7 +25,11 @@ final class Reachability {
   /** How many of a level's referrers have their hints followed, in case it is a wide one. */
   private static final int SAMPLE = 8;
 
+  /** A climb that has gone on for so many levels may be on a list with gaps in its hints. */
+  private static final int LONG_CLIMB = 4;
+
   private final Neighbours neighbours;
+  private final PastPaths pastPaths;
   private final long commit;
   private final LongPaths longPaths;
 
@@ -42,15 +46,23 @@ final class Reachability {
   /** A long walk that did not come to the root has been here. */
   private final IdSet walked = new IdSet();
 
+  private boolean trustsLaterDrops;
+
   /**
-   * @param commit a reference that was dropped after it still counts, so what a later commit has
-   *     cut off is reachable. Rows remember only their last such reference
+   * @param commit what a later commit is known to have cut off from the root is reachable. Rows
+   *     remember only their last dropped reference
    */
   Reachability(Neighbours neighbours, long commit, LongPaths longPaths) {
     this.neighbours = neighbours;
     this.commit = commit;
+    pastPaths = new PastPaths(neighbours);
     this.longPaths = longPaths;
     pathsSince = Math.min(commit, neighbours.position());
+  }
+
+  /** Errs toward reachable instead: each reference that was dropped after the commit counts. */
+  void trustLaterDrops() {
+    trustsLaterDrops = true;
   }
 
   void assumeDetached(IdSet ids) {
@@ -92,11 +104,19 @@ final class Reachability {
   /** Goes over all referrers. If none is reachable, all that it has visited are detached. */
   private boolean climbRunsOut(IdSet from) {
     IdSet visited = from.copy();
+    int levels = 0;
     for (IdSet front = from.copy(); !front.isEmpty(); ) {
+      if (++levels == LONG_CLIMB && findsLongPath(front.next(0))) {
+        return false;
+      }
       IdSet batch = front.take(neighbours.batchSize());
       IdSet up = new IdSet();
       IdSet wide = new IdSet();
       for (Neighbours.Above row : read(batch)) {
+        if (wasCutOffLater(row)) {
+          reachable.add(row.id());
+          return false;
+        }
         waysUp(row).forEach(up::add);
         if (!row.whole()) {
           wide.add(row.id());
@@ -134,7 +154,8 @@ final class Reachability {
       IdSet next = new IdSet();
       for (Neighbours.Above row : read(front)) {
         long[] open = waysUp(row).filter(id -> !detached.contains(id)).toArray();
-        if (Arrays.stream(open).anyMatch(this::isReachable)) {
+        if (Arrays.stream(open).anyMatch(this::isReachable)
+            || ((open.length == 0 || !row.supported()) && wasCutOffLater(row))) {
           markReachable(row.id(), below);
         } else if (open.length > 0) {
           below.put(open[0], row.id());
@@ -192,11 +213,20 @@ final class Reachability {
     return rows;
   }
 
+  private boolean wasCutOffLater(Neighbours.Above row) {
+    return !trustsLaterDrops
+        && hasLaterDrop(row)
+        && pastPaths.reachedBefore(row.drop().parent(), row.drop().commit());
+  }
+
+  private boolean hasLaterDrop(Neighbours.Above row) {
+    return row.drop().commit() > commit && row.drop().parent() != LastDrop.NO_PARENT;
+  }
+
   private LongStream waysUp(Neighbours.Above row) {
-    LastDrop drop = row.drop();
     LongStream referrers = Arrays.stream(row.referrers());
-    return drop.commit() > commit && drop.parent() != LastDrop.NO_PARENT
-        ? LongStream.concat(referrers, LongStream.of(drop.parent()))
+    return trustsLaterDrops && hasLaterDrop(row)
+        ? LongStream.concat(referrers, LongStream.of(row.drop().parent()))
         : referrers;
   }
 }

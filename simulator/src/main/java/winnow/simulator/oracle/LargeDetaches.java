@@ -17,13 +17,16 @@ import winnow.model.log.LedgerRecord;
  * until that commit is approved. Once the operator has been asked, none goes however few are left.
  *
  * <p>An object stops being that commit's orphan once a later commit has cut it off from the
- * commit's candidates, or once the root would reach it but for later unlinks. What a commit creates
- * inside a set that has been asked about belongs to that question.
+ * commit's candidates, or once the root, or something that the root has reached since, reaches it.
+ * What a commit creates inside a set that has been asked about belongs to that question.
  */
 final class LargeDetaches {
   private static final class Detach {
     final Set<Long> candidates;
     final Set<Long> orphans;
+
+    /** The root, and all that later commits have cut off from it. */
+    final Set<Long> reachedSince = new TreeSet<>(List.of(Ids.ROOT));
 
     /** The highest limit since its window ended; until then, the present one. */
     long allowed;
@@ -52,6 +55,9 @@ final class LargeDetaches {
   }
 
   void committed(long tid, Set<Long> candidates) {
+    List<Long> cutOff =
+        graph.lastOrphaned().stream().filter(id -> graph.get(id).at(tid - 1).isPresent()).toList();
+    unapproved.values().forEach(earlier -> earlier.reachedSince.addAll(cutOff));
     if (graph.lastOrphaned().size() > 1) {
       unapproved.put(tid, new Detach(candidates, graph.lastOrphaned(), limit));
     }
@@ -134,7 +140,7 @@ final class LargeDetaches {
   private void check(long commit, Detach detach, Set<Long> members) {
     Set<Long> left = new TreeSet<>(detach.orphans);
     left.retainAll(graph.reach(detach.candidates));
-    left.removeAll(graph.reachIgnoringUnlinksAfter(commit, List.of(Ids.ROOT)));
+    left.removeAll(graph.reach(detach.reachedSince));
     if (left.stream().allMatch(id -> graph.get(id).at(commit - 1).isEmpty())) {
       topsEverAsked
           .headMap(commit)

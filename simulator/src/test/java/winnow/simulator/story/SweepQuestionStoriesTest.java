@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
@@ -106,6 +108,66 @@ class SweepQuestionStoriesTest {
     story.commit(draft -> draft.unlink(project[0], project[1]).link(project[2], project[1]));
 
     assertWaiting(dropped, 27);
+  }
+
+  /** The document's old parent pointer must not make its folder look cut off by the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveOutOfADetachedFolderDoesNotSplitTheCount(boolean inTwoCommits) {
+    long home = story.child(ROOT);
+    long[] first = story.treeWithParentPointers(8, 7);
+    long[] second = story.treeWithParentPointers(8, 7);
+    story.order(new Order.SetSweepLimit(10));
+    long dropped = drop(ROOT, new long[] {first[0], second[0]});
+    long document = first[7];
+
+    if (inTwoCommits) {
+      story.commit(draft -> draft.unlink(first[0], document).unlink(document, first[0]));
+      story.link(home, document);
+    } else {
+      story.commit(
+          draft ->
+              draft.unlink(first[0], document).unlink(document, first[0]).link(home, document));
+    }
+
+    assertWaiting(dropped, 15);
+  }
+
+  @Test
+  void aDocumentThatWasDeletedBeforeItsFolderIsNotAskedAbout() {
+    long site = story.child(ROOT);
+    long section = story.child(site);
+    long[] folder = story.treeWithParentPointers(20, 19);
+    story.commit(draft -> draft.unlink(ROOT, folder[0]).link(section, folder[0]));
+    story.order(new Order.SetSweepLimit(10));
+    story.unlink(folder[0], folder[19]);
+    long dropped = story.unlink(section, folder[0]);
+    story.commit(draft -> LongStream.of(ROOT, site, section).forEach(draft::write));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).hasSize(19);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+  }
+
+  @Test
+  void aRebuildDoesNotWidenAnApproval() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] archive = story.folder(14, 1);
+    long[] project = story.folder(40, 1);
+    story.link(archive[1], project[0]);
+    long meant = story.unlink(ROOT, archive[0]);
+    assertWaiting(meant, 15);
+    story.unlink(ROOT, project[0]);
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    story.order(new Order.Approve(meant));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(project)).as("reclaimed unasked").hasSize(project.length);
+    story.order(new Order.Approve(waiting().getFirst().id()));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.present(project)).isEmpty();
   }
 
   @Test
