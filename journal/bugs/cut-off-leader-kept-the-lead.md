@@ -9,6 +9,6 @@
 **Fix.** `CutOffWatch` hands over once every gateway has been down for 8 s. Asking the other members whether they hear a gateway was
 not chosen: the same fault may cut that question off.
 
-**Cost.** While all gateways are really down there are needless elections, ever more seldom. A leader that some gateway reaches, but no store, still keeps the lead.
+**Cost.** While all gateways are really down there are needless elections, ever more seldom.
 
 **Tests.** `CommitPathStoriesTest.aLeaderThatNoGatewayReachesGivesUpTheLead` and `withEveryGatewayDownElectionsGrowRare`.

@@ -21,4 +21,7 @@ keeps the index within a quarter of the smallest member's heap. The rows' format
 **Cost.** A sustained rate is limited by the members' memory; [deployment.md](../../docs/deployment.md#memory) has the table. After a burst the rate dips below it: with 512 MiB, a load of 20,000 a second
 fell to about 3,300 in its eleventh minute, before the first ids expired. A repeat that is older than two seconds reads a row.
 
-**Tests.** `RecentRequestsTest`, and `LedgerTest.commitsSlowDownBeforeTheirRequestIdsFillAMembersHeapAndNeverStop`.
+A steady 4,000 a second is never slowed, even at 256 MiB: with ten minutes of its ids there is room for over 12,000 a second. Only a burst of minutes
+above the sustained rate causes the dip, so we left it. A floor under the rate would need a reserve, and so lower the sustained rate.
+
+**Tests.** `RequestPaceTest`, `RecentRequestsTest`, and `LedgerTest.commitsSlowDownBeforeTheirRequestIdsFillAMembersHeapAndNeverStop`.

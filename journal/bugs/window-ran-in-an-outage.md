@@ -11,6 +11,6 @@ gateways reach the stores or the leader.
 some gateway got every answer. A gateway that has just started counts as cut off. A status whose clock stands still is not healthy.
 
 **Options and costs.** Watching real requests would miss an idle gateway. Probing each store once would miss a partition whose reachable copy does not serve.
-The cost is one small call a second for each gateway and partition. About 3 s of an outage still count toward the window.
+The cost is one small call a second for each gateway and partition. An outage is [noticed only after about 3 s](window-ends-in-an-unnoticed-outage.md).
 
 **Test.** `OutageStoriesTest.theWindowStandsStillWhileNoGatewayReaches`, for the stores and for the ledger behind a relay.

@@ -57,12 +57,15 @@ final class Commits {
   private OptionalLong commit(
       Api.Transaction transaction, RequestKey key, long deadline, long maxRefs) {
     Newest fresh = null;
-    while (loop.millis() < deadline) {
+    Runnable watch =
+        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+    // Only a second validation can refuse, however long the first took.
+    for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
       long term = cluster.topology().term();
       Validation validation =
           fresh == null
-              ? firstValidation(transaction, maxRefs)
-              : finalValidation(transaction, fresh, maxRefs);
+              ? firstValidation(transaction, maxRefs, watch)
+              : finalValidation(transaction, fresh, maxRefs, watch);
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
@@ -139,7 +142,8 @@ final class Commits {
    * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
    * that is behind a version that the client has seen there, which would report a false conflict.
    */
-  private Validation firstValidation(Api.Transaction transaction, long maxRefs) {
+  private Validation firstValidation(
+      Api.Transaction transaction, long maxRefs, Runnable whileSlow) {
     Inspector inspector =
         new Inspector(
             loop,
@@ -148,13 +152,16 @@ final class Commits {
             maxRefs,
             tuning,
             version -> Math.min(version, newestPosition.known()),
-            id -> sightings.find(id, newestPosition.known(), cluster.topology().term()));
+            id -> sightings.find(id, newestPosition.known(), cluster.topology().term()),
+            whileSlow);
     return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
   }
 
-  private Validation finalValidation(Api.Transaction transaction, Newest fresh, long maxRefs) {
+  private Validation finalValidation(
+      Api.Transaction transaction, Newest fresh, long maxRefs, Runnable whileSlow) {
     Inspector inspector =
-        new Inspector(loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null);
+        new Inspector(
+            loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null, whileSlow);
     return new Validation(inspector, transaction, fresh.nextId(), tuning);
   }
 

@@ -16,6 +16,9 @@ import winnow.runtime.Loop;
 
 /** Finds the heads for one {@link Validation}, and keeps the oldest position among the answers. */
 final class Inspector {
+  /** With one more answer of a store, it is still within the leader's memory. */
+  private static final long SLOW_MS = 2_000;
+
   private final Loop loop;
   private final Cluster cluster;
   private final Sightings sightings;
@@ -23,12 +26,15 @@ final class Inspector {
   private final GatewayTuning tuning;
   private final LongUnaryOperator need;
   private final LongFunction<@Nullable Sighting> recent;
+  private final Runnable whileSlow;
   private final long term;
+  private long slowAtMs;
   private long position = Long.MAX_VALUE;
 
   /**
    * Stores are asked for whatever {@code recent} does not supply. {@code need} gives the position
-   * that one must have reached, from the newest version that is expected of it.
+   * that one must have reached, from the newest version that is expected of it. {@code whileSlow}
+   * runs every few seconds, between questions.
    */
   Inspector(
       Loop loop,
@@ -37,7 +43,10 @@ final class Inspector {
       long mostRefs,
       GatewayTuning tuning,
       LongUnaryOperator need,
-      LongFunction<@Nullable Sighting> recent) {
+      LongFunction<@Nullable Sighting> recent,
+      Runnable whileSlow) {
+    this.whileSlow = whileSlow;
+    slowAtMs = loop.millis() + SLOW_MS;
     this.loop = loop;
     this.cluster = cluster;
     this.sightings = sightings;
@@ -94,6 +103,10 @@ final class Inspector {
         new Allowance(mostRefs, Math.clamp(withRefs, 1, partitions), Inspector::replacesTooMuch);
     Scatter.Question<Head> inspect =
         (partition, own, positions) -> {
+          if (loop.millis() >= slowAtMs) {
+            slowAtMs = loop.millis() + SLOW_MS;
+            whileSlow.run();
+          }
           int found = Arrays.binarySearch(positions, withRefs);
           int split = found < 0 ? -found - 1 : found;
           long[] written = Arrays.copyOf(own, split);

@@ -44,10 +44,8 @@ final class Validation {
   CommitCalls.Propose run(RequestKey key) {
     List<Api.Put> puts = transaction.writes();
     List<Api.Check> checks = transaction.checks();
-    long[] expected = new long[puts.size() + checks.size()];
+    long[] expected = expectedIds(transaction);
     long[] versions = new long[expected.length];
-    Arrays.setAll(
-        expected, i -> i < puts.size() ? puts.get(i).id() : checks.get(i - puts.size()).id());
     Arrays.setAll(
         versions,
         i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
@@ -107,6 +105,15 @@ final class Validation {
         versions,
         linked,
         !shrinks && !relinks);
+  }
+
+  /** The written ids, and then the checked. */
+  static long[] expectedIds(Api.Transaction transaction) {
+    List<Api.Put> puts = transaction.writes();
+    List<Api.Check> checks = transaction.checks();
+    long[] ids = new long[puts.size() + checks.size()];
+    Arrays.setAll(ids, i -> i < puts.size() ? puts.get(i).id() : checks.get(i - puts.size()).id());
+    return ids;
   }
 
   /**

@@ -30,6 +30,14 @@ public final class CommitCalls {
       boolean grows)
       implements Request<Verdict> {}
 
+  /**
+   * The request is slow to validate, so the leader should not forget what changes meanwhile. It is
+   * sent every few seconds.
+   *
+   * @param expected as in {@link Propose}
+   */
+  public record Watch(RequestKey request, long[] expected) implements Request<Request.Done> {}
+
   /** Asks whether a request has committed, or is about to. */
   public record Recall(RequestKey request) implements Request<Verdict> {}
 

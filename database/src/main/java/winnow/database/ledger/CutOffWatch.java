@@ -1,14 +1,11 @@
 package winnow.database.ledger;
 
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.model.Role;
-import winnow.model.Topology;
 
 /**
- * Ends the term of a leader that its fellow members reach and no gateway does. It cannot tell that
- * from gateways that are all down, so each time it waits twice as long.
+ * Ends the term of a leader that its fellow members reach, and the gateways or the stores do not.
+ * It cannot tell that from gateways that are all down, so each time it waits twice as long.
  */
 final class CutOffWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CutOffWatch.class);
@@ -25,15 +22,15 @@ final class CutOffWatch {
   }
 
   /** In a fiber. Call often while leading. */
-  void check(long term, Topology topology, long nowMs) {
-    List<Topology.Node> gateways = topology.nodes(Role.GATEWAY);
-    if (gateways.isEmpty() || gateways.stream().anyMatch(Topology.Node::up)) {
+  void check(long term, boolean cutOff, long nowMs) {
+    if (!cutOff) {
       patienceMs = FIRST_PATIENCE_MS;
       sinceMs = nowMs;
     } else if (term != watchedTerm) {
       sinceMs = nowMs;
     } else if (nowMs - sinceMs > patienceMs) {
-      LOG.warn("no gateway reaches this member, so it gives up the lead");
+      LOG.warn(
+          "no gateway, or no store of some partition, reaches this member, so it gives up the lead");
       sinceMs = nowMs;
       patienceMs = Math.min(2 * patienceMs, LONGEST_PATIENCE_MS);
       consensus.handOver();

@@ -179,7 +179,7 @@ public final class LedgerMember implements Consensus.Listener {
 
   private void checkReach(CutOffWatch watch) {
     if (leader != null) {
-      watch.check(leader.sequencer().term(), folder.table().state().topology(), loop.millis());
+      watch.check(leader.sequencer().term(), leader.seemsCutOff(), loop.millis());
     }
   }
 

@@ -7,14 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Notice;
+import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
+import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 
 /** What a commit meets on its way to the log. */
@@ -57,9 +58,6 @@ class CommitPathStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/leader-without-stores-keeps-the-lead.md",
-      withExceptions = AssertionError.class)
   void aLeaderThatNoStoreReachesGivesUpTheLead() {
     String leader = story.fleet.quorum().leader().orElseThrow();
     List<String> stores = story.fleet.nodes(Role.STORE).stream().map(Node::name).toList();
@@ -68,6 +66,17 @@ class CommitPathStoriesTest {
     story.world.runFor(130_000);
 
     assertThat(story.fleet.quorum().leader().orElseThrow()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void storesThatAreReallyDownCauseNoElection() {
+    int[] elections = {0};
+    story.oracle.watch(entry -> elections[0] += entry.record() instanceof Notice.NewLeader ? 1 : 0);
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().crash());
+
+    story.world.runFor(60_000);
+
+    assertThat(elections[0]).isZero();
   }
 
   @Test
@@ -82,33 +91,61 @@ class CommitPathStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-validation-never-commits.md",
-      withExceptions = AssertionError.class)
   void aCommitThatTakesHalfAMinuteToValidateIsMade() {
+    assertThat(finish(beginSlow(new Api.Put(story.newId(), 0, new long[0], new byte[0]))))
+        .isEqualTo("made");
+  }
+
+  @Test
+  void aSlowCommitLosesToAWriteThatTheLeaderWouldHaveForgotten() {
+    story.order(new Order.SetGrace(600_000));
+    long id = story.newId();
+    Promise<String> slow = beginSlow(new Api.Put(id, 0, new long[0], new byte[1]));
+    var quick =
+        new Api.Transaction(
+            "quick", List.of(new Api.Put(id, 0, new long[0], new byte[2])), List.of());
+    new Rewind(story).ask(gateway -> gateway.commit(quick));
+
+    assertThat(finish(slow)).contains("does not have the version");
+  }
+
+  /** Its checks take half a minute. Returns once its own objects have been looked up. */
+  private Promise<String> beginSlow(Api.Put put) {
     List<Api.Check> checks =
         LongStream.iterate(1L << 30, id -> id + 1)
             .filter(id -> Ids.partition(id, Story.PARTITIONS) == 0)
             .limit(100_000)
             .mapToObj(id -> new Api.Check(id, 0))
             .toList();
-    var put = new Api.Put(story.newId(), 0, new long[0], new byte[0]);
     var slow = new Api.Transaction("slow", List.of(put), checks);
     story.fleet.dismissOracle();
-    story.world.wires().delay(it -> it.reply() instanceof StoreCalls.Inspected ? 4_000 : 0);
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.reply() instanceof StoreCalls.Inspected all && all.heads().size() > 9
+                    ? 4_000
+                    : 0);
     Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
-
-    String outcome =
-        story.world.call(
-            gateway.loop(),
+    Promise<String> outcome = new Promise<>();
+    gateway
+        .loop()
+        .spawn(
             () -> {
               try {
-                return "made at " + gateway.commit(slow);
+                gateway.commit(slow);
+                outcome.complete("made");
               } catch (Refusal e) {
-                return e.getMessage();
+                outcome.complete(e.getMessage());
               }
             });
+    story.world.runFor(200);
+    return outcome;
+  }
 
-    assertThat(outcome).startsWith("made at");
+  private String finish(Promise<String> outcome) {
+    story.world.runUntil(outcome::isDone);
+    return outcome.await();
   }
 }

@@ -14,6 +14,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
+import winnow.model.message.Request;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
@@ -86,6 +87,11 @@ final class Admission {
     nextId = first + request.count();
     sequencer.append(new LedgerRecord.Allocate(nextId)).await();
     return new CommitCalls.Allocated(first);
+  }
+
+  Request.Done watch(CommitCalls.Watch request) {
+    recent.watch(request, loop.millis(), backpressure.heapBytes());
+    return new Request.Done();
   }
 
   Verdict propose(Propose proposal) {

@@ -12,6 +12,7 @@ import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
 import winnow.model.Ids;
 import winnow.model.Lineage;
+import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
@@ -69,6 +70,7 @@ public final class Leader {
     router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
     router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
     router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
+    router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
@@ -183,6 +185,7 @@ public final class Leader {
         Heartbeat.INTERVAL_MS,
         () -> {
           backpressure.observe();
+          recent.endWatches(loop.millis(), backpressure.heapBytes());
           recent.ageIfLarge(sequencer.newest(), state.position(), backpressure.heapBytes());
         });
     every(Heartbeat.INTERVAL_MS, steward::place);
@@ -200,6 +203,13 @@ public final class Leader {
   /** Throws Unavailable unless the caller knows this leader's history. */
   public void requireInformed(Addressing.Envelope caller) {
     histories.requireInformed(caller);
+  }
+
+  /** Whether another member might hear nodes that this one does not, and that it needs. */
+  public boolean seemsCutOff() {
+    List<Topology.Node> gateways = state.topology().nodes(Role.GATEWAY);
+    return (!gateways.isEmpty() && gateways.stream().noneMatch(Topology.Node::up))
+        || relinks.missesLiveStores();
   }
 
   public void stop() {

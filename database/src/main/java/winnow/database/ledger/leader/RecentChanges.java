@@ -2,9 +2,14 @@ package winnow.database.ledger.leader;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import winnow.database.ledger.CommitCalls;
 import winnow.model.IdSet;
+import winnow.model.log.RequestKey;
 
 /**
  * The leader's memory of what was written and reclaimed lately, which covers the time between a
@@ -18,6 +23,15 @@ final class RecentChanges {
   private static final long MERGED_IDS = 500_000;
 
   private static final long HEAP_PER_WRITE = 1_024;
+
+  /** A gateway asks again sooner, even if it waits for a store meanwhile. */
+  private static final long WATCH_MS = 15_000;
+
+  /** Watches get a sixteenth of the heap for their ids, and as much for reclaimed sets. */
+  private static final long WATCH_HEAP_PARTS = 16;
+
+  private static final long BYTES_A_WATCH = 1_024;
+  private static final long BYTES_A_WATCHED_ID = 40;
 
   private record Generation(
       long after, Long2LongOpenHashMap written, IdSet reclaimed, List<IdSet> bursts) {
@@ -35,6 +49,8 @@ final class RecentChanges {
     }
   }
 
+  private final Map<RequestKey, WatchedChanges> watches = new HashMap<>();
+  private long watchBytes;
   private Generation older;
   private Generation newer;
 
@@ -45,6 +61,12 @@ final class RecentChanges {
   }
 
   void age(long tid) {
+    if (!watches.isEmpty()) {
+      List<IdSet> sets = new ArrayList<>(older.bursts());
+      sets.add(older.reclaimed());
+      long bytes = sets.stream().mapToLong(IdSet::bytes).sum();
+      watches.values().forEach(watch -> watch.keep(older.written(), sets, bytes));
+    }
     older = newer;
     newer = new Generation(tid, older.written().size());
   }
@@ -57,6 +79,34 @@ final class RecentChanges {
     if (newer.written().size() > heapBytes / HEAP_PER_WRITE && newer.after() <= applied) {
       age(tid);
     }
+  }
+
+  /** Keeps what a slow commit needs beyond the two generations, if there is room. */
+  void watch(CommitCalls.Watch request, long nowMs, long heapBytes) {
+    WatchedChanges watch = watches.get(request.request());
+    if (watch == null) {
+      watch = new WatchedChanges(older.after(), request.expected());
+      if (watchBytes + bytesOf(watch) > heapBytes / WATCH_HEAP_PARTS) {
+        return;
+      }
+      watchBytes += bytesOf(watch);
+      watches.put(request.request(), watch);
+    }
+    watch.wantedAt(nowMs);
+  }
+
+  void endWatches(long nowMs, long heapBytes) {
+    watches
+        .values()
+        .removeIf(
+            watch ->
+                watch.unwantedMs(nowMs) > WATCH_MS
+                    || watch.reclaimedBytes() > heapBytes / WATCH_HEAP_PARTS);
+    watchBytes = watches.values().stream().mapToLong(RecentChanges::bytesOf).sum();
+  }
+
+  private static long bytesOf(WatchedChanges watch) {
+    return BYTES_A_WATCH + BYTES_A_WATCHED_ID * watch.ids();
   }
 
   void written(long id, long tid) {
@@ -75,19 +125,34 @@ final class RecentChanges {
   /** Whether nothing that the validation relied on can have changed since. */
   boolean stillValid(CommitCalls.Propose proposal) {
     if (proposal.validatedAt() < older.after()) {
-      return false;
+      return watchedAndUnchanged(proposal);
     }
+    return unchanged(proposal, this::lastWrite, this::wasReclaimed);
+  }
+
+  private boolean watchedAndUnchanged(CommitCalls.Propose proposal) {
+    WatchedChanges watch = watches.get(proposal.commit().request());
+    return watch != null
+        && proposal.validatedAt() >= watch.after()
+        && unchanged(
+            proposal,
+            id -> Math.max(lastWrite(id), watch.lastWrite(id)),
+            id -> wasReclaimed(id) || watch.wasReclaimed(id));
+  }
+
+  private static boolean unchanged(
+      CommitCalls.Propose proposal, LongUnaryOperator lastWrite, LongPredicate wasReclaimed) {
     for (int i = 0; i < proposal.expected().length; i++) {
       long id = proposal.expected()[i];
-      long written = lastWrite(id);
+      long written = lastWrite.applyAsLong(id);
       // Another partition's answer may be older than the very write that this commit builds on.
       if ((written > proposal.validatedAt() && written != proposal.versions()[i])
-          || wasReclaimed(id)) {
+          || wasReclaimed.test(id)) {
         return false;
       }
     }
     for (long id : proposal.linked()) {
-      if (wasReclaimed(id)) {
+      if (wasReclaimed.test(id)) {
         return false;
       }
     }

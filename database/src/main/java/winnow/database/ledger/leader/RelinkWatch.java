@@ -3,6 +3,7 @@ package winnow.database.ledger.leader;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import winnow.database.gateway.ReachCheck;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.placement.Roster;
@@ -53,6 +54,21 @@ final class RelinkWatch {
     return backpressure.refusesAll()
         ? Optional.of("the stores are too far behind to take commits")
         : Optional.empty();
+  }
+
+  /** Whether a gateway reaches a store of a partition whose stores this leader counts as down. */
+  boolean missesLiveStores() {
+    Topology topology = state.topology();
+    return roster.up().stream().anyMatch(RelinkWatch::isGatewayThatReachesAll)
+        && IntStream.range(0, topology.partitions())
+            .mapToObj(partition -> topology.copies(Role.STORE, partition))
+            .anyMatch(copies -> !copies.isEmpty() && copies.stream().noneMatch(Topology.Node::up));
+  }
+
+  private static boolean isGatewayThatReachesAll(Heartbeat node) {
+    return node.member().role() == Role.GATEWAY
+        && node.counter(ReachCheck.LEDGER_UNREACHED) == 0
+        && node.counter(ReachCheck.PARTITIONS_UNREACHED) == 0;
   }
 
   private boolean isServed(Topology topology, int partition) {

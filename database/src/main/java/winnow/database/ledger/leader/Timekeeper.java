@@ -13,6 +13,9 @@ final class Timekeeper {
   /** The most that one tick adds, however long the leader was frozen or cut off. */
   private static final long MAX_STEP_MS = 500;
 
+  /** The longest that an outage goes unnoticed: a gateway's pause, its try, and two heartbeats. */
+  private static final long UNNOTICED_MS = 3_500;
+
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -20,6 +23,9 @@ final class Timekeeper {
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
   private boolean ranAtLastTick;
+
+  /** The counted time that an outage, if it were noticed now, might have covered. */
+  private long inDoubtMs;
 
   /** Time counts toward windows only while {@code windowRuns}. */
   Timekeeper(Loop loop, Sequencer sequencer, LedgerState state, BooleanSupplier windowRuns) {
@@ -41,7 +47,9 @@ final class Timekeeper {
     long now = loop.millis();
     long step = Math.min(now - lastTickMs, MAX_STEP_MS);
     boolean runs = windowRuns.getAsBoolean();
-    var passed = new GraceClock.Step(step, now - lastTickMs - step, runs && ranAtLastTick);
+    long counted = runs && ranAtLastTick ? step : -inDoubtMs;
+    inDoubtMs = Math.min(inDoubtMs + counted, UNNOTICED_MS);
+    var passed = new GraceClock.Step(step, now - lastTickMs - step, counted);
     lastTickMs = now;
     ranAtLastTick = runs;
     endTurn(

@@ -42,9 +42,9 @@ public final class GraceClock {
    * The time between two ticks.
    *
    * @param lostMs what passed beyond {@code ms}, and is left out of every clock
-   * @param counts whether it counts toward windows
+   * @param countedMs what counts toward windows. It is negative to take time back
    */
-  public record Step(long ms, long lostMs, boolean counts) {}
+  public record Step(long ms, long lostMs, long countedMs) {}
 
   record Saved(
       long graceMs,
@@ -135,7 +135,7 @@ public final class GraceClock {
   /** The tick that follows the last. The floor passes none of the holds. */
   public Tick next(Step step, List<Hold> holds, long commitMicros) {
     long clockMs = time.clockMs() + step.ms();
-    long stoppedMs = time.stoppedMs() + (step.counts() ? 0 : step.ms());
+    long stoppedMs = time.stoppedMs() + step.ms() - step.countedMs();
     Floor floor = floor();
     for (Mark mark : marks) {
       if (!expired(mark, clockMs - stoppedMs)) {

@@ -12,7 +12,7 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), List.of(), 0), tid - 1, 0);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), List.of(), 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);
@@ -26,14 +26,14 @@ class GraceClockTest {
     clock.setGrace(1_000);
     var hold = List.of(new LedgerRecord.Hold("job", 0, Long.MAX_VALUE, 0, true));
     for (long tid = 10; tid <= 100_000; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), hold, 0), tid - 1, 0);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), hold, 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isZero();
     assertThat(clock.floorKeeping(99_005).tid()).isBetween(98_990L, 99_005L);
     assertThat(clock.floorKeeping(80_000).tid()).isBetween(79_900L, 80_000L);
     assertThat(clock.save().marks()).hasSizeLessThan(2_100);
-    assertThat(clock.next(new GraceClock.Step(100, 0, true), List.of(), 0).floor())
+    assertThat(clock.next(new GraceClock.Step(100, 0, 100), List.of(), 0).floor())
         .isEqualTo(99_900);
   }
 
@@ -44,7 +44,7 @@ class GraceClockTest {
     var hold = List.of(new LedgerRecord.Hold("backup", 0, Long.MAX_VALUE, 0, false));
     for (long tid = 1; tid <= 100; tid++) {
       List<LedgerRecord.Hold> holds = tid % 20 == 10 ? hold : List.of();
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, true), holds, 0), 0, 300);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), holds, 0), 0, 300);
     }
 
     assertThat(clock.waitingSinceMs(300)).as("five holds, each across two ticks").isEqualTo(1_300);

@@ -1,0 +1,61 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+
+/** The leader notices an outage only after some seconds, in which nobody could link. */
+class ShortOutageStoriesTest {
+  private final Story story = new Story();
+
+  @Test
+  void theStartOfEachOutageIsGivenBack() {
+    long x = orphanFor(20_000);
+
+    for (int outage = 0; outage < 5; outage++) {
+      story.world.runFor(3_500);
+      cutOffTheStoresFor(6_000);
+    }
+    story.world.runFor(2_000);
+
+    assertThat(story.present(x)).as("after 19.5 s in which it could be linked").containsExactly(x);
+    story.world.runFor(25_000);
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/window-ends-in-an-unnoticed-outage.md",
+      withExceptions = AssertionError.class)
+  void aWindowDoesNotEndInTheFirstSecondsOfAnOutage() {
+    long x = orphanFor(20_000);
+    story.world.runFor(19_000);
+
+    cutOffTheStoresFor(6_000);
+
+    assertThat(story.present(x)).containsExactly(x);
+  }
+
+  private long orphanFor(long graceMs) {
+    story.order(new Order.SetGrace(graceMs));
+    long x = story.child(ROOT);
+    story.unlink(ROOT, x);
+    return x;
+  }
+
+  private void cutOffTheStoresFor(long millis) {
+    story.world.wires().partition(names(Role.GATEWAY), names(Role.STORE));
+    story.world.runFor(millis);
+    story.world.wires().heal();
+  }
+
+  private List<String> names(Role role) {
+    return story.fleet.nodes(role).stream().map(Node::name).toList();
+  }
+}
