@@ -178,8 +178,7 @@ final class Gateway {
       @Override
       public void failed(Failure failure, boolean timedOut) {
         if (failure.getError() == Failure.Error.UNAVAILABLE) {
-          Doubt raised = timedOut ? Doubt.CALL_UNANSWERED : Doubt.FAILED;
-          if (doubt.getAndUpdate(old -> old.compareTo(raised) > 0 ? old : raised) == Doubt.NONE) {
+          if (raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.FAILED) == Doubt.NONE) {
             AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
           }
         }
@@ -211,13 +210,18 @@ final class Gateway {
           @Override
           public void failed(Failure failure, boolean timedOut) {
             if (failure.getError() == Failure.Error.UNAVAILABLE) {
-              doubt.set(timedOut ? Doubt.PROBE_UNANSWERED : Doubt.FAILED);
+              raise(timedOut ? Doubt.PROBE_UNANSWERED : Doubt.FAILED);
               AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
             } else {
               trust();
             }
           }
         });
+  }
+
+  /** Only an answered probe lowers the doubt. Returns what it was. */
+  private Doubt raise(Doubt to) {
+    return Objects.requireNonNull(doubt.getAndUpdate(old -> old.compareTo(to) > 0 ? old : to));
   }
 
   private void trust() {

@@ -30,6 +30,9 @@ public final class Subscription implements AutoCloseable {
   private int gateway;
   private long tid;
 
+  /** It doubles whenever it runs out, since a long reply on a slow link looks like silence. */
+  private long patienceMs = SILENCE_MS;
+
   Subscription(Gateways gateways, long after) {
     this.gateways = gateways;
     gateway = gateways.nextTurn();
@@ -48,8 +51,11 @@ public final class Subscription implements AutoCloseable {
     while (true) {
       Failure failure;
       try {
-        ChangesReply reply = open().read(SILENCE_MS, TimeUnit.MILLISECONDS);
+        long askedNanos = System.nanoTime();
+        ChangesReply reply = open().read(patienceMs, TimeUnit.MILLISECONDS);
         if (reply != null) {
+          long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+          patienceMs = Math.max(SILENCE_MS, Math.min(2 * tookMs, patienceMs));
           tid = reply.getTid();
           return reply;
         }
@@ -58,6 +64,7 @@ public final class Subscription implements AutoCloseable {
         Metadata trailers = Objects.requireNonNullElseGet(e.getTrailers(), Metadata::new);
         failure = WinnowException.failureOf(e.getStatus(), trailers);
       } catch (TimeoutException e) {
+        patienceMs = Math.max(SILENCE_MS, Math.min(2 * patienceMs, gateways.timeout().toMillis()));
         failure = WinnowException.failureOf(Status.DEADLINE_EXCEEDED, new Metadata());
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

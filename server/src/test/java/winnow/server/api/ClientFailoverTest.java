@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.client.Subscription;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.database.gateway.Api;
@@ -132,6 +133,15 @@ class ClientFailoverTest {
       Polling.await("five attempts", () -> second.database.commits.size() >= sentToTheOther + 5);
 
       assertThat(first.database.commits).hasSize(sentToTheSilent);
+    }
+  }
+
+  @Test
+  void aSubscriptionWaitsLongerAfterAReplyThatDidNotArriveInTime() {
+    first.database.changesTakeMs = 4_000;
+    try (WinnowClient client = first.client();
+        Subscription feed = client.subscribe(5)) {
+      assertThat(feed.next().getTid()).isEqualTo(5);
     }
   }
 

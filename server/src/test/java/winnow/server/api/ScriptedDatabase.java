@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -38,6 +40,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final List<Order> orders = new CopyOnWriteArrayList<>();
   final Semaphore stalledCalls = new Semaphore(0);
   volatile List<ChangePage.Change> changes = List.of();
+  volatile long changesTakeMs;
   volatile Refusal refusal;
   volatile boolean storesAreDown;
   volatile List<ExplainCalls.Subtree> subtrees = List.of();
@@ -160,6 +163,12 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public ChangePage changes(long after, long limit, long waitMs) {
     enter();
+    if (changesTakeMs > 0) {
+      Promise<Boolean> taken = new Promise<>();
+      CompletableFuture.delayedExecutor(changesTakeMs, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> execute(() -> taken.complete(true)));
+      taken.await();
+    }
     return new ChangePage(after, changes);
   }
 
