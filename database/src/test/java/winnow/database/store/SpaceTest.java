@@ -1,5 +1,6 @@
 package winnow.database.store;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
@@ -22,6 +23,28 @@ class SpaceTest {
     assertThat(stores.counter("store_punches")).isEqualTo(1);
     assertThat(stores.counter("store_rewritten_bytes")).isZero();
     stores.assertReadsAllBelow(100);
+  }
+
+  @Test
+  void holesThatACopyingToolHasFilledArePunchedAgain() {
+    stores.fill(1_000, 8_192);
+    log.reclaim(LongStream.range(0, 1_000).filter(id -> id % 100 != 99));
+    stores.settle();
+    long before = stores.fileBytes();
+    stores.world.machine("a").crash();
+    for (String path : stores.disk().files(ScriptedReplica.FILES)) {
+      try (DataFile file = stores.disk().openFile(path)) {
+        file.write(0, ByteBuffer.wrap(file.read(0, (int) file.size())));
+        file.sync();
+      }
+    }
+    assertThat(stores.fileBytes()).isGreaterThan(10 * before);
+
+    stores.start("a");
+    stores.settle();
+
+    assertThat(stores.fileBytes()).isEqualTo(before);
+    stores.assertReadsAllBelow(1_000);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package winnow.database.store.freeing;
 
+import winnow.database.store.segments.SegmentFiles;
+import winnow.database.store.segments.Space;
+import winnow.database.store.segments.Region;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +63,26 @@ public final class Cleaner {
                   freeDeaths();
                 } while (freePlan());
               }
+              long end = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
+              for (long segment : contents.space().segmentsBelow(end).toArray()) {
+                punchIfFilled(segment);
+                if (segment < end - 1) {
+                  replica.paceBriefly(0);
+                  freeDeaths();
+                }
+              }
               replica.loop().repeat(0, this::turn);
             });
+  }
+
+  /** A tool that copied the folder may have filled its holes. */
+  private void punchIfFilled(long segment) {
+    long written = contents.segments().written();
+    long needed = contents.space().pageBytes(segment, written);
+    if (contents.segments().allocatedBytes(segment) > needed + Region.BYTES) {
+      visit(clockMs())
+          .wipeUnnamed(Space.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray());
+    }
   }
 
   /** Version 0.1.0 left dead bytes on pages in use, and kept no note of where. */

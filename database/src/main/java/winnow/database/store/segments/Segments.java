@@ -1,5 +1,6 @@
 package winnow.database.store.segments;
 
+import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,6 +185,13 @@ public final class Segments {
   /** The length of a file; 0 if it is missing. */
   public long size(long file) {
     return files.size(file);
+  }
+
+  /** The space that a segment's files take, as the file system counts it. */
+  public long allocatedBytes(long segment) {
+    return LongStream.of(SegmentFiles.filesOf(segment))
+        .map(file -> replica.disk().allocatedBytes(path(file)))
+        .sum();
   }
 
   /** Whether the file is shorter than when it was last measured or written. */

@@ -55,6 +55,14 @@ public final class Space {
     return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
   }
 
+  /** The space that a segment's files need at most. */
+  public long pageBytes(long segment, long written) {
+    return regionsOf(segment)
+        .filter(number -> number * Region.BYTES < written)
+        .map(number -> region(number).pageBytes())
+        .sum();
+  }
+
   /**
    * After the files that {@link #unusedWith} named are gone: forgets the maps of a whole segment.
    */
@@ -71,7 +79,7 @@ public final class Space {
     return deleted.overlaps(segment, segment + 1);
   }
 
-  private static LongStream regionsOf(long segment) {
+  public static LongStream regionsOf(long segment) {
     return LongStream.range(segment * REGIONS_A_SEGMENT, (segment + 1) * REGIONS_A_SEGMENT);
   }
 
