@@ -52,7 +52,7 @@ log begins already counted as damage.
 | option | why not, or why |
 | --- | --- |
 | `TolerateCorruptedTailRecords` or `AbsoluteConsistency` | By RocksDB's description they refuse a log with a bad record, as power loss may leave on all three copies at once. Neither notices a log that is missing or cut at a record's end |
-| **The sequence number, in a file of its own** | Written after each fsync and never fsynced, so it can lag but not lead. One 16-byte write a save. It misses damage only to the last few seconds before a power loss |
+| **The sequence number, in a file of its own** | Written after each fsync and never fsynced, so it can lag but not lead. One 16-byte write a save. It missed damage to the last few seconds before a power loss, [and now is fsynced before a punch](bugs/table-went-back-after-a-power-loss.md) |
 
 With four bytes overwritten in each of a store's write-ahead logs, it reported four damaged partitions and had copied them
 1.4 s later.

@@ -17,6 +17,12 @@ public interface KeyValues extends KeyValueReader, AutoCloseable {
   /** Applies the changes in order, all or none, and returns once they are fsynced. Blocks. */
   void write(List<Change> changes);
 
+  /**
+   * Makes sure that the table never opens without the writes so far: if it loses them, it is
+   * damaged. Call it before destroying what an earlier state needs. It blocks.
+   */
+  default void forbidGoingBack() {}
+
   Snapshot snapshot();
 
   /** Gives back the space of removed and replaced rows in a range. Blocks, perhaps for long. */

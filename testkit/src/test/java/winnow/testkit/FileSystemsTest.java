@@ -1,6 +1,7 @@
 package winnow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -17,7 +18,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import winnow.client.WinnowClient;
 import winnow.platform.Folders;
 import winnow.platform.disk.FolderDisk;
+import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
+import winnow.runtime.KeyValues;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.chaos.fault.Volume;
 
@@ -58,13 +61,39 @@ class FileSystemsTest {
     }
   }
 
+  @Test
+  void aTableThatLosesItsLastWriteInAPowerLossIsDamaged() throws IOException {
+    try (Volume volume = new Volume(scratch)) {
+      try (FolderDisk disk = open(volume.folder());
+          KeyValues table = disk.openKeyValues("rows")) {
+        table.write(List.of(new KeyValues.Change(new byte[] {1}, new byte[100])));
+        table.forbidGoingBack();
+      }
+      volume.losePower();
+      Path rows = FolderDisk.dataFolder(volume.folder()).resolve("rows");
+      for (String name : Folders.list(rows)) {
+        if (name.endsWith(".log")) {
+          Files.write(rows.resolve(name), new byte[0]);
+        }
+      }
+
+      try (FolderDisk disk = open(volume.folder())) {
+        assertThatThrownBy(() -> disk.openKeyValues("rows")).isInstanceOf(Damaged.class);
+      }
+    }
+  }
+
+  private static FolderDisk open(Path node) {
+    return new FolderDisk(node, 1 << 20, Thread.ofPlatform().factory());
+  }
+
   @ParameterizedTest
   @EnumSource
   void aSpareFileTakesOnlyWhatIsWrittenAndCanBeDeleted(Volume.Format format) throws IOException {
     try (Volume volume = new Volume(scratch, format)) {
       Path node = Files.createDirectory(scratch.resolve("node"));
       Files.createSymbolicLink(node.resolve("data"), volume.folder());
-      try (FolderDisk disk = new FolderDisk(node, 1 << 20, Thread.ofPlatform().factory())) {
+      try (FolderDisk disk = open(node)) {
         for (long region = 0; region < REGIONS; region++) {
           try (DataFile file = disk.openFile("files/0-spare.seg")) {
             file.write(region * REGION_BYTES, ByteBuffer.allocate(MOVED_BYTES / 2));

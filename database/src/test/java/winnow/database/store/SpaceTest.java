@@ -1,10 +1,11 @@
 package winnow.database.store;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.DataFile;
 import winnow.runtime.Promise;
@@ -45,6 +46,20 @@ class SpaceTest {
 
     assertThat(stores.fileBytes()).isEqualTo(before);
     stores.assertReadsAllBelow(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/specks-keep-their-space.md",
+      withExceptions = AssertionError.class)
+  void tinyScatteredBodiesGiveTheirSpaceBack() {
+    stores.fill(40_000, 100);
+    long before = stores.fileBytes();
+    log.reclaim(LongStream.range(0, 40_000).filter(id -> id % 50 == 0));
+    stores.settle();
+    stores.world.runFor(600_000);
+
+    assertThat(before - stores.fileBytes()).isGreaterThan(800 * 100 / 2);
   }
 
   @Test

@@ -13,7 +13,8 @@ import winnow.platform.Folders;
  *
  * <p>RocksDB opens a damaged write-ahead log as it does a torn one, at an earlier state and with no
  * error. Owners have by then freed files that the earlier state needs. The mark is written after
- * each fsync and is not itself fsynced: it may lag, but a sound table is never below it.
+ * each fsync and is itself fsynced only on request: it may lag, but a sound table is never below
+ * it.
  */
 final class HighWater {
   static final String FILE = "high-water";
@@ -21,6 +22,7 @@ final class HighWater {
   private static final int BYTES = 2 * Long.BYTES;
 
   private final Path file;
+  private volatile boolean nameIsDurable;
 
   HighWater(Path table) {
     file = table.resolve(FILE);
@@ -37,6 +39,19 @@ final class HighWater {
       return mark.getLong() == ~sequence ? sequence : 0;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + file + ": " + e, e);
+    }
+  }
+
+  /** It must have been written. */
+  void sync() {
+    try {
+      Folders.sync(file);
+      if (!nameIsDurable) {
+        Folders.sync(Folders.parent(file));
+        nameIsDurable = true;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot fsync " + file + ": " + e, e);
     }
   }
 

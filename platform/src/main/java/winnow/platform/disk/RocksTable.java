@@ -135,6 +135,11 @@ final class RocksTable implements KeyValues {
   }
 
   @Override
+  public void forbidGoingBack() {
+    highWater.sync();
+  }
+
+  @Override
   public Snapshot snapshot() {
     return handle.use(Frozen::new);
   }

@@ -37,7 +37,12 @@ final class Saver {
   }
 
   private record Save(
-      long position, long clockMs, Runnable files, Overlay.Layer rows, Promise<Boolean> written) {}
+      long position,
+      long clockMs,
+      Runnable files,
+      Overlay.Layer rows,
+      boolean awaited,
+      Promise<Boolean> written) {}
 
   private final Loop loop;
   private final KeyValues table;
@@ -92,7 +97,7 @@ final class Saver {
     }
   }
 
-  /** Completes once all changes so far are durable. */
+  /** Completes once all changes so far are durable, so that what they replace may be destroyed. */
   Promise<Boolean> next() {
     Promise<Boolean> next = awaited == null ? new Promise<>() : awaited;
     awaited = next;
@@ -119,12 +124,19 @@ final class Saver {
   }
 
   private Promise<Boolean> begin() {
+    boolean isAwaited = awaited != null;
     Promise<Boolean> written = awaited == null ? new Promise<>() : awaited;
     awaited = null;
     lastBegunAt = loop.millis();
     Runnable files = source.flush();
     queue.add(
-        new Save(source.position(), source.time().clockMs(), files, overlay.freeze(), written));
+        new Save(
+            source.position(),
+            source.time().clockMs(),
+            files,
+            overlay.freeze(),
+            isAwaited,
+            written));
     if (queue.size() == 1) {
       loop.spawn(this::writeOldest);
     }
@@ -137,6 +149,9 @@ final class Saver {
         () -> {
           save.files().run();
           table.write(save.rows().changes());
+          if (save.awaited()) {
+            table.forbidGoingBack();
+          }
         });
     overlay.dropOldest();
     durable = save.position();

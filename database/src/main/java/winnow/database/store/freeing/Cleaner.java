@@ -1,8 +1,5 @@
 package winnow.database.store.freeing;
 
-import winnow.database.store.segments.SegmentFiles;
-import winnow.database.store.segments.Space;
-import winnow.database.store.segments.Region;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +8,9 @@ import java.util.stream.LongStream;
 import winnow.database.store.Contents;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
+import winnow.database.store.segments.Region;
+import winnow.database.store.segments.SegmentFiles;
+import winnow.database.store.segments.Space;
 import winnow.replica.Replica;
 
 /**
@@ -81,7 +81,8 @@ public final class Cleaner {
     long needed = contents.space().pageBytes(segment, written);
     if (contents.segments().allocatedBytes(segment) > needed + Region.BYTES) {
       visit(clockMs())
-          .wipeUnnamed(Space.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray());
+          .wipeUnnamed(
+              Space.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray());
     }
   }
 

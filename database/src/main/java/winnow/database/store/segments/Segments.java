@@ -1,6 +1,5 @@
 package winnow.database.store.segments;
 
-import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;

@@ -54,7 +54,7 @@ public final class Volume implements AutoCloseable {
   }
 
   /** Drops whatever has not reached the device, the journal's tail included. Nodes must be dead. */
-  void losePower() {
+  public void losePower() {
     Command.run("xfs_io", "-x", "-c", "shutdown", folder.toString());
     Command.run("umount", folder.toString());
     mount();
