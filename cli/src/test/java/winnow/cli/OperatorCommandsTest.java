@@ -169,6 +169,7 @@ class OperatorCommandsTest {
 
     assertThat(cluster.winnow("resume").err()).contains(job + " (a job)", "looking");
     assertThat(cluster.winnow("resume", job + 1).err()).contains("no pause has the id");
+    assertThat(cluster.winnow("resume", 0).err()).contains("no pause has the id");
     assertThat(succeeds("resume", job)).contains("still paused: looking");
     assertThat(succeeds("resume")).contains("goes on");
   }

@@ -180,7 +180,7 @@ class WebPageTest {
         """
         status.nodes = status.nodes.slice(0, 2);
         status.nodes.forEach(node => node.counters = {disk_used_bytes: '1048576'});
-        if (window.silent) Object.assign(status.nodes[0], {up: false, counters: {}});
+        if (window.silent) Object.assign(status.nodes[0], {up: false, counters: {}, freeBytes: '0'});
         """);
     type("token", cluster.file.applicationToken());
     awaitText("charts", "now 2.0 MiB");
@@ -189,6 +189,7 @@ class WebPageTest {
     awaitText("nodes", "down");
 
     assertThat(textOf("charts")).doesNotContain("now 1.0 MiB");
+    assertThat(textOf("nodes")).doesNotContain(" 0 B");
   }
 
   @Test

@@ -81,7 +81,7 @@ function show({ nodes, ...status }) {
     nodeState(node, status.leader),
     node.copies ? `${node.serving} of ${node.copies}` : "",
     usedBytes.has(node.name) ? bytes(usedBytes.get(node.name) ?? 0) : "not known",
-    bytes(node.freeBytes),
+    node.up ? bytes(node.freeBytes) : "not known",
   ]);
   fill("sweeps", ["sweep", "objects", "due for", "state"], status.sweeps, (sweep) => [
     sweep.id,

@@ -2,6 +2,7 @@ package winnow.cli.operator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
@@ -15,7 +16,7 @@ public final class ResumeCommand extends ClusterCommand {
       arity = "0..1",
       converter = WholeNumber.class,
       description = "Its id, as 'status' shows it. Needed when several stand.")
-  long pause;
+  Optional<Long> named = Optional.empty();
 
   static void print(List<Pause> pauses, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
@@ -26,8 +27,9 @@ public final class ResumeCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
+    long pause = named.orElse(0L);
     // The API takes an unknown id, so that a script can be run again. Here it is a typing mistake.
-    if (pause != 0
+    if (named.isPresent()
         && client.status().getPausesList().stream().noneMatch(each -> each.getId() == pause)) {
       return screen.refuse("no pause has the id " + pause + "; see 'winnow status'");
     }
