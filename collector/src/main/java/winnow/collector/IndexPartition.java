@@ -15,6 +15,7 @@ import winnow.collector.reading.Copies;
 import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
+import winnow.collector.sweep.PausedCount;
 import winnow.collector.sweep.Sweeper;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -49,6 +50,7 @@ final class IndexPartition implements PartitionState<Share> {
     Copies copies = new Copies(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
+    PausedCount.start(replica, index, copies);
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
@@ -104,6 +105,30 @@ public final class CandidateQueue {
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, cursor + 1), Keys.after(DUE))) {
       while (scan.next()) {
         noteIfOlder(decode(scan.value()));
+      }
+    }
+  }
+
+  /**
+   * Release 0.1.0 did not note which commit each due candidate is owed to. Each is taken to be its
+   * last due TID's, so that one commit's still count together.
+   */
+  void groupOldLists(LongUnaryOperator lostAt) {
+    for (List<Due> dues = dueAfter(cursor, tickEntries);
+        !dues.isEmpty();
+        dues = dueAfter(dues.getLast().position(), tickEntries)) {
+      for (Due due : dues) {
+        if (!due.wasHandedOn() && !groups.has(due.position())) {
+          NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
+          due.ids()
+              .forEach(
+                  id -> byCommit.computeIfAbsent(lostAt.applyAsLong(id), _ -> new IdSet()).add(id));
+          groups.add(
+              due.position(),
+              byCommit.entrySet().stream()
+                  .map(group -> new DueGroups.Group(group.getKey(), group.getValue()))
+                  .toList());
+        }
       }
     }
   }

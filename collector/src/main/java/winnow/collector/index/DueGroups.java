@@ -44,6 +44,10 @@ public final class DueGroups {
     }
   }
 
+  boolean has(long position) {
+    return stored.get(Keys.of(KIND, position)) != null;
+  }
+
   void remove(long position) {
     stored.delete(Keys.of(KIND, position));
     commitsAt.remove(position);

@@ -77,6 +77,7 @@ public final class Index {
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
     queue = new CandidateQueue(replica, limits);
+    queue.groupOldLists(this::lostAt);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
     released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
     new RowRemoval(replica, dead, released, census, this::purge, departures::batchEnded).start();
@@ -345,6 +346,11 @@ public final class Index {
       rows.remove(id);
       census.rowRemoved();
     }
+  }
+
+  private long lostAt(long id) {
+    Row row = rows.get(id);
+    return row == null ? 0 : row.lost();
   }
 
   private boolean mayBeQueued(long id) {

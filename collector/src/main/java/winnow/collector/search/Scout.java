@@ -20,6 +20,8 @@ import winnow.runtime.Unavailable;
  * @param ceiling a flood toward the root ends at an object that ranks lower
  * @param wanted turns false once the sweep can find nothing. It may not wait
  * @param keptByUse hears of each object whose use alone keeps a candidate. It may not wait
+ * @param onlyCounts whether it condemns and settles nothing, and so may work during a pause or a
+ *     hold
  */
 public record Scout(
     Replica replica,
@@ -31,16 +33,37 @@ public record Scout(
     long startedAt,
     Rank ceiling,
     BooleanSupplier wanted,
-    LongConsumer keptByUse) {
+    LongConsumer keptByUse,
+    boolean onlyCounts) {
 
   public Scout with(Viewpoint other) {
     return new Scout(
-        replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted, keptByUse);
+        replica,
+        alarm,
+        copies,
+        limits,
+        other,
+        sweep,
+        startedAt,
+        ceiling,
+        wanted,
+        keptByUse,
+        onlyCounts);
   }
 
   Scout below(Rank other) {
     return new Scout(
-        replica, alarm, copies, limits, view, sweep, startedAt, other, wanted, keptByUse);
+        replica,
+        alarm,
+        copies,
+        limits,
+        view,
+        sweep,
+        startedAt,
+        other,
+        wanted,
+        keptByUse,
+        onlyCounts);
   }
 
   /** Whether the sweep's horizon is still inside the grace window. */
@@ -60,7 +83,8 @@ public record Scout(
 
   /** Ends long work whose result could not be used. */
   public void checkStillWanted() {
-    if (!replica.leads() || replica.paused() || replica.time().held() || !wanted.getAsBoolean()) {
+    boolean stopped = !onlyCounts && (replica.paused() || replica.time().held());
+    if (!replica.leads() || stopped || !wanted.getAsBoolean()) {
       throw new Unavailable("this copy no longer sweeps, or the sweep has lost its purpose");
     }
   }

@@ -50,6 +50,13 @@ record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUs
     };
   }
 
+  /** For counting due candidates while no sweep may run. */
+  Scout forCount(BooleanSupplier wanted) {
+    long floor = replica.time().floor();
+    var view = new Viewpoint(replica.position(), floor, true, replica.time().clockMs());
+    return make(view, newName(), floor, wanted, true);
+  }
+
   Scout forProbe(long due) {
     return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
   }
@@ -92,6 +99,11 @@ record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUs
   }
 
   private Scout make(Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted) {
+    return make(view, sweep, startedAt, wanted, false);
+  }
+
+  private Scout make(
+      Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted, boolean onlyCounts) {
     return new Scout(
         replica,
         index.alarm(),
@@ -102,6 +114,7 @@ record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUs
         startedAt,
         Rank.BOTTOM,
         wanted,
-        keptByUse);
+        keptByUse,
+        onlyCounts);
   }
 }

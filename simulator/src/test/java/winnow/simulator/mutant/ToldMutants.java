@@ -69,6 +69,13 @@ final class ToldMutants {
               "less than"),
           new Told(
               new Mutant(
+                  "count_while_paused",
+                  drop("collector/IndexPartition", "PausedCount.start(replica, index, copies);")),
+              SWEEP_QUESTION,
+              "aDetachThatFallsDueDuringAPauseIsAskedAboutMeanwhile",
+              "to contain exactly"),
+          new Told(
+              new Mutant(
                   "count_under_the_limit",
                   never("gate/SweepGate", "close.limit() > log.terms().limit()")),
               SWEEP_QUESTION,

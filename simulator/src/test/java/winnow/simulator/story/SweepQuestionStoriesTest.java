@@ -354,15 +354,36 @@ class SweepQuestionStoriesTest {
     assertThat(story.present(tops)).isEmpty();
   }
 
+  /** An upgrade leaves the same: due candidates, a pause, and no question in the log. */
   @Test
-  void aDetachThatFallsDueDuringAPauseIsAskedAboutWhenThatEnds() {
-    story.order(new Order.SetSweepLimit(5));
+  void aDetachThatFallsDueDuringAPauseIsAskedAboutMeanwhile() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = LongStream.range(0, 2).map(_ -> story.folder(8, 1)[0]).toArray();
+    long[] small = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
     story.order(new Order.Pause("for an upgrade"));
+    Arrays.stream(small).forEach(top -> story.unlink(ROOT, top));
+    long dropped = drop(ROOT, tops);
+    assertWaiting(dropped, 18);
+
+    story.link(ROOT, tops[0]);
+    story.order(new Order.Resume());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(small)).isEmpty();
+    assertThat(story.present(tops)).as("reclaimed unasked").hasSize(2);
+  }
+
+  @Test
+  void aLimitThatIsLoweredDuringAHoldAsksAboutWhatIsDue() {
+    story.order(new Order.SetSweepLimit(12));
+    story.folder(20, 1);
+    story.order(new Order.Pause("so that it falls due"));
     long dropped = story.unlink(ROOT, story.folder(8, 1)[0]);
     story.world.runFor(LONG_ENOUGH_MS);
-    story.restart(story.fleet.nodes());
-
+    story.order(new Order.Hold("backup", 3_600_000, 0, false));
     story.order(new Order.Resume());
+
+    story.order(new Order.SetSweepLimit(5));
 
     assertWaiting(dropped, 9);
   }
