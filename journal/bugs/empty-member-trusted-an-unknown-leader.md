@@ -10,6 +10,7 @@
 
 **Options and costs.** At a first start, the last member waits for the first record. **Still open:** with no leader, the log of a stranger that knows no
 database yet counts in a comparison. Leaving such logs out would strand a cluster that loses power in its first second; the cure is to read the database from
-the log. Members' names are not checked either, for the reason in [whom-a-request-is-for.md](../whom-a-request-is-for.md).
+the log, and even that misses a stranger that has elected nobody yet. Counting such a log as a second bad disk was weighed too. It would strand a new cluster whose leader
+restarts before its third member is proven, which is likelier than a stranger with the same secret in its first second. Members' names are not checked either, for the reason in [whom-a-request-is-for.md](../whom-a-request-is-for.md).
 
-**Test.** `SurveyTest`.
+**Test.** `SurveyTest`. Its `aLogThatNamesNoDatabaseIsNoEvidenceForAnEmptyMember` is expected to fail.

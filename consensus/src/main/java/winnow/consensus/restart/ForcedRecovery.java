@@ -30,7 +30,7 @@ public final class ForcedRecovery {
    * @throws IllegalStateException if force is not needed, or cannot help
    */
   public static ForcedRecovery prepare(Network network, List<String> members) {
-    Survey survey = Survey.take(network, members, new MemberCalls.Ask());
+    Survey survey = Survey.take(network, members, members, new MemberCalls.Ask(), TIMEOUT_MS);
     if (survey.leader().isPresent() || survey.hasProvenMajority() || survey.isConclusive()) {
       throw new IllegalStateException(
           "the ledger needs no force: its members have a leader, or can safely elect one."
@@ -77,7 +77,8 @@ public final class ForcedRecovery {
     List<String> present = List.copyOf(survey.answers().keySet());
     long above = Math.max(aboveTid, survey.epochAbove() + 1);
     long term = Math.max(survey.fenceTerm(), above);
-    Survey fenced = Survey.take(network, members, present, new MemberCalls.Fence(term, above));
+    Survey fenced =
+        Survey.take(network, members, present, new MemberCalls.Fence(term, above), TIMEOUT_MS);
     if (fenced.answers().size() < present.size()) {
       throw new Unavailable("a ledger member stopped answering; run the command again");
     }

@@ -27,13 +27,17 @@ record Survey(int members, Map<String, Standing> answers) {
    * another database. An asker with no database yet goes by the majority.
    */
   static Survey take(Network network, List<String> members, Request<Standing> question) {
-    return take(network, members, members, question);
+    return take(network, members, members, question, TIMEOUT_MS);
   }
 
-  /** In a fiber: asks only some of the members. */
+  /** In a fiber: the same, for some of the members or with other patience. */
   static Survey take(
-      Network network, List<String> members, List<String> asked, Request<Standing> question) {
-    Map<String, Standing> answers = network.canvass(asked, question, TIMEOUT_MS);
+      Network network,
+      List<String> members,
+      List<String> asked,
+      Request<Standing> question,
+      long timeoutMs) {
+    Map<String, Standing> answers = network.canvass(asked, question, timeoutMs);
     answers
         .entrySet()
         .removeIf(each -> !each.getValue().seat().equals(Seat.of(each.getKey(), members)));

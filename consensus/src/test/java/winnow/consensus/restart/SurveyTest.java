@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.ledger.Consensus.Place;
 
 /** An empty member hears a leader, which may be another database's. */
@@ -22,6 +23,16 @@ class SurveyTest {
     var answers = Map.of("a", EMPTY, "b", member(2, 7, true), "c", member(3, 7, false));
 
     assertThat(new Survey(3, answers).trustedLeader()).contains("b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/empty-member-trusted-an-unknown-leader.md",
+      withExceptions = AssertionError.class)
+  void aLogThatNamesNoDatabaseIsNoEvidenceForAnEmptyMember() {
+    var answers = Map.of("a", EMPTY, "b", member(2, 7, false), "c", member(3, 0, false));
+
+    assertThat(new Survey(3, answers).isConclusive()).isFalse();
   }
 
   private static Standing member(int place, long database, boolean leading) {

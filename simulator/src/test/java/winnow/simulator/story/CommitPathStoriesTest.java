@@ -14,8 +14,10 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Notice;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;
 
 /** What a commit meets on its way to the log. */
@@ -66,6 +68,17 @@ class CommitPathStoriesTest {
     story.world.runFor(130_000);
 
     assertThat(story.fleet.quorum().leader().orElseThrow()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void aDeposedLeaderThatIsUnawareGivesNoStatus() {
+    String deposed = story.fleet.quorum().leader().orElseThrow();
+    story.forge(deposed, new Status.Get());
+
+    story.fleet.quorum().depose(5_000);
+
+    assertThatThrownBy(() -> story.forge(deposed, new Status.Get()))
+        .isInstanceOf(Unavailable.class);
   }
 
   @Test
