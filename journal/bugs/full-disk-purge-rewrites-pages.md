@@ -18,8 +18,9 @@
 | Stores stop following the log when almost nothing is left, as collectors do | Tried. Reads then wait for ever, since they need a position that moves on. Following an idle log takes almost nothing |
 | Stores report each page's size when a commit is validated | Exact, but gateways validate from their cache too |
 
-- **Cost.** A commit that changes many scattered objects needs 6 KiB free for each, most of which it will not use. On a very full disk, the space of small
-  scattered bodies does not come back. Each slice of a purge asks the file system for its free space.
+- **A wrong first fix.** The cleaner skipped a move that did not fit its partition's share of the room, and forgot the region. An independent tester (a model) got back 1 of 63 MiB, for good.
+  A move now needs four times its own bytes, and a region that is skipped goes into a backlog. `SpaceTest.survivors…` shows both.
+- **Cost.** A commit that changes many scattered objects needs 6 KiB free for each, most of which it will not use. Each slice of a purge asks the file system for its free space.
 - **On real processes** the steps above stopped all three stores before the fix. After it they keep 9.5 MiB free, also across a restart.
 - **Tests.** In `SpaceStoriesTest`: `purgingOneObjectOfEachPage…`, `emptyingOneObjectOfEachPage…`, `aFullDiskStillFrees…`, `pruningOnAFullDisk…` and `aCollectorWithoutRoom…`.
   `PlanTest.withoutRoomTheBodiesGoAndTheHeadersWaitEvenAfterARestart` covers the cleaner. The checks in `RowRemoval` and `Evacuation` have no test of their own.

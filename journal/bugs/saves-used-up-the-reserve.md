@@ -19,6 +19,7 @@ and may take only half of what is above that.
 | Stop the window's clock while re-links are refused | Nothing would be freed, so the disk would stay full |
 
 **Cost.** Each node is charged for all commits, also those of other partitions, until it reports them durable. A long flood of small
-saves can still use up the part for re-links. They are then refused, and the window runs on; the runbook says to pause.
+saves that add a reference cannot be told from re-links, and used up their part while the window ran on. So `winnow relink`, known by its request id,
+may go down to a sixteenth. An application's own re-link can still be refused.
 
-**Test.** `SpaceStoriesTest.savesThatAddOrDropAReferenceCannotUseUpTheReserve`.
+**Test.** `SpaceStoriesTest.savesThatAddOrDropAReferenceCannotUseUpTheReserve` and `aFloodOfSmallSavesLeavesRoomForAnOperatorsRelink`.

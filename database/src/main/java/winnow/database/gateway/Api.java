@@ -34,6 +34,9 @@ public final class Api {
   /** An object that must still have this version; version 0 means that it must not exist yet. */
   public record Check(long id, long version) {}
 
+  /** The request ids of an operator's re-links begin with this. */
+  public static final String RELINK_PREFIX = "relink/";
+
   public record Transaction(String requestId, List<Put> writes, List<Check> checks) {}
 
   public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}

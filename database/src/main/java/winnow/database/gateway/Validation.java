@@ -104,7 +104,8 @@ final class Validation {
         expected,
         versions,
         linked,
-        !shrinks && !relinks);
+        !shrinks && !relinks,
+        relinks && transaction.requestId().startsWith(Api.RELINK_PREFIX));
   }
 
   /** The written ids, and then the checked. */

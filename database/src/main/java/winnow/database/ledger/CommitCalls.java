@@ -19,6 +19,7 @@ public final class CommitCalls {
    * @param linked the older objects that gain a referrer
    * @param grows false only if it gives space back or undoes a detach, and so is taken on a full
    *     disk
+   * @param rescues whether it is an operator's re-link, for which a full disk keeps room
    */
   public record Propose(
       Commit commit,
@@ -27,8 +28,20 @@ public final class CommitCalls {
       long[] expected,
       long[] versions,
       long[] linked,
-      boolean grows)
-      implements Request<Verdict> {}
+      boolean grows,
+      boolean rescues)
+      implements Request<Verdict> {
+    public Propose(
+        Commit commit,
+        long validatedAt,
+        long term,
+        long[] expected,
+        long[] versions,
+        long[] linked,
+        boolean grows) {
+      this(commit, validatedAt, term, expected, versions, linked, grows, false);
+    }
+  }
 
   /**
    * The request is slow to validate, so the leader should not forget what changes meanwhile. It is

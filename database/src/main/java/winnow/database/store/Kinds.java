@@ -41,6 +41,7 @@ public final class Kinds {
   public static final char TO_PURGE_AT_LEISURE = 'l';
   public static final char TO_PRUNE = 'r';
   public static final char TO_CLEAN = 's';
+  public static final char TO_REPACK = 'o';
   public static final char TO_PRUNE_COPIED = 'u';
 
   private Kinds() {}

@@ -144,7 +144,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public long settledMs() {
-    return compaction.settledMs(erasedMs());
+    return compaction.settledMs(contents.deaths().toRepack().settledMs(erasedMs()));
   }
 
   @Override

@@ -63,6 +63,36 @@ class SpaceTest {
   }
 
   @Test
+  void survivorsAreMovedOnAFullDiskIfTheyFit() {
+    stores.fill(10_000, 300);
+    stores.settle();
+    stores.disk().fill(3_000_000);
+    log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 10 < 5));
+    stores.world.runFor(30_000);
+
+    assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
+  }
+
+  @Test
+  void survivorsThatDidNotFitAreMovedOnceThereIsRoomEvenAfterARestart() {
+    stores.fill(1_500, 2_000);
+    stores.settle();
+    stores.disk().fill(600_000);
+    log.reclaim(LongStream.range(0, 1_500).filter(id -> id % 2 == 0));
+    stores.world.runFor(30_000);
+    assertThat(stores.holdsPartOf(log.deadBodies(2_000))).isFalse();
+
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.world.runFor(5_000);
+    stores.disk().relent();
+    stores.world.runFor(30_000);
+
+    assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 102 / 100);
+    stores.assertReadsAllBelow(1_500);
+  }
+
+  @Test
   void smallBodiesThatShareEveryPageWithTheDeadAreMoved() {
     stores.fill(10_000, 300);
     log.reclaim(LongStream.range(0, 10_000).filter(id -> id % 10 < 5));

@@ -30,7 +30,7 @@ final class Relinks {
     if (ticket.position() < database.positionAgo(TICKET_MS)) {
       throw new Refusal(Refusal.Code.CONFLICT, "the relink's ticket is too old; get a new one");
     }
-    String requestId = "relink/%d/%d/%d".formatted(ticket.nonce(), id, parentId);
+    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), id, parentId);
     for (int tries = 1; ; tries++) {
       // Asked before the read, so that a commit which it finds is in what is read.
       boolean made = database.hasCommitted(requestId);

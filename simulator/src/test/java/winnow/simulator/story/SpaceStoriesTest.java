@@ -98,6 +98,37 @@ class SpaceStoriesTest {
   }
 
   @Test
+  void aFloodOfSmallSavesLeavesRoomForAnOperatorsRelink() {
+    story.order(new Order.SetGrace(3_600_000));
+    long[] tags = story.folder(100, 16);
+    long document = story.folder(0, 2_000)[0];
+    story.unlink(ROOT, tags[0]);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(20 << 20);
+      store.machine().disk().fill(400_000);
+    }
+    story.world.runFor(2_000);
+    for (int attempt = 0, saved = 0; attempt < 150; attempt++) {
+      long tag = tags[1];
+      Consumer<Draft> edit =
+          saved % 2 == 0 ? it -> it.link(document, tag) : it -> it.unlink(document, tag);
+      try {
+        story.tryOnce(story.transaction(2_000, edit));
+        saved++;
+      } catch (Unavailable refused) {
+        story.world.runFor(500);
+      }
+    }
+    story.world.runFor(10_000);
+    Api.Transaction save = story.transaction(16, it -> it.link(ROOT, tags[0]));
+    assertThatThrownBy(() -> story.tryOnce(save)).hasMessageContaining("is full");
+
+    story.tryOnce(new Api.Transaction(Api.RELINK_PREFIX + "1", save.writes(), save.checks()));
+
+    assertThat(story.present(tags[0])).containsExactly(tags[0]);
+  }
+
+  @Test
   void aTableThatIsLargerThanTheFreeSpaceIsRewrittenOnlyOnceThereIsRoom() {
     long[] pages = story.folder(200, 0);
     long[] lists = story.newIds(30);

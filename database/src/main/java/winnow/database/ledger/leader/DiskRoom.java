@@ -30,7 +30,8 @@ final class DiskRoom {
   private enum Kind {
     GROWS(2),
     LINKS(4),
-    SHRINKS(8);
+    SHRINKS(8),
+    RESCUES(16);
 
     final int parts;
 
@@ -39,6 +40,9 @@ final class DiskRoom {
     }
 
     static Kind of(Propose proposal) {
+      if (proposal.rescues()) {
+        return RESCUES;
+      }
       return proposal.grows() ? GROWS : proposal.linked().length > 0 ? LINKS : SHRINKS;
     }
   }

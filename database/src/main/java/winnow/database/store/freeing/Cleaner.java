@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import winnow.database.store.Backlog;
 import winnow.database.store.Contents;
 import winnow.database.store.StoreTuning;
 import winnow.database.store.Totals;
+import winnow.database.store.segments.Ranges;
 import winnow.database.store.segments.Region;
 import winnow.database.store.segments.SegmentFiles;
 import winnow.database.store.segments.Space;
@@ -98,10 +100,10 @@ public final class Cleaner {
   private void turn() {
     boolean freedPlan = freePlan();
     boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
-    if (freedPlan || prepare() || freedDeaths) {
+    if (freedPlan || prepare() || freedDeaths || repack()) {
       return;
     }
-    if (!deaths.isEmpty()) {
+    if (!deaths.isEmpty() || deaths.toRepack().size() > 0) {
       replica.loop().sleep(POLL_MS);
     } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
       contents.cleaner().awaitAtMost(POLL_MS);
@@ -146,6 +148,17 @@ public final class Cleaner {
     keepsUp = visited == due.size() && visited < tuning.regionsAVisit() && !deaths.isFull();
     deaths.done(due.subList(0, visited));
     deathsVisitedMs = replica.loop().millis();
+    return true;
+  }
+
+  private boolean repack() {
+    Backlog<long[]> owed = deaths.toRepack();
+    if (owed.size() == 0 || !Visit.hasRoomToMove(replica, Region.BYTES)) {
+      return false;
+    }
+    Backlog.Item<long[]> oldest = owed.get(0);
+    visit(oldest.dueMs()).free(List.of(oldest.work()[0]), _ -> Ranges.NONE);
+    owed.removeOldest(1);
     return true;
   }
 

@@ -58,6 +58,7 @@ public final class Deaths {
   private final StoreTuning.Cleaning tuning;
   private final Wakeup cleaner;
   private final Backlog<Ranges> backlog;
+  private final Backlog<long[]> toRepack;
   private final List<LongUnaryOperator> sources = new ArrayList<>();
 
   /** In the order of their first deaths. */
@@ -75,6 +76,12 @@ public final class Deaths {
     this.replica = replica;
 
     backlog = new Backlog<>(replica.rows(), Kinds.TO_CLEAN, Ranges.class);
+    toRepack = new Backlog<>(replica.rows(), Kinds.TO_REPACK, long[].class);
+  }
+
+  /** Regions whose dead are erased, but whose survivors the disk had no room to move. */
+  public Backlog<long[]> toRepack() {
+    return toRepack;
   }
 
   /** Names a stage that adds deaths, by when its oldest unfinished work fell due. */

@@ -18,7 +18,6 @@ import winnow.database.store.segments.Segments;
 import winnow.database.store.segments.Space;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
-import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.Keys;
 
@@ -130,9 +129,7 @@ final class Visit {
 
   /** Returns the bytes to move. */
   private int remap(Region before, Repack repack) {
-    if (repack.movedBytes() > 0 && !hasRoomFor(repack)) {
-      putMap(before, repack.unmoved());
-    } else if (repack.movedBytes() > 0) {
+    if (repack.movedBytes() > 0) {
       if (!markSaved) {
         replica.awaitSaved();
         markSaved = true;
@@ -144,13 +141,17 @@ final class Visit {
     return repack.movedBytes();
   }
 
-  /** Moving takes space before it gives any. Dead bytes are erased without it too. */
-  private boolean hasRoomFor(Repack repack) {
-    return !replica.disk().isFull() || repack.movedBytes() <= RowRoom.forFreeing(replica);
+  /** Moving takes space before it gives any, and other lanes may be moving too. */
+  static boolean hasRoomToMove(Replica replica, int bytes) {
+    return 4L * bytes <= replica.disk().freeBytes();
   }
 
   /** Bytes that cannot be read stay where they are, for a repair to find. */
   private Region move(Repack repack) {
+    if (!hasRoomToMove(replica, repack.movedBytes())) {
+      contents.deaths().toRepack().add(dueMs, new long[] {repack.unmoved().number()});
+      return repack.unmoved();
+    }
     if (!segments.attempt(repack::move)) {
       contents.damage().checkAll("the cleaner could not read bodies that it was to move");
       return repack.unmoved();
