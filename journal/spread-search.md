@@ -91,7 +91,6 @@ of which 2 s is noticing that it is down, and 0.8 s for the leader. With real pr
 A closed set had once been seen to wait 57 s for its lease. We made the simulator fail whenever that lease ran out. In 1,500 seeds it did so once, with every collector down for 80 s. The delay was not reproduced.
 
 **What is left.**
-- No test needs the rule that old marks never keep a candidate: 2,000 seeds were clean without it. It rests on the argument above.
 - The coordinator still gathers the members, as words of 64 ids, and condemns them: 2.3 s and 8.1 s for 50M on a one-core machine, inside the window. Confirm, Extend and the sweep limit all ask
   whether an id is a member, so leaving the set with the workers would make each of those a round of calls. It also holds up to a million referents that have other referrers.
 - Walks along hints, and descents through a condemned set, do not spread.

@@ -15,7 +15,7 @@
 | 9 | When is a snapshot too old? | A window after the commit that replaced it |
 | 10 | How far does the feed reach? | A window, and at least a minute (`FeedTuning`) |
 | 11 | Which fields may a reply lack? | `version`, `cutOff` and `formerParent` |
-| 12 | What purge lag is usual? | It depends on the load. The runbook now says when to act: past the minute at which the status calls it a risk |
+| 12 | What purge lag is usual? | 4.7 s in a run at 300 commits/s; the old picture had 18 s at 4,000. The runbook now says when to act: past the minute at which the status calls it a risk |
 | 13 | Wait for `healthy`, or for 10 s of it? | The 10 s worked round a stale `healthy`, which the roll call has replaced |
 | 14 | Does a failed read stop a node? | Not that of a store's body, which is repaired |
 | 15 | Do lost bodies pause reclaiming? | No. Only the findings in the audit's table do |

@@ -1,0 +1,27 @@
+# Tests that had been loosened, and rules that had none
+
+**Found by** a model's reading of the journal and the history.
+
+| test or rule | now | seen to fail |
+| --- | --- | --- |
+| `SlowStoreStoriesTest` passed with or without the disk's hurry, at steps of 600 ms | Its disk is back at 640 ms, with the same bound of 125 s. The worst lag is 115 s, and 128 s without the rule. The mutant `disk_hurry` keeps it so | yes |
+| Marks that were taken over keep no candidate | `SpreadSearchStoriesTest.marksThatWereTakenOverKeepNoCandidate`, and the mutant `spread_old_anchor` | yes |
+| Outside referrers are looked up again at the seal | `WitnessTest.aReferrerThatAnotherSweepHasReclaimedSinceIsNoOutsider` | yes |
+| `ca.pem` is fsynced | `SecretTest`, with a failing fsync | yes |
+| `SummaryTest` asked only that the peak of disk use be above its first sample | The rise must stay under the manual's 16 MiB for each partition | no |
+
+- **A wrong guess.** The rise was first bounded at a quarter of the dead bytes, which nothing promises. It was 14 and 23 MB for 21 MB of dead bodies. Watching the files showed the doomed and spare files that preparing a set writes.
+- **Another.** The first story of the old marks counted searches that began anew. The mutant passed it, so it counts the sweep's retry. It checks the mechanism and not a leak: the cut that makes old marks wrong also queues a candidate of its own.
+- At steps of 800 ms the slow store's worst lag is 162 s, and 202 s without the hurry.
+
+## Read, and left as they are
+
+- `HoldStoriesTest` allows a lag under 500 ms where it once asked for none. That orphan was overdue when the hold was taken, so none would be false.
+- `HealthStoriesTest` waits 150 s for the lag to clear, because one step of its stalled disk may take 120 s.
+- `Warden` in chaos gives every order a ticket. Orders that end a protection now need one.
+- `Exporter` in chaos already refuses an id that comes twice in one pass.
+
+## Not restored
+
+- `RankStoriesTest` has no list that is older than the ranks.
+- The fleet test kills a store and a collector, but not surely the two of one machine.
