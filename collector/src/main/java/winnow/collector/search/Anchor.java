@@ -14,6 +14,11 @@ enum Anchor {
   /** It is reclaimed. Releasing its references will queue what depends on them. */
   RECLAIMED;
 
+  /** Losing a reference is a use too, and moves inside a detached set may be its only ones. */
+  boolean isAUse() {
+    return this == USED || this == QUEUED;
+  }
+
   /** The row is null if the object is reclaimed. */
   static Anchor of(@Nullable Row row, long horizon) {
     if (row == null) {

@@ -277,7 +277,7 @@ final class Confirm {
     }
     if (orTop) {
       SearchCalls.Sketch top = Objects.requireNonNull(path.getLast().row);
-      if (top.anchor() == Anchor.USED) {
+      if (top.anchor().isAUse()) {
         scout.keptByUse().accept(top.id());
       }
       var slots = Lowering.Slots.below(start.rank);

@@ -58,6 +58,8 @@ final class Findings {
   boolean keepsItself(SearchCalls.Sketch row, Scout scout) {
     if (!row.supported() && row.anchor() == Anchor.USED) {
       suspects.add(row.id());
+    }
+    if (!row.supported() && row.anchor().isAUse()) {
       scout.keptByUse().accept(row.id());
     }
     return row.supported() || row.anchor() != Anchor.NONE;

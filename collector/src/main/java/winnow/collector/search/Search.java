@@ -1,7 +1,6 @@
 package winnow.collector.search;
 
 import java.util.OptionalLong;
-import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
@@ -41,18 +40,6 @@ public final class Search {
   /** The members that have ever been a commit's candidate. */
   public IdSet queuedMembers() {
     return findings.queued.and(findings.members);
-  }
-
-  /** The last commit known to have dropped a reference to a member from outside, or 0. */
-  public long detachedBy() {
-    return scout.sketch(queuedMembers().take(scout.limits().sweepCandidates())).stream()
-        .map(SearchCalls.Sketch::drop)
-        .filter(
-            drop ->
-                drop.parent() == LastDrop.NO_PARENT || !findings.members.contains(drop.parent()))
-        .mapToLong(LastDrop::commit)
-        .max()
-        .orElse(0);
   }
 
   /** The newest use among a sample of the objects, or 0. */

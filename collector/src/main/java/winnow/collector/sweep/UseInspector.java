@@ -3,6 +3,7 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.Limits;
+import winnow.collector.limit.Cuts;
 import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
@@ -48,34 +49,34 @@ final class UseInspector {
       IdSet one = detached.take(1);
       Search search = new Search(scout);
       search.confirm(one);
-      sightings.addAll(sight(one, search));
+      sightings.addAll(sight(one, search, scout));
       detached.removeAll(search.members());
     }
     if (report(sightings, !undecided.isEmpty())) {
-      searchLong(undecided.take(1), new Search(scouts.ignoringUses(true)));
+      searchLong(undecided.take(1), scouts.ignoringUses(true));
     }
     scouts.payFor(scout, used.size(), -Replica.LAZY_MS);
   }
 
-  private void searchLong(IdSet one, Search search) {
+  private void searchLong(IdSet one, Scout scout) {
+    Search search = new Search(scout);
     try {
       search.exhaust(one);
-      report(sight(one, search), false);
+      report(sight(one, search, scout), false);
     } finally {
       search.end(false);
     }
   }
 
   /** Empty unless the search has found the object detached. */
-  private List<InUseCalls.Sighting> sight(IdSet one, Search search) {
+  private List<InUseCalls.Sighting> sight(IdSet one, Search search, Scout scout) {
     if (!search.members().intersects(one)) {
       return List.of();
     }
-    long detachedBy = search.detachedBy();
+    List<InUseCalls.Cut> cuts = Cuts.into(search, scout);
     long lowestId = search.members().next(0);
     search.extend(limits.early().objects());
-    return List.of(
-        new InUseCalls.Sighting(one.next(0), detachedBy, lowestId, search.members().size()));
+    return List.of(new InUseCalls.Sighting(one.next(0), cuts, lowestId, search.members().size()));
   }
 
   /** Returns whether a long search may follow. */

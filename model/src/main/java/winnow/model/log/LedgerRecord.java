@@ -1,9 +1,11 @@
 package winnow.model.log;
 
+import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
+import winnow.model.message.InUseCalls;
 
 /** A record that changes only the ledger's own state. No partition receives it. */
 public sealed interface LedgerRecord extends LogRecord {
@@ -80,6 +82,10 @@ public sealed interface LedgerRecord extends LogRecord {
   /** These tops of a question are reachable again, or reclaimed. It ends with its last top. */
   @Tag(78)
   record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}
+
+  /** The oldest detached sets that commits keep using, so that a new leader knows their ages. */
+  @Tag(83)
+  record InUse(List<InUseCalls.Seen> sets) implements LedgerRecord {}
 
   /**
    * How far the slowest index partition has come, so that a new leader knows it with every

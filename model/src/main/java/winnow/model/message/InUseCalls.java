@@ -9,11 +9,17 @@ public final class InUseCalls {
   /**
    * The root does not reach {@code used}, which a commit has used lately.
    *
-   * @param detachedBy the last commit that dropped a reference from outside, or 0 if none is known
+   * @param cuts the oldest and the newest of those that are known, in the order of their commits
    * @param lowestId of the objects that reach {@code used}
    * @param objects how many it keeps, at least
    */
-  public record Sighting(long used, long detachedBy, long lowestId, long objects) {}
+  public record Sighting(long used, List<Cut> cuts, long lowestId, long objects) {}
+
+  /** The commit in which an object of the set last lost a reference, if that came from outside. */
+  public record Cut(long id, long commit) {}
+
+  /** One set's sightings, by the log's clock. Its age counts from {@code sinceMs}. */
+  public record Seen(Sighting last, long sinceMs, long lastMs) {}
 
   /** {@code wantsLongSearch} if a short search has left some object in use undecided. */
   public record Report(List<Sighting> sightings, boolean wantsLongSearch)

@@ -7,7 +7,9 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.Limits;
+import winnow.model.Role;
 import winnow.simulator.cluster.Layout;
 
 /** A detached set that commits keep using is named in the status, and nothing else is. */
@@ -40,6 +42,73 @@ class InUseStoriesTest {
     story.world.runFor(WINDOW_MS + 3_000);
     assertThat(story.present(tree)).isEmpty();
     assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void aDetachedFolderIntoWhichDocumentsAreMovedIsNamed() {
+    long inbox = story.child(ROOT);
+    long folder = story.child(ROOT);
+    story.unlink(ROOT, folder);
+
+    repeat(
+        5,
+        _ -> {
+          long document = story.child(inbox);
+          story.commit(
+              draft -> draft.unlink(inbox, document).link(folder, document).link(document, folder));
+        });
+
+    assertThat(story.status().setsKeptByUse()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDetachedSetThatOnlyMovesUseIsNamed(boolean parentPointers) {
+    long page = story.child(ROOT);
+    long[] site = story.treeWithParentPointers(3, 2);
+    story.commit(draft -> draft.unlink(ROOT, page).link(site[1], page));
+    if (parentPointers) {
+      story.link(page, site[1]);
+    } else {
+      story.commit(draft -> draft.unlink(site[1], site[0]).unlink(site[2], site[0]));
+    }
+    story.unlink(ROOT, site[0]);
+
+    repeat(
+        6,
+        i -> {
+          long from = site[1 + i % 2];
+          long to = site[2 - i % 2];
+          story.commit(
+              draft -> {
+                draft.unlink(from, page).link(to, page);
+                if (parentPointers) {
+                  draft.unlink(page, from).link(page, to);
+                }
+              });
+          if (i < 2 * USES_A_WINDOW) {
+            assertThat(story.status().setsKeptByUse()).isZero();
+          }
+        });
+
+    assertThat(story.status().setsKeptByUse()).isPositive();
+  }
+
+  @Test
+  void aNewLeaderKnowsHowLongASetHasBeenInUse() {
+    long[] tree = story.treeWithParentPointers(20, 3);
+    story.unlink(ROOT, tree[0]);
+    repeat(5, _ -> write(tree[19]));
+    assertThat(story.status().setsKeptByUse()).isOne();
+
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    repeat(
+        2,
+        _ -> {
+          write(tree[19]);
+          assertThat(story.status().setsKeptByUse()).isOne();
+        });
   }
 
   @Test

@@ -175,7 +175,7 @@ public final class Leader {
     histories = new Histories(sequencer, state, steward, sweeps, term);
 
     approvals = new AwaitedApprovals(sequencer, state, sweeps);
-    setsInUse = new SetsInUse(loop, state, recent::wasReclaimed);
+    setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);

@@ -1,70 +1,103 @@
 package winnow.database.ledger.leader;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongPredicate;
 import winnow.database.ledger.state.LedgerState;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.InUseCalls;
+import winnow.model.message.InUseCalls.Seen;
 import winnow.model.message.InUseCalls.Sighting;
-import winnow.runtime.Loop;
 
 /**
  * The detached sets that uses keep alive, as collectors have lately reported them. The object that
- * keeps a set may move from one partition to another, so only the leader can tell for how long.
+ * keeps a set may move from one partition to another, so only the leader can tell for how long. It
+ * keeps the oldest in the log.
  */
 final class SetsInUse {
   private static final int MOST_SETS = 4_096;
+  private static final int MOST_LOGGED = 64;
 
   /** Reports come about once a window, and sweeps take a while to make them. */
   private static final long SLACK_MS = 3_000;
 
-  /** A set that is linked and cut off again is a new one. */
-  private record Name(long detachedBy, long lowestId) {}
-
-  private record Seen(Sighting last, long firstMs, long lastMs) {}
-
-  private final Loop loop;
+  private final Sequencer sequencer;
   private final LedgerState state;
   private final LongPredicate wasReclaimed;
-  private final Map<Name, Seen> sets = new LinkedHashMap<>();
+  private final List<Seen> sets;
+  private List<Seen> logged;
   private long askedMs = Long.MIN_VALUE / 2;
   private long nextLongSearchMs;
 
-  SetsInUse(Loop loop, LedgerState state, LongPredicate wasReclaimed) {
-    this.loop = loop;
+  SetsInUse(Sequencer sequencer, LedgerState state, LongPredicate wasReclaimed) {
+    this.sequencer = sequencer;
     this.state = state;
     this.wasReclaimed = wasReclaimed;
+    logged = state.setsInUse();
+    sets = new ArrayList<>(logged);
   }
 
   InUseCalls.Answer hear(InUseCalls.Report report) {
-    long now = loop.millis();
-    for (Sighting sighting : report.sightings()) {
-      Name name =
-          new Name(sighting.detachedBy(), sighting.detachedBy() == 0 ? sighting.lowestId() : 0);
-      Seen before = sets.get(name);
-      if (before != null || sets.size() < MOST_SETS) {
-        sets.put(name, new Seen(sighting, before == null ? now : before.firstMs(), now));
-      }
-    }
-    return new InUseCalls.Answer(report.wantsLongSearch() && grantLongSearch(now));
+    report.sightings().forEach(this::note);
+    return new InUseCalls.Answer(report.wantsLongSearch() && grantLongSearch(state.clockMs()));
   }
 
   /** Must run often, since the leader does not remember for long what was reclaimed. */
   void forgetEnded() {
-    sets.values()
-        .removeIf(seen -> hasLapsed(seen.lastMs()) || wasReclaimed.test(seen.last().used()));
+    sets.removeIf(seen -> hasLapsed(seen.lastMs()) || wasReclaimed.test(seen.last().used()));
+    List<Seen> oldest =
+        sets.stream().sorted(Comparator.comparingLong(Seen::sinceMs)).limit(MOST_LOGGED).toList();
+    if (!oldest.equals(logged)) {
+      logged = oldest;
+      sequencer.append(new LedgerRecord.InUse(oldest));
+    }
+  }
+
+  /** Those that have been in use for over two windows. */
+  List<Sighting> lasting() {
+    return sets.stream()
+        .filter(seen -> seen.lastMs() - seen.sinceMs() >= 2 * windowMs())
+        .map(Seen::last)
+        .toList();
   }
 
   /**
-   * Those that have been in use for over two windows. The first report comes a window after the
-   * detach, and later ones about a window apart, so the third counts even if it is a little early.
+   * A set whose cuts have all left the window is a window old. It gets half of that, so that its
+   * third report counts even if that is a little early, and its second does not.
    */
-  List<Sighting> lasting() {
-    return sets.values().stream()
-        .filter(seen -> seen.lastMs() - seen.firstMs() >= 3 * windowMs() / 2)
-        .map(Seen::last)
-        .toList();
+  private void note(Sighting sighting) {
+    long now = state.clockMs();
+    boolean isAWindowOld =
+        !sighting.cuts().isEmpty()
+            && sighting.cuts().getLast().commit() <= state.clock().time().floor();
+    long sinceMs = isAWindowOld ? now - windowMs() / 2 : now;
+    for (Seen seen : sets) {
+      if (overlap(seen.last(), sighting) && !wasCutAgain(seen.last(), sighting)) {
+        sinceMs = Math.min(sinceMs, seen.sinceMs());
+      }
+    }
+    sets.removeIf(seen -> overlap(seen.last(), sighting));
+    if (sets.size() < MOST_SETS) {
+      sets.add(new Seen(sighting, sinceMs, now));
+    }
+  }
+
+  /** A set gains cuts when objects are moved into it, and forgets them when they move inside. */
+  private static boolean overlap(Sighting before, Sighting now) {
+    return before.lowestId() == now.lowestId()
+        || before.used() == now.used()
+        || !Collections.disjoint(before.cuts(), now.cuts());
+  }
+
+  /** A set that is linked and cut off again is a new one. */
+  private static boolean wasCutAgain(Sighting before, Sighting now) {
+    return now.cuts().stream()
+        .anyMatch(
+            cut ->
+                before.cuts().stream()
+                    .anyMatch(old -> old.id() == cut.id() && old.commit() < cut.commit()));
   }
 
   /** One may read a whole huge set. So they begin after a window of asking, and are spaced out. */
@@ -81,7 +114,7 @@ final class SetsInUse {
   }
 
   private boolean hasLapsed(long atMs) {
-    return loop.millis() - atMs > 2 * windowMs() + SLACK_MS;
+    return state.clockMs() - atMs > 2 * windowMs() + SLACK_MS;
   }
 
   private long windowMs() {

@@ -24,6 +24,7 @@ import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Status;
@@ -86,7 +87,8 @@ public final class LedgerState {
       @Since(2) IndexStanding index,
       @Since(2) SweepLimit.Saved approvals,
       @Since(3) long[] lostTerms,
-      @Since(3) List<LedgerRecord.BackedUp> backups) {
+      @Since(3) List<LedgerRecord.BackedUp> backups,
+      @Since(3) List<InUseCalls.Seen> setsInUse) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -110,6 +112,7 @@ public final class LedgerState {
             IndexStanding.START,
             SweepLimit.Saved.START,
             new long[0],
+            List.of(),
             List.of());
   }
 
@@ -141,6 +144,7 @@ public final class LedgerState {
   private Analysed analysed;
   private LastAudit lastAudit;
   private IndexStanding index;
+  private List<InUseCalls.Seen> setsInUse;
 
   LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
     this.openSets = openSets;
@@ -154,6 +158,7 @@ public final class LedgerState {
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
     orders = new RecentOrders(saved.orders());
+    setsInUse = saved.setsInUse();
     backups = new BackupReports(saved.backups());
     pauses = new ArrayList<>(saved.pauses());
     if (!saved.reasonOfOldPause().isEmpty()) {
@@ -195,7 +200,8 @@ public final class LedgerState {
         index,
         sweepLimit.save(),
         lostTerms.toLongArray(),
-        backups.save());
+        backups.save(),
+        setsInUse);
   }
 
   void apply(Batch batch) {
@@ -285,6 +291,7 @@ public final class LedgerState {
         topology = placement.topology();
         noteWhoIsDown();
       }
+      case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
@@ -416,6 +423,10 @@ public final class LedgerState {
 
   public LimitCalls.Terms sweepTerms() {
     return sweepLimit.terms();
+  }
+
+  public List<InUseCalls.Seen> setsInUse() {
+    return setsInUse;
   }
 
   public Handovers handovers() {
