@@ -6,7 +6,8 @@
 20 s window before it had had 20 s of use. No orphan goes before its window has passed in true time.
 
 **Fixed.** When the clock stops, `Timekeeper` takes back the last 3.5 s that it counted. Every window that is still open then has its full length.
-The cost is that windows end up to 3.5 s later after each outage, and that the clock gains nothing while outages come less than 3.5 s apart.
+The cost is that windows end up to 3.5 s later after each outage. At first all that had been counted could be taken back, and an independent tester (a model) all but stopped the clock
+with a gateway that stalled for 2.6 s in every 5.2 s. Now at most half is, so an outage that comes within 7 s of the last may be given back only in part.
 
 **Still open.** A window that ends within those 3.5 s is over, since the floor never goes back. An outage that ends before it is noticed counts too.
 The first could be cured only by holding every floor back until a later probe has answered. That would delay all reclaiming by over a second, always, against a target of 2 s. We did not try it.

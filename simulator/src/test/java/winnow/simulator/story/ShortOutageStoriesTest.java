@@ -30,6 +30,21 @@ class ShortOutageStoriesTest {
   }
 
   @Test
+  void aWindowEndsThoughTheOnlyGatewaysStallHalfOfTheTime() {
+    long x = orphanFor(10_000);
+    List<Node> gateways = story.fleet.nodes(Role.GATEWAY);
+
+    for (int stall = 0; stall < 10; stall++) {
+      gateways.forEach(gateway -> gateway.machine().pause());
+      story.world.runFor(2_600);
+      gateways.forEach(gateway -> gateway.machine().resume());
+      story.world.runFor(2_400);
+    }
+
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/window-ends-in-an-unnoticed-outage.md",
       withExceptions = AssertionError.class)

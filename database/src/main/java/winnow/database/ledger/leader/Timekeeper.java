@@ -24,7 +24,7 @@ final class Timekeeper {
   private long lastTickMs;
   private boolean ranAtLastTick;
 
-  /** The counted time that an outage, if it were noticed now, might have covered. */
+  /** What an outage takes back. It is at most half of what was counted, so windows always end. */
   private long inDoubtMs;
 
   /** Time counts toward windows only while {@code windowRuns}. */
@@ -48,7 +48,7 @@ final class Timekeeper {
     long step = Math.min(now - lastTickMs, MAX_STEP_MS);
     boolean runs = windowRuns.getAsBoolean();
     long counted = runs && ranAtLastTick ? step : -inDoubtMs;
-    inDoubtMs = Math.min(inDoubtMs + counted, UNNOTICED_MS);
+    inDoubtMs = counted < 0 ? 0 : Math.min(inDoubtMs + counted / 2, UNNOTICED_MS);
     var passed = new GraceClock.Step(step, now - lastTickMs - step, counted);
     lastTickMs = now;
     ranAtLastTick = runs;
