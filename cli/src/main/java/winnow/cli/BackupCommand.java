@@ -1,11 +1,16 @@
 package winnow.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import winnow.database.backup.Courier;
+import winnow.database.backup.TransferFailure;
+import winnow.server.backup.Visit;
 import winnow.server.backup.continuous.Backup;
 
 @Command(
@@ -13,6 +18,7 @@ import winnow.server.backup.continuous.Backup;
     description = "Backs up continuously, until it is stopped. Run again, it goes on where it was.")
 final class BackupCommand extends TransferCommand {
   private static final Duration LAST_STEP = Duration.ofSeconds(8);
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   @Option(
       names = "--to",
@@ -41,7 +47,11 @@ final class BackupCommand extends TransferCommand {
   @Override
   public void run() {
     Backup.Retention retention = retention();
-    Backup backup = new Backup(visit(), folder, retention, this::say);
+    Visit cluster = visit();
+    if (!once) {
+      awaitAnswer(() -> cluster.call(Courier::partitions), this::say);
+    }
+    Backup backup = new Backup(cluster, folder, retention, this::say);
     say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));
     if (once) {
       try (backup) {
@@ -56,6 +66,19 @@ final class BackupCommand extends TransferCommand {
       backup.awaitEnd();
     } finally {
       Runtime.getRuntime().removeShutdownHook(onSignal);
+    }
+  }
+
+  /** A backup may start before its cluster does. The question itself waits for a while. */
+  static void awaitAnswer(Runnable question, Consumer<String> notes) {
+    while (true) {
+      try {
+        question.run();
+        return;
+      } catch (TransferFailure e) {
+        notes.accept("Trying again, because " + e.getMessage() + ".");
+        Uninterruptibles.sleepUninterruptibly(PAUSE);
+      }
     }
   }
 

@@ -44,7 +44,7 @@ public final class Import {
   }
 
   /**
-   * Refused unless the database has had no commit.
+   * Refused unless the database has had no commit, and has handed out no id.
    *
    * @param load any number that stands for exactly these objects, such as their hash
    * @param aboveTid the database's TIDs will be higher

@@ -256,7 +256,7 @@ public final class LocalCluster {
     ClusterFile file = file();
     Readiness cluster = new Readiness(file.gateways(), Secret.read(dir.resolve(Secret.FILE)));
     if (!Processes.within(
-        COMMITS_LIMIT, () -> processes.haveStarted(launched) && takesCommits(cluster))) {
+        COMMITS_LIMIT, () -> processes.haveStarted(launched) && cluster.takesCommits())) {
       throw new SetupFailure(
           "the cluster takes no commits after %s: %s. See the logs in %s, and 'A lost ledger quorum' in docs/runbook.md."
               .formatted(Durations.format(COMMITS_LIMIT), cluster.obstacle(), dir.resolve("logs")));
@@ -268,17 +268,6 @@ public final class LocalCluster {
         HEALTH_LIMIT,
         () -> processes.haveStarted(launched) && cluster.healthy(file.nodes().size()));
     return cluster;
-  }
-
-  private static boolean takesCommits(Readiness cluster) {
-    if (cluster.takesCommits()) {
-      return true;
-    }
-    if (cluster.awaitsImport()) {
-      throw new SetupFailure(
-          "the nodes are up, but take no commits until an import or a restore has ended. If it was interrupted, run it again.");
-    }
-    return false;
   }
 
   /** One command at a time starts and stops the nodes. A file lock does not exclude threads. */

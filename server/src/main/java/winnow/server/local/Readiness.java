@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import winnow.platform.SetupFailure;
 import winnow.platform.security.Secret;
 
 /** Asks a starting cluster's gateways, as a client would, whether it is ready. */
@@ -32,13 +33,19 @@ final class Readiness {
     this.secret = secret;
   }
 
-  /** Whether every gateway can read the root and have the ledger commit a record. */
+  /**
+   * Whether every gateway can read the root, which takes a leader that has committed a record and
+   * still has its majority. It asks for no id, since the cluster would then refuse an import.
+   */
   boolean takesCommits() {
-    return gateways.stream()
-        .allMatch(
-            gateway ->
-                ask(gateway + "/v1/read", "{\"ids\":[\"0\"]}").isPresent()
-                    && ask(gateway + "/v1/ids", "{\"count\":1}").isPresent());
+    Optional<JsonNode> reply = ask(gateways.getFirst() + "/v1/status", "");
+    if (reply.filter(Readiness::awaitsImport).isPresent()) {
+      throw new SetupFailure(
+          "the nodes are up, but take no commits until an import or a restore has ended. If it was interrupted, run it again.");
+    }
+    return reply.isPresent()
+        && gateways.stream()
+            .allMatch(gateway -> ask(gateway + "/v1/versions", "{\"ids\":[\"0\"]}").isPresent());
   }
 
   /** Whether the ledger knows so many nodes, and all is up and caught up. */
@@ -47,10 +54,10 @@ final class Readiness {
     return status.path("healthy").asBoolean() && status.path("nodes").size() >= nodes;
   }
 
-  /** Whether the database takes no commits because an import or a restore has not ended. */
-  boolean awaitsImport() {
-    return ask(gateways.getFirst() + "/v1/status", "").stream()
-        .flatMap(reply -> reply.path("blockers").valueStream())
+  private static boolean awaitsImport(JsonNode reply) {
+    return reply
+        .path("blockers")
+        .valueStream()
         .anyMatch(blocker -> blocker.asText().startsWith("an import is under way"));
   }
 

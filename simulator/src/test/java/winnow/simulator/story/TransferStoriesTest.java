@@ -22,6 +22,7 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Write;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.partition.SavedCopy;
@@ -295,6 +296,24 @@ class TransferStoriesTest {
     call(
         () ->
             courier.askLedger(new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, tid))));
+  }
+
+  @Test
+  void aDatabaseThatHasHandedOutIdsRefusesAnImportAlsoAfterARestart() {
+    story.ask(() -> story.client.allocate(1));
+    assertThatThrownBy(this::begin).hasMessageContaining("has handed out ids");
+
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    assertThatThrownBy(this::begin).hasMessageContaining("has handed out ids");
+  }
+
+  @Test
+  void idsThatARestartedLedgerHasSkippedDoNotStopAnImport() {
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(call(() -> courier.askLedger(new LedgerCalls.GetNewest())).nextId())
+        .isGreaterThan(Ids.FIRST);
+    assertThat(begin().tid()).isPositive();
   }
 
   /** From the root through one object in each block. */

@@ -45,7 +45,9 @@ final class Imports {
     return refuse(
         same
             ? "this file has been imported already"
-            : "this database has data already; import into a new cluster");
+            : state.totals().commits() == 1 && current.tid() == 0
+                ? "this database has handed out ids, which imported objects may have too; stop its applications, and import into a new cluster"
+                : "this database has data already; import into a new cluster");
   }
 
   Answer reclaim(ImportCalls.Reclaim request) {
