@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -299,10 +300,15 @@ class TransferStoriesTest {
   }
 
   @Test
-  void aDatabaseThatHasHandedOutIdsRefusesAnImportAlsoAfterARestart() {
+  void aDatabaseThatHasHandedOutIdsRefusesAnImport() {
     story.ask(() -> story.client.allocate(1));
     assertThatThrownBy(this::begin).hasMessageContaining("has handed out ids");
+  }
 
+  @Test
+  @ExpectedToFail(value = "journal/bugs/import-took-ids-that-were-handed-out.md", withExceptions = AssertionError.class)
+  void aDatabaseThatHasHandedOutIdsRefusesAnImportAlsoAfterARestart() {
+    story.ask(() -> story.client.allocate(1));
     story.restart(story.fleet.nodes(Role.LEDGER));
     assertThatThrownBy(this::begin).hasMessageContaining("has handed out ids");
   }

@@ -57,9 +57,9 @@ final class Admission {
     importing = state.lastImport().open();
   }
 
-  /** Stops taking commits for an import, unless the root's is not the only one so far. */
+  /** Stops taking commits for an import, unless it has taken any but the root's, or given ids. */
   boolean closeIfNew() {
-    importing = state.totals().commits() == 1 && inFlight.isEmpty();
+    importing = state.totals().commits() == 1 && inFlight.isEmpty() && nextId == 0;
     return importing;
   }
 
