@@ -38,13 +38,13 @@ final class Story {
   final Client client;
   final Oracle oracle;
   final Rest rest;
-  private final long firstId;
+  private long firstId;
   private final int[] taken;
   private int objects;
   private int requests;
 
   Story(long seed, int stores, int collectors) {
-    this(seed, new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS, Limits.STANDARD));
+    this(seed, layout(stores, collectors));
   }
 
   Story() {
@@ -52,6 +52,10 @@ final class Story {
   }
 
   Story(long seed, Layout layout) {
+    this(seed, layout, true);
+  }
+
+  private Story(long seed, Layout layout, boolean takesIdsNow) {
     world = new World(seed);
     fleet =
         new Fleet(
@@ -62,12 +66,30 @@ final class Story {
     client = new Client(fleet);
     rest = new Rest(fleet, client);
     taken = new int[Math.min(16 * layout.partitions(), Api.MAX_IDS >> Ids.BLOCK_BITS)];
-    firstId = ask(() -> client.allocate((long) taken.length << Ids.BLOCK_BITS));
+    if (takesIdsNow) {
+      takeIds();
+    }
     rest.awaitPlacement();
+  }
+
+  /** It takes ids only when it needs one, since a database that has given any refuses an import. */
+  static Story beforeAnImport() {
+    return new Story(1, layout(3, 3), false);
+  }
+
+  private static Layout layout(int stores, int collectors) {
+    return new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS, Limits.STANDARD);
+  }
+
+  private void takeIds() {
+    firstId = ask(() -> client.allocate((long) taken.length << Ids.BLOCK_BITS));
   }
 
   /** Each is in another block than the one before, and so usually in another partition. */
   long newId() {
+    if (firstId == 0) {
+      takeIds();
+    }
     int block = objects++ % taken.length;
     return firstId + ((long) block << Ids.BLOCK_BITS) + taken[block]++;
   }

@@ -1,6 +1,5 @@
 package winnow.simulator.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.ledger.BackupCalls;
@@ -38,7 +38,7 @@ class TransferStoriesTest {
   private static final long FAR_TID = 1L << 60;
   private static final long NEXT_ID = 1_000_000;
 
-  private final Story story = new Story();
+  private final Story story = Story.beforeAnImport();
   private final Courier courier = Exporter.visitor(story.fleet);
   private final List<Item> items = new ArrayList<>(chain(40));
 
@@ -306,7 +306,9 @@ class TransferStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/import-took-ids-that-were-handed-out.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/import-took-ids-that-were-handed-out.md",
+      withExceptions = AssertionError.class)
   void aDatabaseThatHasHandedOutIdsRefusesAnImportAlsoAfterARestart() {
     story.ask(() -> story.client.allocate(1));
     story.restart(story.fleet.nodes(Role.LEDGER));
