@@ -73,11 +73,12 @@ class DanglingReferenceTest {
 
   @Test
   void anExportOfItIsImportedOnlyWithTheMissingObjectAsALostOne(@TempDir Path folder) {
+    long aboveAllIds = 1L << 61;
     Path export = folder.resolve("export");
     Path backup = folder.resolve("backup");
     try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
         Visit visit = cluster.visit()) {
-      load(visit);
+      load(visit, aboveAllIds);
       command("export", "--dir", cluster.local().dir(), export);
       command("backup", "--once", "--dir", cluster.local().dir(), "--to", backup);
     }
@@ -90,17 +91,22 @@ class DanglingReferenceTest {
             .isZero();
 
         WinnowClient client = cluster.client();
-        assertThat(client.read(7).getRefsList()).containsExactly(MISSING);
+        assertThat(client.read(7).getRefsList()).containsExactly(aboveAllIds);
+        assertThat(client.newId()).isGreaterThan(aboveAllIds);
         await("the status counts it", () -> client.status().getLostBodies() == 1);
       }
     }
   }
 
   private static void load(Visit visit) {
+    load(visit, MISSING);
+  }
+
+  private static void load(Visit visit, long missing) {
     List<Item> items =
         List.of(
             new Item(0, new long[] {7}, new byte[0]),
-            new Item(7, new long[] {MISSING}, new byte[0]));
+            new Item(7, new long[] {missing}, new byte[0]));
     // Loading.finish would refuse these objects.
     visit.call(
         courier -> {

@@ -36,6 +36,7 @@ public final class Import {
   private final Loading loading;
   private final int partitions;
   private final SendWindow window = new SendWindow();
+  private long highestMissing = -1;
 
   private Import(Visit cluster, Loading loading) {
     this.cluster = cluster;
@@ -70,9 +71,10 @@ public final class Import {
 
   /**
    * Adds an object with a lost body and no references for each id, so that no reference to one of
-   * them dangles.
+   * them dangles. This import's {@link #finish} goes on above them.
    */
-  public void addMissing(IdSet ids) {
+  public synchronized void addMissing(IdSet ids) {
+    highestMissing = Math.max(highestMissing, ids.last());
     Writer writer = writer();
     ids.forEach(id -> writer.addLost(id, new long[0]));
     writer.flush();
@@ -94,10 +96,11 @@ public final class Import {
   }
 
   /** The same, with the reason that the status gives for the pause. */
-  public void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+  public synchronized void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+    long aboveAll = Math.max(nextId, highestMissing + 1);
     cluster.call(
         courier -> {
-          loading.finish(courier, objects, nextId, reclaimed, pauseReason);
+          loading.finish(courier, objects, aboveAll, reclaimed, pauseReason);
           return true;
         });
   }

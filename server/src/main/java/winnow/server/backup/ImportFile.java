@@ -120,7 +120,7 @@ public final class ImportFile {
       load.addMissing(missing);
       load.finish(
           objects(),
-          Math.max(inventory.nextIdAt(load.tid()), missing.isEmpty() ? 0 : missing.last() + 1),
+          inventory.nextIdAt(load.tid()),
           inventory.reclaimed.without(missing),
           (restores() ? "the database was restored from an export" : Import.IMPORTED)
               + ", and "
