@@ -7,22 +7,23 @@ Two forced recoveries from one log could do the same. A restore also went on rec
 
 **Cause.** The next id is part of the restored state. Only a forced recovery jumped, and by a fixed amount.
 
-**Fix.** A leader that has not seen the log grow since its process started may be on a copy. Its first batch skips 1,024 ids for each microsecond since the last record (`LostIds`).
-Skips are then no faster than that either, so the jump also passes those of the lost history. If TIDs are ahead of the clock, or the log is over 50 days old, a random skip of up to 2^48 is added,
+**Fix.** A leader that has not seen the log grow since its process started may be on a copy. Its first batch skips 1,024 ids for each microsecond since the last skip, or the founding (`LostIds`).
+All copies of a log so skip to one rising line, and a later start is above every earlier one. If TIDs are ahead of the clock, a random skip of up to 2^48 is added,
 which makes a repeat unlikely but not impossible. A leader that hears of a lost position pauses reclaiming, once for each lost term. `Orders` refuses a TID that is in doubt.
 
 | option | why not |
 | --- | --- |
 | Jump when a lost history is heard of | Ids given before that would repeat, and nobody may be left to tell |
+| Count the time from the last record | Our first fix. An independent tester (a model) started an old copy and then the newest folders, and ids went back |
 | A fixed jump | The second start from the same copy repeats the first's ids |
 | Jump at every election | Needless: a member that saw the log grow has no old copy |
 | Refuse to create a skipped id | After a restore, applications hold such ids, and they are theirs alone |
 
-**Cost.** Ids are large after a restart of the whole ledger: an outage of a minute skips 61 billion. Creating a skipped id is no longer `INVALID`; nobody else is ever given it.
+**Cost.** Ids are large after a restart of the whole ledger: each day since the last adds 88 trillion, so they pass 2^53 after about 100 days, and must be kept as the 64-bit numbers or strings that the API gives. Creating a skipped id is no longer `INVALID`; nobody else is ever given it.
 The argument assumes under a billion ids a second, on average.
 
 **Left as it is.** A copy that was made during an import skips nothing: finishing that import again gives the ids that any import of the file gives.
 `preview --since` a TID in a gap lists all that was detached after the gap, which is right. If a wrong clock made TIDs repeat, it may leave out
 what was detached between the restore and the first heartbeat of a lost node.
 
-**Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the four after it.
+**Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the five after it.

@@ -13,6 +13,10 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(40)
   record Allocate(long nextId) implements LedgerRecord {}
 
+  /** Ids go on from here, since another history may have given those below. */
+  @Tag(63)
+  record SkipIds(long nextId, long wallMicros) implements LedgerRecord {}
+
   /** No attempt at this request is taken any more. {@code ground} numbers the client's error. */
   @Tag(61)
   record Refused(RequestKey request, int ground) implements LedgerRecord {}

@@ -92,6 +92,15 @@ public final class Quorum {
     leader = null;
   }
 
+  /** Returns what puts the log back as it is now, for disks that are put back likewise. */
+  public Runnable backUp() {
+    List<Slot> copy = List.copyOf(log);
+    return () -> {
+      log.clear();
+      log.addAll(copy);
+    };
+  }
+
   /** The old leader may win again. */
   void handOver(Session from) {
     if (from.equals(leader)) {

@@ -176,6 +176,27 @@ class HistoryStoriesTest {
   }
 
   @Test
+  void idsGoOnRisingWhenTheNewestFoldersArePutBackAfterAnOldCopy() {
+    begin(1, 0);
+    rewind.copyLedger();
+    story.world.runFor(60_000);
+    Rewind newest = new Rewind(story);
+    newest.copyLedger();
+    List<Node> members = story.fleet.nodes(Role.LEDGER);
+    Runnable log = story.fleet.quorum().backUp();
+    rewind.loseLedger();
+    members.forEach(Node::start);
+    long given = rewind.ask(gateway -> gateway.allocate(1));
+
+    log.run();
+    newest.loseLedger();
+    members.forEach(Node::start);
+    long next = rewind.ask(gateway -> gateway.allocate(1));
+
+    assertThat(next).isGreaterThan(given);
+  }
+
+  @Test
   void anElectionSkipsNoIdsAndARestartOfTheLedgerPausesNothing() {
     begin(1, 0);
     long before = rewind.ask(gateway -> gateway.allocate(1));

@@ -1,6 +1,7 @@
 package winnow.database.ledger.leader;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.SkipIds;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -131,14 +133,16 @@ public final class Leader {
     var term = new Lineage.Term(loop.random().nextLong(1, Long.MAX_VALUE), state.position());
     // With an import open or nothing founded, the ids begin anew, as in any new cluster.
     boolean givesIds = state.position() > 0 && !state.lastImport().open();
-    long lostIds =
+    Optional<SkipIds> skip =
         givesIds && (mayBeRestored || forced)
-            ? LostIds.after(state.position(), loop.wallMicros(), loop.random())
-            : 0;
+            ? Optional.of(
+                LostIds.skip(
+                    state, forced ? sequencer.epochAbove() : 0, loop.wallMicros(), loop.random()))
+            : Optional.empty();
     firstRecord =
         state.position() == 0
             ? found(sequencer, founding, term)
-            : beginTerm(sequencer, state, term, forced, lostIds);
+            : beginTerm(sequencer, state, term, forced, skip);
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new Roster(loop);
@@ -236,25 +240,26 @@ public final class Leader {
    * took from a part of the log that is lost.
    */
   private static Sequencer.Appended beginTerm(
-      Sequencer sequencer, LedgerState state, Lineage.Term term, boolean forced, long lostIds) {
-    long epoch = forced ? startEpoch(sequencer, state, lostIds) : 0;
+      Sequencer sequencer,
+      LedgerState state,
+      Lineage.Term term,
+      boolean forced,
+      Optional<SkipIds> skip) {
+    long epoch = forced ? startEpoch(sequencer, state) : 0;
     Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
     var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
     Topology inTerm = state.topology().withTerm(term);
     Topology next =
         forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
     sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
-    if (!forced && lostIds > 0) {
-      sequencer.append(new LedgerRecord.Allocate(state.nextId() + lostIds));
-    }
+    skip.ifPresent(sequencer::append);
     return notice;
   }
 
   /** The first record after a forced recovery. It commits in one batch with the pause. */
-  private static long startEpoch(Sequencer sequencer, LedgerState state, long lostIds) {
+  private static long startEpoch(Sequencer sequencer, LedgerState state) {
     long above = sequencer.epochAbove();
-    // Nobody knows which ids the lost log gave out. A TID is above those of lost epochs too.
-    long nextId = Math.max(state.nextId() + Ids.LOST, above) + lostIds;
+    long nextId = LostIds.afterForcedRecovery(state.nextId(), above);
     return sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
   }
 

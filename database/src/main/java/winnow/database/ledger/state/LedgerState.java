@@ -87,6 +87,7 @@ public final class LedgerState {
       @Since(2) IndexStanding index,
       @Since(2) SweepLimit.Saved approvals,
       @Since(3) long[] lostTerms,
+      @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
       @Since(3) List<InUseCalls.Seen> setsInUse) {
     static final Saved START =
@@ -112,6 +113,7 @@ public final class LedgerState {
             IndexStanding.START,
             SweepLimit.Saved.START,
             new long[0],
+            new LedgerRecord.SkipIds(0, 0),
             List.of(),
             List.of());
   }
@@ -134,6 +136,7 @@ public final class LedgerState {
   private long position;
   private long lastCommit;
   private long nextId;
+  private LedgerRecord.SkipIds lastSkip;
   private long epochAbove;
 
   private Totals totals;
@@ -155,6 +158,7 @@ public final class LedgerState {
     handovers = new Handovers(position);
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
+    lastSkip = saved.lastSkip();
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
     orders = new RecentOrders(saved.orders());
@@ -200,6 +204,7 @@ public final class LedgerState {
         index,
         sweepLimit.save(),
         lostTerms.toLongArray(),
+        lastSkip,
         backups.save(),
         setsInUse);
   }
@@ -272,6 +277,7 @@ public final class LedgerState {
         lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
         lastCommit = position;
         nextId = Math.max(nextId, base.nextId());
+        lastSkip = new LedgerRecord.SkipIds(nextId, position);
       }
       case Notice.NewLeader _, Notice.Marker _ -> {}
     }
@@ -282,6 +288,10 @@ public final class LedgerState {
       case LedgerRecord.Allocate allocate -> nextId = allocate.nextId();
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
+      case LedgerRecord.SkipIds skip -> {
+        lastSkip = skip;
+        nextId = skip.nextId();
+      }
       case LedgerRecord.LostTerm lost -> lostTerms.add(lost.id());
       case LedgerRecord.Epoch epoch -> {
         epochAbove = epoch.aboveTid();
@@ -367,6 +377,11 @@ public final class LedgerState {
 
   public long nextId() {
     return nextId;
+  }
+
+  /** Where the ids stood when they last jumped, or else as if they had at the founding. */
+  public LedgerRecord.SkipIds lastSkip() {
+    return lastSkip.nextId() == 0 ? new LedgerRecord.SkipIds(nextId, topology.founded()) : lastSkip;
   }
 
   /** The TID that the last forced recovery started above, or 0. */
