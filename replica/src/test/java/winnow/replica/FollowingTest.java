@@ -76,6 +76,27 @@ class FollowingTest {
   }
 
   @Test
+  void aCopyThatMissedAFoldSavesWhileItMakesUpForIt() {
+    Scene single = new Scene(1, 1, 1, 0);
+    IdSet scattered = new IdSet();
+    LongStream.rangeClosed(1, 300_000).forEach(block -> scattered.add((block << Ids.BLOCK_BITS) + 1_000));
+    long sweep = single.condemn(scattered);
+    single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
+    single.world.runFor(3_000);
+    single.world.machine("store-0").kill();
+    single.world.runFor(110_000);
+
+    single.start("store-0");
+    single.world.runUntil(() -> single.replica("store-0", 0) != null);
+    Reclaimed reclaimed = single.replica("store-0", 0).reclaimed();
+    single.world.runUntil(() -> reclaimed.unfolded().isEmpty());
+
+    assertThat(single.counter("store-0", "replica_saves")).isPositive();
+    single.world.runFor(1_000);
+    assertThat(reclaimed.among(scattered)).isEqualTo(scattered);
+  }
+
+  @Test
   void aNewLeaderEndsTheSetsOfTheFirstRelease() {
     long sweep = scene.condemn(scene.write(40));
     world.runFor(2_000);

@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.function.BooleanSupplier;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -32,6 +33,8 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private Notice.Tick time;
   private boolean paused;
   private boolean outdated;
+  private BooleanSupplier isOverfull = () -> false;
+  private boolean resting;
 
   Applier(
       Rows rows,
@@ -83,6 +86,17 @@ final class Applier<S> implements Pieces.Receiver<S> {
     return outdated;
   }
 
+  /** Begins to take records. It stops after a tick that folds more than memory has room for. */
+  void resume(BooleanSupplier overfull) {
+    isOverfull = overfull;
+    resting = false;
+  }
+
+  /** Whether it has ignored the records after its position, and must be given them again. */
+  boolean isResting() {
+    return resting;
+  }
+
   long settledMs() {
     return Math.min(state().settledMs(), folder.oldestMs().orElse(Long.MAX_VALUE));
   }
@@ -93,14 +107,14 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   /** The log holds nothing more for this partition up to {@code tid}. */
   void skipTo(long tid) {
-    if (!outdated) {
+    if (!outdated && !resting) {
       position = Math.max(position, tid);
     }
   }
 
   @Override
   public void share(long tid, S share) {
-    if (outdated) {
+    if (outdated || resting) {
       return;
     }
     position = tid;
@@ -109,7 +123,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   @Override
   public void sweep(long tid, SweepRecord record) {
-    if (outdated) {
+    if (outdated || resting) {
       return;
     }
     position = tid;
@@ -131,6 +145,9 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   @Override
   public void notice(long tid, Notice notice) {
+    if (resting) {
+      return;
+    }
     if (outdated || outdates.test(notice) || state().fallsShortOf(notice)) {
       skipTo(tid - 1);
       outdated = true;
@@ -151,6 +168,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
     sweeps.apply(notice).forEach(state()::ended);
     if (notice instanceof Notice.Tick) {
       folder.tick();
+      resting = !reclaimed.unfolded().isEmpty() && isOverfull.getAsBoolean();
     }
     state().notice(tid, notice);
     if (notice instanceof Notice.Marker || notice instanceof Notice.Rebuild) {

@@ -152,11 +152,18 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
   void apply(StreamCalls.Records records, boolean stillBehind) {
+    do {
+      applySome(records, stillBehind);
+    } while (applier.isResting() && !isStopped());
+  }
+
+  private void applySome(StreamCalls.Records records, boolean stillBehind) {
     awaitRoom(1);
     awaitDiskRoom();
     scope.run(
         () -> {
           rows.charge(records.bytesFor(partition()));
+          applier.resume(() -> excessBytes() > 0);
           lane.pieces().deliver(records.pieces(), partition(), position(), applier);
           if (excessBytes() > 0) {
             lane.noteOverfull(this);
