@@ -82,18 +82,23 @@ class FollowingTest {
     LongStream.rangeClosed(1, 300_000).forEach(block -> scattered.add((block << Ids.BLOCK_BITS) + 1_000));
     long sweep = single.condemn(scattered);
     single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
+    single.ledger.batchesARead = 5_000;
     single.world.runFor(3_000);
     single.world.machine("store-0").kill();
     single.world.runFor(110_000);
 
     single.start("store-0");
     single.world.runUntil(() -> single.replica("store-0", 0) != null);
-    Reclaimed reclaimed = single.replica("store-0", 0).reclaimed();
-    single.world.runUntil(() -> reclaimed.unfolded().isEmpty());
+    Replica copy = single.replica("store-0", 0);
+    long longestStepMs = 0;
+    while (!copy.reclaimed().unfolded().isEmpty()) {
+      long beforeMs = copy.time().clockMs();
+      single.world.runUntil(() -> copy.time().clockMs() > beforeMs);
+      longestStepMs = Math.max(longestStepMs, copy.time().clockMs() - beforeMs);
+    }
 
-    assertThat(single.counter("store-0", "replica_saves")).isPositive();
-    single.world.runFor(1_000);
-    assertThat(reclaimed.among(scattered)).isEqualTo(scattered);
+    assertThat(longestStepMs).as("the ticks taken at once, of a fold of 100 s").isLessThan(80_000);
+    assertThat(copy.reclaimed().among(scattered)).isEqualTo(scattered);
   }
 
   @Test

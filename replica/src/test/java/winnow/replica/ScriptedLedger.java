@@ -39,6 +39,9 @@ final class ScriptedLedger {
   private long cut;
   private long newestTid;
 
+  /** How much of its older log a member reads at once. */
+  int batchesARead = 50;
+
   /** One member's feed, and how much of the log it has been given. */
   private static final class Seat {
     Loop loop;
@@ -167,7 +170,7 @@ final class ScriptedLedger {
   }
 
   private List<Batch> history(long tid, boolean bodies, int maxBytes) {
-    return tid < cut ? null : log.stream().filter(batch -> batch.last() > tid).limit(50).toList();
+    return tid < cut ? null : log.stream().filter(batch -> batch.last() > tid).limit(batchesARead).toList();
   }
 
   private Request.Done hear(String member, LedgerCalls.Heartbeats beats) {
