@@ -79,7 +79,8 @@ class FollowingTest {
   void aCopyThatMissedAFoldSavesWhileItMakesUpForIt() {
     Scene single = new Scene(1, 1, 1, 0);
     IdSet scattered = new IdSet();
-    LongStream.rangeClosed(1, 300_000).forEach(block -> scattered.add((block << Ids.BLOCK_BITS) + 1_000));
+    LongStream.rangeClosed(1, 300_000)
+        .forEach(block -> scattered.add((block << Ids.BLOCK_BITS) + 1_000));
     long sweep = single.condemn(scattered);
     single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
     single.ledger.batchesARead = 5_000;

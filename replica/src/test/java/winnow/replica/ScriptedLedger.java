@@ -170,7 +170,9 @@ final class ScriptedLedger {
   }
 
   private List<Batch> history(long tid, boolean bodies, int maxBytes) {
-    return tid < cut ? null : log.stream().filter(batch -> batch.last() > tid).limit(batchesARead).toList();
+    return tid < cut
+        ? null
+        : log.stream().filter(batch -> batch.last() > tid).limit(batchesARead).toList();
   }
 
   private Request.Done hear(String member, LedgerCalls.Heartbeats beats) {
