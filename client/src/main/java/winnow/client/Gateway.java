@@ -46,9 +46,10 @@ final class Gateway {
   /** How far it is in doubt. A call goes to a gateway with the least. */
   enum Doubt {
     NONE,
-    FAILED,
+    CALL_FAILED,
     CALL_UNANSWERED,
-    PROBE_UNANSWERED
+    /** Dead, frozen and slow rank alike, so that none of them keeps calls from the others. */
+    PROBE_FAILED
   }
 
   /** A stream of changes. {@code line} is to be left when it is cancelled. */
@@ -178,7 +179,7 @@ final class Gateway {
       @Override
       public void failed(Failure failure, boolean timedOut) {
         if (failure.getError() == Failure.Error.UNAVAILABLE) {
-          if (raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.FAILED) == Doubt.NONE) {
+          if (raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.CALL_FAILED) == Doubt.NONE) {
             AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
           }
         }
@@ -210,7 +211,7 @@ final class Gateway {
           @Override
           public void failed(Failure failure, boolean timedOut) {
             if (failure.getError() == Failure.Error.UNAVAILABLE) {
-              raise(timedOut ? Doubt.PROBE_UNANSWERED : Doubt.FAILED);
+              raise(Doubt.PROBE_FAILED);
               AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
             } else {
               trust();

@@ -127,7 +127,7 @@ class ClientFailoverTest {
           "a second probe",
           () -> first.database.stalledCalls.availablePermits() >= sentToTheSilent + 2);
       int sentToTheOther = second.database.commits.size();
-      second.database.refusal = new Refusal(Refusal.Code.UNAVAILABLE, "the stores are behind");
+      second.database.commitsAreRefused = true;
 
       var _ = client.commitAsync(COMMIT);
       Polling.await("five attempts", () -> second.database.commits.size() >= sentToTheOther + 5);
@@ -142,6 +142,17 @@ class ClientFailoverTest {
     try (WinnowClient client = first.client();
         Subscription feed = client.subscribe(5)) {
       assertThat(feed.next().getTid()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void aGatewayThatIsDeadIsNotPreferredToOneThatIsSlow() throws Exception {
+    first.server.close();
+    second.database.stall();
+    try (WinnowClient client = connect(first.url(), second.url())) {
+      var _ = client.commitAsync(COMMIT);
+
+      Polling.await("the slow one is tried again", () -> second.database.commits.size() > 1);
     }
   }
 

@@ -43,6 +43,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile long changesTakeMs;
   volatile Refusal refusal;
   volatile boolean storesAreDown;
+  volatile boolean commitsAreRefused;
   volatile List<ExplainCalls.Subtree> subtrees = List.of();
   volatile Status status = status(0, true, "", List.of(), List.of());
 
@@ -179,6 +180,9 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       bodiesGate.await();
     }
     enter();
+    if (commitsAreRefused) {
+      throw new Refusal(Refusal.Code.UNAVAILABLE, "the stores are behind");
+    }
     tid++;
     for (Api.Put put : transaction.writes()) {
       objects.put(
