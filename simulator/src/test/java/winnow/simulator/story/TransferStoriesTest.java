@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.ledger.BackupCalls;
@@ -306,9 +305,6 @@ class TransferStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-took-ids-that-were-handed-out.md",
-      withExceptions = AssertionError.class)
   void aDatabaseThatHasHandedOutIdsRefusesAnImportAlsoAfterARestart() {
     story.ask(() -> story.client.allocate(1));
     story.restart(story.fleet.nodes(Role.LEDGER));

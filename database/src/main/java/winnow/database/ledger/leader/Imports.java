@@ -30,7 +30,7 @@ final class Imports {
   }
 
   Answer begin(ImportCalls.Begin request) {
-    if (current.tid() == 0 && admission.closeIfNew()) {
+    if (current.tid() == 0 && !state.gaveIds() && admission.closeIfNew()) {
       long tid =
           sequencer.appendAbove(request.aboveTid(), _ -> new Notice.Loading(request.load())).tid();
       current = new LedgerState.Import(request.load(), tid, true);

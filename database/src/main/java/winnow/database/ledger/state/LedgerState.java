@@ -89,7 +89,8 @@ public final class LedgerState {
       @Since(3) long[] lostTerms,
       @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
-      @Since(3) List<InUseCalls.Seen> setsInUse) {
+      @Since(3) List<InUseCalls.Seen> setsInUse,
+      @Since(3) boolean gaveIds) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -115,7 +116,8 @@ public final class LedgerState {
             new long[0],
             new LedgerRecord.SkipIds(0, 0),
             List.of(),
-            List.of());
+            List.of(),
+            false);
   }
 
   private final RecentRequests requests;
@@ -136,6 +138,7 @@ public final class LedgerState {
   private long position;
   private long lastCommit;
   private long nextId;
+  private boolean gaveIds;
   private LedgerRecord.SkipIds lastSkip;
   private long epochAbove;
 
@@ -158,6 +161,7 @@ public final class LedgerState {
     handovers = new Handovers(position);
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
+    gaveIds = saved.gaveIds();
     lastSkip = saved.lastSkip();
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
@@ -206,7 +210,8 @@ public final class LedgerState {
         lostTerms.toLongArray(),
         lastSkip,
         backups.save(),
-        setsInUse);
+        setsInUse,
+        gaveIds);
   }
 
   void apply(Batch batch) {
@@ -285,7 +290,10 @@ public final class LedgerState {
 
   private void apply(LedgerRecord record) {
     switch (record) {
-      case LedgerRecord.Allocate allocate -> nextId = allocate.nextId();
+      case LedgerRecord.Allocate allocate -> {
+        nextId = allocate.nextId();
+        gaveIds = true;
+      }
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
       case LedgerRecord.SkipIds skip -> {
@@ -382,6 +390,11 @@ public final class LedgerState {
   /** Where the ids stood when they last jumped, or else as if they had at the founding. */
   public LedgerRecord.SkipIds lastSkip() {
     return lastSkip.nextId() == 0 ? new LedgerRecord.SkipIds(nextId, topology.founded()) : lastSkip;
+  }
+
+  /** Whether any client was ever given ids. */
+  public boolean gaveIds() {
+    return gaveIds;
   }
 
   /** The TID that the last forced recovery started above, or 0. */
