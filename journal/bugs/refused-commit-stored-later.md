@@ -9,6 +9,7 @@ created, or as `INVALID`, since it created one that was not yet handed out. Some
 that is still in the future, and the ledger's `TOO_LARGE`, once a node has more memory.
 
 **Fix.** Such a refusal is logged before it is given. `RecentRequests` keeps it for the ten minutes, under the request id and the content together, and `Admission` turns that request away.
+At first only the first refusal was logged, so a repeat in the tenth minute bound for seconds, as an independent tester (a model) showed. Each is now logged, at most once in 2 s.
 
 | option | why not |
 | --- | --- |

@@ -58,6 +58,20 @@ class RefusalStoriesTest {
     assertThat(read.objects()).allMatch(object -> object.version() != 0);
   }
 
+  @Test
+  void aRepeatedRefusalBindsForTenMinutesOfItsOwn() {
+    long picture = story.newId();
+    Api.Transaction early = creating(story.newId(), picture);
+    story.fleet.dismissOracle();
+    refusalOf(early);
+    story.world.runFor(590_000);
+    refusalOf(early);
+    story.world.runFor(40_000);
+    commit(creating(picture));
+
+    assertThat(refusalOf(early)).isEqualTo(Refusal.Code.DANGLING_REFERENCE);
+  }
+
   private Refusal.Code refusalOf(Api.Transaction transaction) {
     Refusal refusal = catchThrowableOfType(Refusal.class, () -> commit(transaction));
     assertThat(refusal).as("the refusal").isNotNull();

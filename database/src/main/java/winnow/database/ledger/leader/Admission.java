@@ -26,6 +26,9 @@ final class Admission {
 
   private static final List<Ground> GROUNDS = List.of(Ground.values());
 
+  /** Less than the margin by which a request id outlives its ten minutes. */
+  private static final long RENEW_MS = 2_000;
+
   private record RequestId(long high, long low) {}
 
   private final Loop loop;
@@ -35,6 +38,8 @@ final class Admission {
   private final OpenSweeps sweeps;
   private final Backpressure backpressure;
   private final Set<RequestId> inFlight = new HashSet<>();
+  private final Set<RequestKey> justRefused = new HashSet<>();
+  private long justRefusedSinceMs;
   private long nextId;
   private boolean importing;
 
@@ -55,6 +60,7 @@ final class Admission {
     this.sweeps = sweeps;
     this.backpressure = backpressure;
     importing = state.lastImport().open();
+    justRefusedSinceMs = loop.millis();
   }
 
   /** Stops taking commits for an import, unless it has taken any but the root's, or given ids. */
@@ -115,13 +121,12 @@ final class Admission {
     }
     String excess = backpressure.excess(proposal);
     if (!excess.isEmpty()) {
-      logRefusalOnce(key, Ground.TOO_LARGE, refusal);
-      sequencer.confirm();
-      return new CommitCalls.TooLarge(excess);
+      return refusing(key, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess));
     }
     RecentRequests.Known refused = refusal.known();
     if (refused != null) {
-      return new CommitCalls.RefusedBefore(GROUNDS.get((int) refused.content()));
+      Ground ground = GROUNDS.get((int) refused.content());
+      return refusing(key, ground, new CommitCalls.RefusedBefore(ground));
     }
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
@@ -137,16 +142,26 @@ final class Admission {
       return new CommitCalls.Overloaded(delay);
     }
     RequestKey key = request.request();
-    RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
-    refusal.readRows(loop);
     if (request.term() == state.topology().term()) {
-      logRefusalOnce(key, request.ground(), refusal);
+      logRefusal(key, request.ground());
     }
     return recall(key);
   }
 
-  private void logRefusalOnce(RequestKey key, Ground ground, RecentRequests.Lookup refusal) {
-    if (refusal.known() == null && !inFlight.contains(idOf(key.ofRefusal()))) {
+  /** In a fiber. */
+  private Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
+    logRefusal(key, ground);
+    sequencer.confirm();
+    return verdict;
+  }
+
+  /** Each refusal binds for ten minutes of its own, so a repeat is logged again. */
+  private void logRefusal(RequestKey key, Ground ground) {
+    if (loop.millis() - justRefusedSinceMs >= RENEW_MS) {
+      justRefused.clear();
+      justRefusedSinceMs = loop.millis();
+    }
+    if (justRefused.add(key)) {
       appendInFlight(key.ofRefusal(), new LedgerRecord.Refused(key, GROUNDS.indexOf(ground)));
     }
   }
