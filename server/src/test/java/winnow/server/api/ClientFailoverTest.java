@@ -147,9 +147,9 @@ class ClientFailoverTest {
 
   @Test
   void aGatewayThatIsDeadIsNotPreferredToOneThatIsSlow() throws Exception {
-    first.server.close();
     second.database.stall();
     try (WinnowClient client = connect(first.url(), second.url())) {
+      first.server.close();
       var _ = client.commitAsync(COMMIT);
 
       Polling.await("the slow one is tried again", () -> second.database.commits.size() > 1);
