@@ -16,7 +16,9 @@ public record Address(String host, int port) {
     try {
       HostAndPort parsed = HostAndPort.fromString(text);
       if (!parsed.getHost().isEmpty() && parsed.getPortOrDefault(0) > 0) {
-        return new Address(parsed.getHost(), parsed.getPort());
+        // This refuses a host in brackets that has a port of its own.
+        HostAndPort whole = HostAndPort.fromParts(parsed.getHost(), parsed.getPort());
+        return new Address(whole.getHost(), whole.getPort());
       }
     } catch (IllegalArgumentException e) {
       // The message below says what is expected.

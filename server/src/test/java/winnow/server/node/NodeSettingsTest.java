@@ -42,6 +42,7 @@ class NodeSettingsTest {
           """
           role       | leger                         | is not one of
           address    | 127.0.0.1                     | HOST:PORT
+          ledgers    | [a:1]:7001,b:7001,c:7001      | HOST:PORT
           address    | 127.0.0.1:70000               | HOST:PORT
           address    | 127.0.0.4:7001                | among the ledgers
           ledgers    | 127.0.0.1:7001,127.0.0.2:7001 | odd number
