@@ -46,3 +46,12 @@ commit was being asked about, and went with that approval. A row now notes that 
 The first review of the questions never ran, because it compared the loop's clock, which may be negative, with 0.
 
 **What is left.** [Commits that a rebuild overtakes](bugs/rebuild-merged-commits.md). A job that waits still holds its partition's cursor.
+
+## Mutants that were refitted
+
+The count's own walk made two older faults harmless in their stories, and their mutants were changed to fit. Each first fault now has a mutant again.
+
+| first fault | mutant | what shows it |
+| --- | --- | --- |
+| A quick search forgets the hubs that it left undecided | `count_left_out` | The walk still counts them, so nothing goes unasked. The hub goes in a second set |
+| The search is widened only by its job's own commits | `count_own_commits` | Objects go unasked while the question cannot be logged |

@@ -88,6 +88,25 @@ class ExplainTest {
   }
 
   @Test
+  void aDocumentThatIsMovedIntoADetachedFolderDidNotDetachTheFolder() {
+    long inbox = scene.farId();
+    long folder = scene.farId();
+    long[] documents = {scene.farId(), scene.farId()};
+    Scene.Edit edit = scene.edit().link(ROOT, inbox).link(ROOT, folder).link(folder);
+    Arrays.stream(documents).forEach(id -> edit.link(inbox, id).link(id));
+    edit.commit();
+    long detach = detach(folder);
+    for (long id : documents) {
+      scene.edit().unlink(inbox, id).link(folder, id).link(id, folder).commit();
+    }
+    long lastMove = scene.ledger.position();
+
+    assertThat(explain(folder).detachedBy()).isEqualTo(detach);
+    assertThat(explain(folder).detachment().parent()).isEqualTo(ROOT);
+    assertThat(explain(documents[1]).detachedBy()).isEqualTo(lastMove);
+  }
+
+  @Test
   void aSubtreeThatOverflowsTheHistoryKeepsItsTopAndGuessesNothing() {
     long[] scattered =
         LongStream.iterate(Ids.FIRST, id -> id + 2)

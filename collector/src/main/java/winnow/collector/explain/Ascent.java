@@ -33,7 +33,7 @@ final class Ascent {
   private final Long2LongOpenHashMap below = new Long2LongOpenHashMap();
 
   private final ArrayDeque<Untried> untried = new ArrayDeque<>();
-  private final Drops drops = new Drops();
+  private final Drops drops;
   private IdSet unread = new IdSet();
   private Fate fate = Fate.UNDECIDED;
   private long highest;
@@ -48,6 +48,7 @@ final class Ascent {
     this.reachable = reachable;
     this.detached = detached;
     highest = start;
+    drops = new Drops(start);
     detachment = Detachment.unknown(start);
   }
 
@@ -131,7 +132,7 @@ final class Ascent {
     bytes += row.size();
     lastUse = Math.max(lastUse, row.used());
     highest = row.id();
-    drops.add(row.id(), row.drop());
+    drops.add(row.id(), row.drop(), row.lead());
     if (row.lead() >= 0) {
       find(row.lead(), row.id());
     }

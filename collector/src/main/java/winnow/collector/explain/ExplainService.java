@@ -49,7 +49,9 @@ public final class ExplainService {
   }
 
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
-    ExplainCalls.Explanation found = Explainer.explain(replica, paging, history, question);
+    ExplainCalls.Explanation found =
+        Explainer.explain(replica, paging, history, question)
+            .ofAnIndexBuiltAt(index.era().builtAt());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
         ? found.ofABlankRow()

@@ -65,6 +65,7 @@ public final class ExplainCalls {
    * @param lastUse the newest use of it or of anything above it, which starts its window
    * @param blank whether its row has no bytes and no references. The index cannot tell such an
    *     object from an id that an old import left dangling
+   * @param sinceBuild whether {@code lastUse} is no commit, but the marker of the index's build
    */
   public record Explanation(
       Fate fate,
@@ -72,10 +73,11 @@ public final class ExplainCalls {
       Detachment detachment,
       long lastUse,
       long reclaimedAt,
-      boolean blank) {
+      boolean blank,
+      boolean sinceBuild) {
     public Explanation(
         Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
-      this(fate, path, detachment, lastUse, reclaimedAt, false);
+      this(fate, path, detachment, lastUse, reclaimedAt, false, false);
     }
 
     public static Explanation absent(long id) {
@@ -83,7 +85,12 @@ public final class ExplainCalls {
     }
 
     public Explanation ofABlankRow() {
-      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true);
+      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true, sinceBuild);
+    }
+
+    public Explanation ofAnIndexBuiltAt(long marker) {
+      boolean isMarker = marker != 0 && lastUse == marker;
+      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, blank, isMarker);
     }
 
     public long detachedBy() {

@@ -104,11 +104,11 @@ final class Explanations {
           .formatted(hold.get().name(), span(hold.get().remainingMs()), pause);
     }
     if (windowMs > 0) {
-      String use =
-          found.lastUse() > found.detachedBy()
-              ? ", counted from its last use in commit " + moment(found.lastUse())
-              : "";
-      return "The grace window keeps it for another " + span(windowMs) + use + "." + pause;
+      return "The grace window keeps it for another "
+          + span(windowMs)
+          + windowStart(found)
+          + "."
+          + pause;
     }
     if (!pause.isEmpty()) {
       return "Its window is over; only the pause keeps it.";
@@ -116,6 +116,15 @@ final class Explanations {
     return status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)
         ? "Its window is over. It goes with the next sweep, unless it is in one that awaits approval."
         : "Its window is over, and the next sweep takes it.";
+  }
+
+  private String windowStart(Explanation found) {
+    if (found.sinceBuild()) {
+      return ", counted from the build of the index at " + moment(found.lastUse());
+    }
+    return found.lastUse() > found.detachedBy()
+        ? ", counted from its last use in commit " + moment(found.lastUse())
+        : "";
   }
 
   /** When the window that has so long left, and any hold, ends. */

@@ -45,6 +45,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile boolean storesAreDown;
   volatile boolean commitsAreRefused;
   volatile List<ExplainCalls.Subtree> subtrees = List.of();
+  volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
+  volatile long windowLeftMs;
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -206,12 +208,14 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ExplainCalls.Explanation explain(long id) {
-    return new ExplainCalls.Explanation(
-        ExplainCalls.Fate.REACHABLE,
-        new long[] {Ids.ROOT, id},
-        ExplainCalls.Detachment.unknown(Ids.ROOT),
-        0,
-        0);
+    return explanations.getOrDefault(
+        id,
+        new ExplainCalls.Explanation(
+            ExplainCalls.Fate.REACHABLE,
+            new long[] {Ids.ROOT, id},
+            ExplainCalls.Detachment.unknown(Ids.ROOT),
+            0,
+            0));
   }
 
   @Override
@@ -221,7 +225,9 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public long[] windowsLeftMs(long... tids) {
-    return new long[tids.length];
+    long[] left = new long[tids.length];
+    Arrays.fill(left, windowLeftMs);
+    return left;
   }
 
   @Override

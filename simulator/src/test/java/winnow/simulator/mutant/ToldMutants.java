@@ -76,6 +76,23 @@ final class ToldMutants {
               "to contain exactly"),
           new Told(
               new Mutant(
+                  "count_left_out",
+                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);")),
+              SWEEP_LIMIT,
+              "aHubThatIsCountedGoesInOneSetWithTheRest",
+              "sets"),
+          new Told(
+              new Mutant(
+                  "count_own_commits",
+                  swap(
+                      ORPHAN_COUNT,
+                      "causes.commits().without(commitsMet)",
+                      "Causes.of(commitsMet.isEmpty() ? searched : new IdSet(), scout).commits().without(commitsMet)")),
+              SWEEP_QUESTION,
+              "nothingGoesWhileTheQuestionCannotBeLogged",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
                   "count_under_the_limit",
                   never("gate/SweepGate", "close.limit() > log.terms().limit()")),
               SWEEP_QUESTION,

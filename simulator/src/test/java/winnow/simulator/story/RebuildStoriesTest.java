@@ -10,17 +10,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.bootstrap.GraphSender;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -56,6 +59,21 @@ class RebuildStoriesTest {
 
     assertThat(story.present(kept)).hasSize(9);
     assertThat(story.present(dropped)).isEmpty();
+  }
+
+  @Test
+  void anExplanationSaysThatTheBuildStartedTheWindow() {
+    story.order(new Order.Pause("so that the orphans stay"));
+    story.unlink(Story.ROOT, dropped[0]);
+    story.order(new Order.Rebuild());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    story.world.runFor(1_000);
+    long saved = story.commit(draft -> draft.write(dropped[2]));
+
+    assertThat(LongStream.of(dropped[1], dropped[2]))
+        .map(id -> new ExplainCalls.Explain(Ids.partition(id, Story.PARTITIONS), saved, id))
+        .map(question -> story.forge(collectors.getFirst().name(), question).sinceBuild())
+        .containsExactly(true, false);
   }
 
   @Test

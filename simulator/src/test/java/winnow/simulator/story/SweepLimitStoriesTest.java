@@ -88,19 +88,23 @@ class SweepLimitStoriesTest {
   @Test
   void whatHangsFromAHubThatDiesWithTheRestIsCountedToo() {
     story.order(new Order.SetSweepLimit(150));
-    long[] folder = story.folder(100, 1);
-    long[] hub = story.folder(100, 1);
-    story.commit(
-        draft -> {
-          Arrays.stream(folder).forEach(id -> draft.link(id, hub[0]));
-          draft.unlink(ROOT, hub[0]);
-        });
-    story.world.runFor(LONG_ENOUGH_MS);
-    story.unlink(ROOT, folder[0]);
+    story.unlink(ROOT, folderWithAHub());
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
     assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(202L);
+  }
+
+  /** Otherwise the hub's part would be counted once more, by itself, after its release. */
+  @Test
+  void aHubThatIsCountedGoesInOneSetWithTheRest() {
+    story.folder(100, 1);
+    story.order(new Order.SetSweepLimit(250));
+    story.unlink(ROOT, folderWithAHub());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(202);
+    assertThat(story.counted("sweeps_executed")).as("sets").isOne();
   }
 
   @Test
@@ -180,6 +184,19 @@ class SweepLimitStoriesTest {
     assertThat(story.present(folder)).isEmpty();
     // The early probe, the search and the witnesses read each member once.
     assertThat(story.counted("index_rows_read")).isLessThan(3 * folder.length + 50);
+  }
+
+  /** A folder of 100, which all refer to another of 100 that nothing else does. */
+  private long folderWithAHub() {
+    long[] folder = story.folder(100, 1);
+    long[] hub = story.folder(100, 1);
+    story.commit(
+        draft -> {
+          Arrays.stream(folder).forEach(id -> draft.link(id, hub[0]));
+          draft.unlink(ROOT, hub[0]);
+        });
+    story.world.runFor(LONG_ENOUGH_MS);
+    return folder[0];
   }
 
   private long empty(long[] folder) {

@@ -29,7 +29,7 @@ class SweepQuestionStoriesTest {
   @Test
   void aRefusalMayRelinkOneTopAfterAnother() {
     story.order(new Order.SetSweepLimit(10));
-    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(3, 4);
     long dropped = drop(ROOT, tops);
     assertWaiting(dropped, 15);
 
@@ -47,7 +47,7 @@ class SweepQuestionStoriesTest {
   @Test
   void anApprovalAfterARelinkTakesOnlyTheRest() {
     story.order(new Order.SetSweepLimit(10));
-    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(3, 4);
     long dropped = drop(ROOT, tops);
     assertWaiting(dropped, 15);
     story.link(ROOT, tops[0]);
@@ -232,7 +232,6 @@ class SweepQuestionStoriesTest {
   @Test
   void listsThatComeAfterManyVainClimbsAreCounted() {
     long[] files = story.newIds(40);
-    long[] path = story.newIds(70);
     long[] heads = story.newIds(20);
     long folder = story.child(ROOT);
     story.commit(
@@ -249,14 +248,8 @@ class SweepQuestionStoriesTest {
             }
           }
         });
-    story.commit(
-        draft -> {
-          draft.create(path);
-          for (int i = 0; i < path.length; i++) {
-            draft.link(i == 0 ? ROOT : path[i - 1], path[i]);
-          }
-          Arrays.stream(files).forEach(id -> draft.link(path[path.length - 1], id));
-        });
+    long far = chain(70)[69];
+    story.commit(draft -> Arrays.stream(files).forEach(id -> draft.link(far, id)));
     story.order(new Order.SetSweepLimit(1_000));
 
     assertWaiting(story.unlink(ROOT, folder), 1_201);
@@ -283,7 +276,7 @@ class SweepQuestionStoriesTest {
   void candidatesThatAnEarlierCommitsOrphanSupportsCountTogether() {
     story.order(new Order.SetSweepLimit(10));
     long draft = story.child(ROOT);
-    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(3, 4);
     story.commit(edit -> Arrays.stream(tops).forEach(id -> edit.link(draft, id)));
     story.unlink(ROOT, draft);
     story.child(draft);
@@ -301,7 +294,7 @@ class SweepQuestionStoriesTest {
 
   @Test
   void aLimitThatIsLoweredInsideTheWindowStopsSetsThatWereFoundBefore() {
-    long[] tops = LongStream.range(0, 8).map(_ -> story.folder(4_200, 1)[0]).toArray();
+    long[] tops = folders(8, 4_200);
     long dropped = drop(ROOT, tops);
     story.runUntil(SweepRecord.Close.class::isInstance);
     story.order(new Order.SetSweepLimit(30_000));
@@ -313,7 +306,7 @@ class SweepQuestionStoriesTest {
   @Test
   void aLimitThatIsLoweredJustBeforeTheWindowEndsCountsWhatTheSearchKeeps() {
     long draft = story.child(ROOT);
-    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(3, 4);
     long[] others = story.folder(2 * Story.PARTITIONS, 1);
     story.commit(edit -> Arrays.stream(tops).forEach(id -> edit.link(draft, id)));
     story.unlink(ROOT, draft);
@@ -339,7 +332,7 @@ class SweepQuestionStoriesTest {
 
   @Test
   void noneOfManyApprovalsDuringOnePauseIsForgotten() {
-    long[] tops = LongStream.range(0, 260).map(_ -> story.folder(2, 1)[0]).toArray();
+    long[] tops = folders(260, 2);
     story.order(new Order.SetSweepLimit(2));
     Arrays.stream(tops).forEach(top -> story.unlink(ROOT, top));
     story.world.runFor(LONG_ENOUGH_MS);
@@ -358,8 +351,8 @@ class SweepQuestionStoriesTest {
   @Test
   void aDetachThatFallsDueDuringAPauseIsAskedAboutMeanwhile() {
     story.order(new Order.SetSweepLimit(10));
-    long[] tops = LongStream.range(0, 2).map(_ -> story.folder(8, 1)[0]).toArray();
-    long[] small = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(2, 8);
+    long[] small = folders(3, 4);
     story.order(new Order.Pause("for an upgrade"));
     Arrays.stream(small).forEach(top -> story.unlink(ROOT, top));
     long dropped = drop(ROOT, tops);
@@ -429,7 +422,7 @@ class SweepQuestionStoriesTest {
       withExceptions = AssertionError.class)
   void smallDetachesThatARebuildOvertakesNeedNoApproval() {
     story.order(new Order.SetSweepLimit(10));
-    long[] tops = LongStream.range(0, 3).map(_ -> story.folder(4, 1)[0]).toArray();
+    long[] tops = folders(3, 4);
     Arrays.stream(tops).forEach(top -> story.unlink(ROOT, top));
     story.order(new Order.Rebuild());
     story.world.runFor(LONG_ENOUGH_MS);
@@ -489,6 +482,11 @@ class SweepQuestionStoriesTest {
     assertThat(waiting()).isEmpty();
     // Each partition walks it in up to four slots at once. Without memory it is walked 40 times.
     assertThat(story.counted("index_rows_read")).isLessThan(24L * list.length);
+  }
+
+  /** The tops of new folders under the root. */
+  private long[] folders(int count, int documents) {
+    return LongStream.range(0, count).map(_ -> story.folder(documents, 1)[0]).toArray();
   }
 
   /** Objects in a row, of which the root refers to the first. */
