@@ -65,6 +65,8 @@ class ChurnStoriesTest {
     }
     store.machine().setSlowestOffload(2);
 
+    // Settling does not wait for an evacuation, and must judge the bodies after it.
+    story.world.runUntil(() -> store.counter("store_evacuated_bytes") > 0, 30_000);
     story.settle();
     assertThat(store.counter("store_evacuated_bytes")).isPositive();
   }
