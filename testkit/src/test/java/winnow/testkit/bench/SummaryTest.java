@@ -37,7 +37,7 @@ class SummaryTest {
     assertThat(number(summary, "space_s")).isPositive();
     assertThat(number(summary, "peak_mb") - number(summary, "before_mb"))
         .as("the rise in MB, against the manual's 16 MiB for each of the two partitions")
-        .isLessThan(2 * (16 << 20) / 1e6);
+        .isBetween(0.0, 2 * (16 << 20) / 1e6);
   }
 
   @ParameterizedTest
