@@ -22,8 +22,12 @@ which makes a repeat unlikely but not impossible. A leader that hears of a lost 
 **Cost.** Ids are large after a restart of the whole ledger: each day since the last adds 88 trillion, so they pass 2^53 after about 100 days, and must be kept as the 64-bit numbers or strings that the API gives. Creating a skipped id is no longer `INVALID`; nobody else is ever given it.
 The argument assumes under a billion ids a second, on average.
 
-**Left as it is.** A copy that was made during an import skips nothing: finishing that import again gives the ids that any import of the file gives.
+A skip is dated no earlier than the log's end. Without that, a start with the clock years behind made the next one skip those years, as an independent tester (a model) showed.
+
+**Left as it is.** A cluster that is restored from a backup jumps by 2^40 and more, but the old cluster may have skipped further at a restart after the backup's end. The two then give ids from different
+places, which meet only by chance. The cure is for a backup to carry the last skip.
+A copy that was made during an import skips nothing: finishing that import again gives the ids that any import of the file gives.
 `preview --since` a TID in a gap lists all that was detached after the gap, which is right. If a wrong clock made TIDs repeat, it may leave out
 what was detached between the restore and the first heartbeat of a lost node.
 
-**Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the five after it.
+**Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the six after it.

@@ -197,6 +197,23 @@ class HistoryStoriesTest {
   }
 
   @Test
+  void aStartWithTheClockYearsBehindDoesNotUseUpTheIds() {
+    begin(1, 0);
+    long tenYearsMs = 3_650 * 86_400_000L;
+    long id = 0;
+    for (long jumpMs : new long[] {-tenYearsMs, tenYearsMs}) {
+      for (Node member : story.fleet.nodes(Role.LEDGER)) {
+        member.machine().crash();
+        member.machine().jumpClock(jumpMs);
+      }
+      rewind.startEveryNode();
+      id = rewind.ask(gateway -> gateway.allocate(1));
+    }
+
+    assertThat(id).isLessThan(1L << 50);
+  }
+
+  @Test
   void anElectionSkipsNoIdsAndARestartOfTheLedgerPausesNothing() {
     begin(1, 0);
     long before = rewind.ask(gateway -> gateway.allocate(1));

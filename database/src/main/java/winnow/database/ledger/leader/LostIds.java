@@ -25,7 +25,8 @@ final class LostIds {
   /** {@code epochAbove} is 0 unless the term begins with a forced recovery. */
   static SkipIds skip(LedgerState state, long epochAbove, long wallMicros, RandomGenerator random) {
     long from = epochAbove == 0 ? state.nextId() : afterForcedRecovery(state.nextId(), epochAbove);
-    return new SkipIds(from + count(wallMicros, state, random), wallMicros);
+    return new SkipIds(
+        from + count(wallMicros, state, random), Math.max(wallMicros, state.position()));
   }
 
   /** Earlier releases jumped by this alone. A TID is above the ids of their lost epochs too. */
