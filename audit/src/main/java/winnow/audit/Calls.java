@@ -72,4 +72,16 @@ final class Calls {
   record SiftUnmarked(int partition, long marker, IdSet ids) implements Request<Unmarked> {}
 
   record Unmarked(long next, IdSet ids) {}
+
+  /** Lists one in {@code every} of the unmarked objects that have references. */
+  record GetSamples(int partition, long marker, long from, int every)
+      implements Request<Unmarked> {}
+
+  record GetRefs(int partition, long marker, IdSet ids) implements Request<Refs> {}
+
+  /** Leaves out the objects that are marked, or have no references. */
+  record Refs(List<Referrer> objects) {}
+
+  /** Of many references, only some. */
+  record Referrer(long id, long[] refs) {}
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Slices;
 import winnow.runtime.Loop;
@@ -12,15 +13,23 @@ import winnow.runtime.Promise;
 /**
  * A plain mark over the stores' checkpoints. Each partition follows its own references and keeps
  * its own marks; this only carries ids from one to another. Marks add up over calls to {@link
- * #from}.
+ * #from}. On a long chain it also takes {@link Shortcuts}.
  */
 final class Mark {
+  /** A hop takes about as long as marking so many objects. */
+  private static final int OBJECTS_A_HOP = 128;
+
+  private static final long CHAIN_CHECK_MS = 100;
 
   private static final class Partition {
     final Witness store;
     final IdSet referenced = new IdSet();
     final IdSet seeds = new IdSet();
     long step;
+
+    /** How many times the mark had changed partitions on its longest way here. */
+    long hops;
+
     boolean working;
 
     Partition(Witness store) {
@@ -30,14 +39,23 @@ final class Mark {
 
   private final Loop loop;
   private final long marker;
-  private final int requestIds;
+  private final long objects;
+  private final AuditTuning tuning;
   private final List<Partition> partitions;
   private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
   private final IdSet missing = new IdSet();
+  private @Nullable Shortcuts shortcuts;
   private long marked;
 
-  Mark(Loop loop, long marker, List<Witness> stores, int requestIds) {
-    this.requestIds = requestIds;
+  /** The hops, and the objects marked, when it last checked whether it is on a chain. */
+  private long hopsAtCheck;
+
+  private long markedAtCheck;
+
+  /** The stores have so many {@code objects} in all. */
+  Mark(Loop loop, long marker, List<Witness> stores, long objects, AuditTuning tuning) {
+    this.objects = objects;
+    this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();
@@ -55,7 +73,11 @@ final class Mark {
       }
     }
     while (!workers.isEmpty()) {
-      workers.remove().await();
+      if (shortcuts != null && !shortcuts.isDone() && !workers.element().isDone()) {
+        goOnFrom(shortcuts.advance());
+      } else if (workers.element().doneWithin(CHAIN_CHECK_MS)) {
+        workers.remove().await();
+      }
     }
     return marked - before;
   }
@@ -117,6 +139,30 @@ final class Mark {
     return ids;
   }
 
+  private void checkForChain(long hops) {
+    if (shortcuts != null || hops - hopsAtCheck < tuning.chainHops()) {
+      return;
+    }
+    // A partition can say what is unmarked only after its first step.
+    boolean allBegun = partitions.stream().allMatch(each -> each.step > 1 || !each.working);
+    if (allBegun && marked - markedAtCheck < (hops - hopsAtCheck) * OBJECTS_A_HOP) {
+      List<Witness> stores = partitions.stream().map(each -> each.store).toList();
+      shortcuts = new Shortcuts(loop, marker, stores, tuning, objects - marked);
+    }
+    hopsAtCheck = hops;
+    markedAtCheck = marked;
+  }
+
+  private void goOnFrom(IdSet referenced) {
+    referenced
+        .byPartition(partitions.size())
+        .forEach(
+            (to, ids) -> {
+              partitions.get(to).referenced.addAll(ids);
+              wake(partitions.get(to));
+            });
+  }
+
   private void wake(Partition partition) {
     if (!partition.working) {
       partition.working = true;
@@ -134,14 +180,19 @@ final class Mark {
                   marker,
                   partition.step++,
                   partition.referenced.take(Integer.MAX_VALUE),
-                  partition.seeds.take(requestIds)));
+                  partition.seeds.take(tuning.requestIds())));
       marked += reply.objects();
       missing.addAll(reply.missing());
       for (Calls.Frontier frontier : reply.elsewhere()) {
         Partition other = partitions.get(frontier.partition());
         other.referenced.addAll(frontier.ids());
+        other.hops = Math.max(other.hops, partition.hops + 1);
         wake(other);
+        if (shortcuts != null) {
+          goOnFrom(shortcuts.beyond(frontier.ids()));
+        }
       }
+      checkForChain(partition.hops);
     } while (reply.more() || !partition.referenced.isEmpty() || !partition.seeds.isEmpty());
     partition.working = false;
     return true;

@@ -1,6 +1,7 @@
 package winnow.audit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,9 @@ public final class StoreWitness {
   /** A chain brings a few objects at a time, and must not wait for the pacer at each link. */
   private static final int GLANCES_A_STEP = 512;
 
+  /** An object with more references is worth a round trip of its own. */
+  private static final int MOST_REFS = 64;
+
   /** One audit's marks in this partition. */
   private static final class Marking {
     final IdBits seen = new IdBits();
@@ -34,6 +38,9 @@ public final class StoreWitness {
   private final Slices<StoreView, StoreView.Header> slices;
   private final Map<Long, Marking> markings = new TreeMap<>();
 
+  /** Rows that were read for shortcuts since those last took a turn of the pacer. */
+  private long unpacedRows;
+
   /** Serves audits for as long as the copy lives. */
   public static StoreWitness attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
     StoreWitness witness = new StoreWitness(replica, new Slices<>(replica, view));
@@ -41,6 +48,8 @@ public final class StoreWitness {
     replica.network().serve(Calls.Mark.class, replica.partition(), witness::mark);
     replica.network().serve(Calls.GetUnmarked.class, replica.partition(), witness::unmarked);
     replica.network().serve(Calls.SiftUnmarked.class, replica.partition(), witness::sift);
+    replica.network().serve(Calls.GetSamples.class, replica.partition(), witness::samples);
+    replica.network().serve(Calls.GetRefs.class, replica.partition(), witness::refs);
     return witness;
   }
 
@@ -167,6 +176,52 @@ public final class StoreWitness {
   private Calls.Unmarked sift(Calls.SiftUnmarked request) {
     return new Calls.Unmarked(
         Slices.END, IdBits.of(request.ids()).without(marks(request.marker())));
+  }
+
+  private Calls.Unmarked samples(Calls.GetSamples request) {
+    IdBits samples = new IdBits();
+    long next =
+        slices.scan(
+            request.marker(),
+            request.from(),
+            header -> {
+              if (Hashes.isSample(header.id(), request.every()) && header.refs().length > 0) {
+                samples.add(header.id());
+              }
+            });
+    return new Calls.Unmarked(next, samples.without(marks(request.marker())));
+  }
+
+  private Calls.Refs refs(Calls.GetRefs request) {
+    List<Calls.Referrer> objects = new ArrayList<>();
+    for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker())); !rest.isEmpty(); ) {
+      IdSet ids = rest.take(slices.stepRows());
+      Function<StoreView, List<Calls.Referrer>> read = view -> referrers(view, ids);
+      unpacedRows += ids.size();
+      if (unpacedRows < slices.stepRows()) {
+        objects.addAll(slices.glance(request.marker(), read));
+      } else {
+        unpacedRows -= slices.stepRows();
+        objects.addAll(slices.step(request.marker(), read));
+      }
+    }
+    return new Calls.Refs(objects);
+  }
+
+  /** A link of a chain is likely to come first or last. */
+  private static List<Calls.Referrer> referrers(StoreView view, IdSet ids) {
+    List<Calls.Referrer> objects = new ArrayList<>();
+    view.read(
+        ids,
+        header -> {
+          long[] refs = header.refs();
+          long[] some = Arrays.copyOf(refs, Math.min(refs.length, MOST_REFS));
+          if (some.length > 0) {
+            some[some.length - 1] = refs[refs.length - 1];
+            objects.add(new Calls.Referrer(header.id(), some));
+          }
+        });
+    return objects;
   }
 
   private IdBits marks(long marker) {

@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -52,7 +51,6 @@ class AuditStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/slow-shapes.md", withExceptions = AssertionError.class)
   void aLongLiveListIsAuditedInFewRoundTrips() {
     long hopMs = 10;
     int links = 3_000;
