@@ -50,7 +50,7 @@ final class Audit {
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Panel panel = new Panel(loop, network, topology, marker, tuning);
       Comparison comparison = new Comparison(loop, panel);
-      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores(), comparison.objects(), tuning);
+      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       long pending = mark.from(comparison.covered());
       IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();

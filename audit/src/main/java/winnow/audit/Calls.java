@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.message.Request;
+import winnow.replica.chain.Shortcuts;
 
 /**
  * What the auditor asks of replicas, each about the checkpoint at {@code marker}. Scans come in
@@ -75,13 +76,8 @@ final class Calls {
 
   /** Lists one in {@code every} of the unmarked objects that have references. */
   record GetSamples(int partition, long marker, long from, int every)
-      implements Request<Unmarked> {}
+      implements Request<Shortcuts.Samples> {}
 
-  record GetRefs(int partition, long marker, IdSet ids) implements Request<Refs> {}
-
-  /** Leaves out the objects that are marked, or have no references. */
-  record Refs(List<Referrer> objects) {}
-
-  /** Of many references, only some. */
-  record Referrer(long id, long[] refs) {}
+  /** Leaves out the objects that are marked. */
+  record GetRefs(int partition, long marker, IdSet ids) implements Request<Shortcuts.Refs> {}
 }

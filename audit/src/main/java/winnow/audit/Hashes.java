@@ -25,11 +25,6 @@ final class Hashes {
         header.bodyChecksum());
   }
 
-  /** Whether the id is among the one in {@code every} from which {@link Shortcuts} start. */
-  static boolean isSample(long id, int every) {
-    return Long.remainderUnsigned(then(0, id), every) == 0;
-  }
-
   private static long then(long hash, long value) {
     return HashCommon.murmurHash3(hash * 0x9E3779B97F4A7C15L + value + 1);
   }

@@ -4,9 +4,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Slices;
+import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -37,14 +37,30 @@ final class Mark {
     }
   }
 
+  /** The walks read the mark's own checkpoints, so they lead only where it would have come. */
+  private final class Stores implements Shortcuts.Graph {
+    @Override
+    public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
+      var request = new Calls.GetSamples(partition, marker, from, every);
+      return loop.fork(() -> partitions.get(partition).store.ask(request));
+    }
+
+    @Override
+    public Promise<Shortcuts.Refs> refs(int partition, IdSet ids) {
+      var request = new Calls.GetRefs(partition, marker, ids);
+      return loop.fork(() -> partitions.get(partition).store.ask(request));
+    }
+  }
+
   private final Loop loop;
   private final long marker;
-  private final long objects;
   private final AuditTuning tuning;
   private final List<Partition> partitions;
   private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
   private final IdSet missing = new IdSet();
-  private @Nullable Shortcuts shortcuts;
+  private final Shortcuts shortcuts;
+  private final Shortcuts.Route route;
+  private boolean onAChain;
   private long marked;
 
   /** The hops, and the objects marked, when it last checked whether it is on a chain. */
@@ -52,13 +68,13 @@ final class Mark {
 
   private long markedAtCheck;
 
-  /** The stores have so many {@code objects} in all. */
-  Mark(Loop loop, long marker, List<Witness> stores, long objects, AuditTuning tuning) {
-    this.objects = objects;
+  Mark(Loop loop, long marker, List<Witness> stores, AuditTuning tuning) {
     this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();
+    shortcuts = new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
+    route = shortcuts.down();
   }
 
   /** In a fiber: marks all that the seeds reach, and returns how many objects that newly marked. */
@@ -73,8 +89,8 @@ final class Mark {
       }
     }
     while (!workers.isEmpty()) {
-      if (shortcuts != null && !shortcuts.isDone() && !workers.element().isDone()) {
-        goOnFrom(shortcuts.advance());
+      if (onAChain && !shortcuts.isDone() && !workers.element().isDone()) {
+        shortcuts.advance();
       } else if (workers.element().doneWithin(CHAIN_CHECK_MS)) {
         workers.remove().await();
       }
@@ -140,15 +156,12 @@ final class Mark {
   }
 
   private void checkForChain(long hops) {
-    if (shortcuts != null || hops - hopsAtCheck < tuning.chainHops()) {
+    if (onAChain || hops - hopsAtCheck < tuning.chainHops()) {
       return;
     }
     // A partition can say what is unmarked only after its first step.
     boolean allBegun = partitions.stream().allMatch(each -> each.step > 1 || !each.working);
-    if (allBegun && marked - markedAtCheck < (hops - hopsAtCheck) * OBJECTS_A_HOP) {
-      List<Witness> stores = partitions.stream().map(each -> each.store).toList();
-      shortcuts = new Shortcuts(loop, marker, stores, tuning, objects - marked);
-    }
+    onAChain = allBegun && marked - markedAtCheck < (hops - hopsAtCheck) * OBJECTS_A_HOP;
     hopsAtCheck = hops;
     markedAtCheck = marked;
   }
@@ -188,8 +201,8 @@ final class Mark {
         other.referenced.addAll(frontier.ids());
         other.hops = Math.max(other.hops, partition.hops + 1);
         wake(other);
-        if (shortcuts != null) {
-          goOnFrom(shortcuts.beyond(frontier.ids()));
+        if (onAChain) {
+          goOnFrom(route.beyond(frontier.ids()));
         }
       }
       checkForChain(partition.hops);

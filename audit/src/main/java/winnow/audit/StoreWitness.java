@@ -1,7 +1,6 @@
 package winnow.audit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +12,8 @@ import winnow.model.Ids;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
+import winnow.replica.chain.Joiner;
+import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
@@ -22,9 +23,6 @@ import winnow.runtime.Unavailable;
 public final class StoreWitness {
   /** A chain brings a few objects at a time, and must not wait for the pacer at each link. */
   private static final int GLANCES_A_STEP = 512;
-
-  /** An object with more references is worth a round trip of its own. */
-  private static final int MOST_REFS = 64;
 
   /** One audit's marks in this partition. */
   private static final class Marking {
@@ -178,25 +176,25 @@ public final class StoreWitness {
         Slices.END, IdBits.of(request.ids()).without(marks(request.marker())));
   }
 
-  private Calls.Unmarked samples(Calls.GetSamples request) {
+  private Shortcuts.Samples samples(Calls.GetSamples request) {
     IdBits samples = new IdBits();
     long next =
         slices.scan(
             request.marker(),
             request.from(),
             header -> {
-              if (Hashes.isSample(header.id(), request.every()) && header.refs().length > 0) {
+              if (Joiner.isSample(header.id(), request.every()) && header.refs().length > 0) {
                 samples.add(header.id());
               }
             });
-    return new Calls.Unmarked(next, samples.without(marks(request.marker())));
+    return new Shortcuts.Samples(samples.without(marks(request.marker())), next);
   }
 
-  private Calls.Refs refs(Calls.GetRefs request) {
-    List<Calls.Referrer> objects = new ArrayList<>();
+  private Shortcuts.Refs refs(Calls.GetRefs request) {
+    List<Shortcuts.Referrer> objects = new ArrayList<>();
     for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker())); !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
-      Function<StoreView, List<Calls.Referrer>> read = view -> referrers(view, ids);
+      Function<StoreView, List<Shortcuts.Referrer>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();
       if (unpacedRows < slices.stepRows()) {
         objects.addAll(slices.glance(request.marker(), read));
@@ -205,20 +203,17 @@ public final class StoreWitness {
         objects.addAll(slices.step(request.marker(), read));
       }
     }
-    return new Calls.Refs(objects);
+    return new Shortcuts.Refs(objects);
   }
 
-  /** A link of a chain is likely to come first or last. */
-  private static List<Calls.Referrer> referrers(StoreView view, IdSet ids) {
-    List<Calls.Referrer> objects = new ArrayList<>();
+  private static List<Shortcuts.Referrer> referrers(StoreView view, IdSet ids) {
+    List<Shortcuts.Referrer> objects = new ArrayList<>();
     view.read(
         ids,
         header -> {
           long[] refs = header.refs();
-          long[] some = Arrays.copyOf(refs, Math.min(refs.length, MOST_REFS));
-          if (some.length > 0) {
-            some[some.length - 1] = refs[refs.length - 1];
-            objects.add(new Calls.Referrer(header.id(), some));
+          if (refs.length > 0) {
+            objects.add(Shortcuts.Referrer.withSomeOf(header.id(), refs));
           }
         });
     return objects;

@@ -22,7 +22,9 @@ final class Climb {
     /** An older sweep is walking there. What that finds will shorten the next try. */
     PARKED,
     /** A row above it is missing. It waits for the index to be rebuilt. */
-    UNKNOWN
+    UNKNOWN,
+    /** It was given up, as the way is long and narrow, or other sweeps are taking it apart. */
+    TANGLED
   }
 
   private static final int MORE_ROOM = 16;
@@ -44,6 +46,8 @@ final class Climb {
   private IdSet visited = new IdSet();
   private Halt halt = Halt.NONE;
   private boolean wasCut;
+  private boolean mayGiveUp;
+  private boolean gaveUp;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
@@ -75,12 +79,14 @@ final class Climb {
   /**
    * For a referent of the members. What ranks above any of them may hang from it. If its path
    * cannot be lowered, its release will queue it.
+   *
+   * @param mayGiveUp whether it may end as {@link Verdict#TANGLED}
    */
-  static Verdict referent(Scout scout, Findings findings, long id) {
+  static Verdict referent(Scout scout, Findings findings, long id, boolean mayGiveUp) {
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
-    return row.anchor() != Anchor.NONE
-        ? Verdict.KEPT
-        : new Climb(scout, findings, id, row.rank().min(findings.lowest)).run(row);
+    Climb climb = new Climb(scout, findings, id, row.rank().min(findings.lowest));
+    climb.mayGiveUp = mayGiveUp;
+    return row.anchor() != Anchor.NONE ? Verdict.KEPT : climb.run(row);
   }
 
   private Verdict run(SearchCalls.Sketch row) {
@@ -91,8 +97,11 @@ final class Climb {
       // If it found too little room, the next walk asks for much more than that one needed.
       goal = ceiling.plus(-MORE_ROOM * visited.size() * visited.size());
       alongHints();
-      if (halt == Halt.NONE) {
+      if (halt == Halt.NONE && !gaveUp) {
         overReferrers();
+      }
+      if (gaveUp || (mayGiveUp && halt == Halt.RECLAIMED)) {
+        return Verdict.TANGLED;
       }
     } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
     if (halt.keeps()) {
@@ -137,7 +146,13 @@ final class Climb {
   private boolean flood(SearchCalls.Along along, Flood.Course course) {
     Flood flood = new Flood(scout.below(goal), along, findings);
     visited = flood.visited();
-    return flood.run(IdSet.of(id), course);
+    return flood.run(
+        IdSet.of(id),
+        reply -> {
+          IdSet next = course.onward(reply);
+          gaveUp = next != null && mayGiveUp && Sift.isOnAChain(flood, scout.limits());
+          return gaveUp ? null : next;
+        });
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

@@ -26,6 +26,9 @@ final class Extend {
   /** A few seconds of work, which leave the window to the witnesses and the stores. */
   private static final int VAIN_BATCHES_WHEN_EARLY = 32;
 
+  /** About how many it takes to go down and to confirm what is shared. */
+  private static final int ROUND_TRIPS_A_ROUND = 4;
+
   private final Scout scout;
   private final Findings findings;
   private final long mostRows;
@@ -41,12 +44,19 @@ final class Extend {
   private long vainlyConfirmed;
   private int vainClimbs;
 
+  /** How often it has gone down and confirmed since it last sifted. */
+  private int rounds;
+
+  /** How many members there were before those rounds. */
+  private long membersBefore;
+
   private Extend(Scout scout, Findings findings, long mostRows) {
     this.scout = scout;
     this.findings = findings;
     this.mostRows = mostRows;
     flood = new Flood(scout, SearchCalls.Along.ORPHANS, findings);
     confirmAt = 2 * scout.limits().sweepCandidates();
+    membersBefore = findings.members.size();
   }
 
   /**
@@ -59,6 +69,7 @@ final class Extend {
       if (!extend.descend() || !extend.confirmShared()) {
         return false;
       }
+      extend.siftIfSlow();
     }
     return true;
   }
@@ -120,6 +131,7 @@ final class Extend {
       }
     }
     shared = others;
+    likelyDead.removeAll(findings.anchored);
     while (!likelyDead.isEmpty() && isWorthConfirming()) {
       long before = findings.members.size();
       IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
@@ -132,6 +144,7 @@ final class Extend {
       if (mostRows == UNBOUNDED) {
         undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
+        likelyDead.removeAll(findings.anchored);
         vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();
       } else if (undecided.size() >= (findings.followsARelease ? 1 : PATIENCE)) {
         return false;
@@ -155,9 +168,27 @@ final class Extend {
 
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
-    if (vainClimbs < PATIENCE && !findings.members.contains(id)) {
-      vainClimbs = Climb.referent(scout, findings, id) == Climb.Verdict.DEAD ? 0 : vainClimbs + 1;
+    if (vainClimbs >= PATIENCE || findings.members.contains(id) || findings.anchored.contains(id)) {
+      return;
     }
+    Climb.Verdict verdict = Climb.referent(scout, findings, id, !findings.siftedInVain);
+    if (verdict == Climb.Verdict.TANGLED && !Sift.run(scout, findings, IdSet.of(id))) {
+      Climb.referent(scout, findings, id, false);
+    }
+    vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
+  }
+
+  /** A chain whose links have several referrers would take a round for every link or two. */
+  private void siftIfSlow() {
+    int patience = Math.ceilDiv(scout.limits().spreading().roundTrips(), ROUND_TRIPS_A_ROUND);
+    if (mostRows != UNBOUNDED || findings.siftedInVain || ++rounds < patience) {
+      return;
+    }
+    if (Sift.isNarrow(findings.members.size() - membersBefore, rounds)) {
+      Sift.run(scout, findings, findings.edge.without(findings.members));
+    }
+    rounds = 0;
+    membersBefore = findings.members.size();
   }
 
   private boolean isOverBudget(long more) {

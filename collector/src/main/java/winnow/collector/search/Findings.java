@@ -30,6 +30,12 @@ final class Findings {
   /** While it counts: the members' referents that a descent did not take by itself. */
   final IdSet notTaken = new IdSet();
 
+  /** Objects that a {@link Sift} has found to hang from an anchor. */
+  final IdSet anchored = new IdSet();
+
+  /** Whether a sift has found nothing dead, or given up. Another would only waste as much. */
+  boolean siftedInVain;
+
   /** The last use that has kept a referent of the members whose lead is dead, or 0. */
   long referentUsedAt;
 

@@ -81,7 +81,7 @@ final class LocalWalk {
         due,
         onward,
         leads.without(known),
-        request.along() == Along.REFERRERS
+        request.along() == Along.REFERRERS || request.along() == Along.ABOVE
             ? aside.without(known).without(onward)
             : aside.without(known),
         left,
@@ -125,6 +125,8 @@ final class LocalWalk {
     switch (request.along()) {
       case HINTS, REFERRERS -> climb(id);
       case ORPHANS -> descendIfOrphaned(id);
+      case BELOW -> descendIfMayBeDead(id);
+      case ABOVE -> climbUnlessAnchor(id);
       case REFERENTS -> descend(id, next::add);
       case PATHS -> descendWithinFence(id);
       case MEMBERS -> descendIfMember(id);
@@ -156,6 +158,46 @@ final class LocalWalk {
       followHint(row.hints().second());
     }
     followHint(row.lead());
+  }
+
+  private void climbUnlessAnchor(long id) {
+    Row row = reading.findIfAnalysed(id);
+    if (row == null) {
+      if (!reading.isReclaimed(id)) {
+        end(Halt.ROW_MISSING, id, Rank.BOTTOM);
+      }
+      return;
+    }
+    markAsDead(row);
+    if (Sift.isAnchor(row, request.view(), request.walker().ceiling())) {
+      noteAnchor(id);
+      return;
+    }
+    reading.referents(row, aside::add);
+    reading.referrers(
+        row,
+        referrer -> {
+          if (referrer == Ids.ROOT) {
+            noteAnchor(id);
+          } else if (row.referrers().isWhole()) {
+            stepUp(referrer);
+          } else {
+            leaveUp(referrer);
+          }
+        });
+  }
+
+  private void noteAnchor(long id) {
+    pairs.add(id);
+    pairs.add(id);
+  }
+
+  private void descendIfMayBeDead(long id) {
+    Row row = id == Ids.ROOT ? null : reading.findIfAnalysed(id);
+    if (row != null && Sift.mayBeDead(row, request.view(), request.walker().ceiling())) {
+      mark(id);
+      reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+    }
   }
 
   /** Pushed last, a hint is tried first. */

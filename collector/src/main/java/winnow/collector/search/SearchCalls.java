@@ -62,6 +62,10 @@ public final class SearchCalls {
     REFERRERS,
     /** Referents that only the dead refer to. */
     ORPHANS,
+    /** All referents that {@link Sift#mayBeDead may be dead}. */
+    BELOW,
+    /** All referrers that are not reclaimed. It lists the anchors, and goes on elsewhere. */
+    ABOVE,
     /** One step, to all referents. */
     REFERENTS,
     /** All referents, each with its parent. A partition follows those inside the flood's fence. */
@@ -71,7 +75,7 @@ public final class SearchCalls {
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this == HINTS || findsTheDead();
+      return this == HINTS || this == BELOW || this == ABOVE || findsTheDead();
     }
 
     /** Whether a flood that runs out has visited only dead objects. */
@@ -153,7 +157,7 @@ public final class SearchCalls {
    * @param left those of the request that it did not get to, because others had too many references
    * @param pairs along orphans: an object that has several referrers or is in use, and its lead.
    *     Along paths: a referent and its parent, or twice an object whose referents are too many to
-   *     list
+   *     list. Above: twice an anchor
    */
   public record Followed(
       long trail,

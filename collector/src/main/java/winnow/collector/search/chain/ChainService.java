@@ -1,9 +1,10 @@
 package winnow.collector.search.chain;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -13,6 +14,9 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.replica.Slices;
+import winnow.replica.chain.Joiner;
+import winnow.replica.chain.Shortcuts;
 
 /**
  * Reads one partition's links for a {@link Survey}. A row is a link if a flood that visits the
@@ -24,12 +28,15 @@ public final class ChainService {
   /** Lists the sampled links of a few blocks. */
   record Sample(int partition, Viewpoint view, Along along, long from) implements Request<Listed> {}
 
-  /** {@code next} is negative after the last block. */
-  record Listed(IdSet links, long next) {}
+  /** {@code next} is negative after the last block. Walks from {@code oneWay} go the flood's way. */
+  record Listed(IdSet links, IdSet oneWay, long next) {}
 
   record Step(int partition, Viewpoint view, Along along, IdSet ids) implements Request<Above> {}
 
-  /** Two entries for each id, in their order: the objects above it, or {@link #NONE}. */
+  /**
+   * Three entries for each id, in their order: the two objects above it, and the one that a one-way
+   * link leads on to. Each may be {@link #NONE}.
+   */
   record Above(long[] ids) {}
 
   private final Replica replica;
@@ -46,30 +53,39 @@ public final class ChainService {
     replica.network().serve(Step.class, replica.partition(), service::step);
   }
 
-  /** Whether the id is among the one in {@code every} from which walks start. */
-  static boolean isSample(long id, int every) {
-    return Long.remainderUnsigned(HashCommon.murmurHash3(id), every) == 0;
-  }
-
-  private Listed list(Sample request) {
-    Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
-    int every = index.limits().spreading().sampleEvery();
-    IdSet links = new IdSet();
-    long from = request.from();
+  /** In a fiber: those of the samples in a few blocks whose rows pass the test. */
+  public static Shortcuts.Samples samples(
+      Index index, Reading reading, long first, int every, Predicate<Row> test) {
+    IdSet samples = new IdSet();
+    long from = first;
     for (long passed = 0; from >= 0 && passed < index.limits().followRows(); ) {
       LongArrayList ids = new LongArrayList();
       from = index.idsOfBlock(from, ids::add);
       passed += ids.size() + 1;
       for (long id : ids.toLongArray()) {
-        Row row = isSample(id, every) ? reading.findIfAnalysed(id) : null;
-        if (row != null && goesOn(row, request.along())) {
-          if (above(row, request.view(), request.along()).length > 0) {
-            links.add(id);
-          }
+        Row row = Joiner.isSample(id, every) ? reading.findIfAnalysed(id) : null;
+        if (row != null && test.test(row)) {
+          samples.add(id);
         }
       }
     }
-    return new Listed(links, from);
+    return new Shortcuts.Samples(samples, from < 0 ? Slices.END : from);
+  }
+
+  private Listed list(Sample request) {
+    Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
+    IdSet oneWay = new IdSet();
+    Predicate<Row> isLink =
+        row -> {
+          if (onward(row, request.view(), request.along()) != NONE) {
+            oneWay.add(row.id());
+          }
+          return goesOn(row, request.along())
+              && above(row, request.view(), request.along()).length > 0;
+        };
+    int every = index.limits().spreading().sampleEvery();
+    Shortcuts.Samples links = samples(index, reading, request.from(), every, isLink);
+    return new Listed(links.ids(), oneWay, links.next());
   }
 
   private Above step(Step request) {
@@ -79,9 +95,11 @@ public final class ChainService {
         .ids()
         .forEach(
             id -> {
-              long[] above = above(reading.findIfAnalysed(id), request.view(), request.along());
+              Row row = reading.findIfAnalysed(id);
+              long[] above = above(row, request.view(), request.along());
               all.add(above.length > 0 ? above[0] : NONE);
               all.add(above.length > 1 ? above[1] : NONE);
+              all.add(onward(row, request.view(), request.along()));
             });
     return new Above(all.toLongArray());
   }
@@ -89,19 +107,29 @@ public final class ChainService {
   /** Most rows are leaves, from which a flood goes nowhere. */
   private static boolean goesOn(Row row, Along along) {
     var onward = along == Along.REFERRERS ? row.referrers() : row.referents();
-    return Arrays.stream(onward.inline()).anyMatch(id -> id != row.lead())
-        || (along == Along.REFERRERS && isOneWayLink(row));
+    return Arrays.stream(onward.inline()).anyMatch(id -> id != row.lead());
   }
 
-  private static boolean isOneWayLink(Row row) {
-    return row.referrers().count() == 1
-        && row.referents().count() == 1
-        && !Arrays.equals(row.referrers().inline(), row.referents().inline());
+  /**
+   * A link with several referents does not say from which of them a flood over referrers will come.
+   * But that flood is sure to go on to its lead.
+   */
+  private static long onward(@Nullable Row row, Viewpoint view, Along along) {
+    if (along != Along.REFERRERS || row == null || !isPassed(row, view)) {
+      return NONE;
+    }
+    boolean isOneWay =
+        row.referents().count() > 0 && Arrays.binarySearch(row.referents().inline(), row.lead()) < 0;
+    return isOneWay && row.lead() != Hints.ABSENT ? row.lead() : NONE;
+  }
+
+  private static boolean isPassed(Row row, Viewpoint view) {
+    return row.used() <= view.horizon() && row.lead() != Ids.ROOT;
   }
 
   /** A list that is linked both ways may be entered from either end, whatever its leads say. */
   private static long[] above(@Nullable Row row, Viewpoint view, Along along) {
-    if (row == null || row.used() > view.horizon() || row.lead() == Ids.ROOT) {
+    if (row == null || !isPassed(row, view)) {
       return new long[0];
     }
     long[] referrers = row.referrers().inline();
@@ -109,9 +137,6 @@ public final class ChainService {
       return row.referrers().count() == 1 ? referrers : new long[0];
     }
     long[] referents = row.referents().inline();
-    if (isOneWayLink(row)) {
-      return referents;
-    }
     long[] mutual =
         Arrays.stream(referrers).filter(id -> Arrays.binarySearch(referents, id) >= 0).toArray();
     return mutual.length == 2

@@ -16,6 +16,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.replica.chain.Joiner;
 import winnow.runtime.Promise;
 
 /**
@@ -47,8 +48,12 @@ public final class Survey {
     }
   }
 
-  /** Begins with a sample, and ends where the walk stands. */
-  private record Walk(LongArrayList path) {
+  /**
+   * Begins with a sample, and ends where the walk stands.
+   *
+   * @param onward whether it goes the flood's way, and not toward where that comes from
+   */
+  private record Walk(LongArrayList path, boolean onward) {
     long origin() {
       return path.getLong(0);
     }
@@ -102,7 +107,7 @@ public final class Survey {
     LongArrayList above = new LongArrayList();
     ids.forEach(
         id -> {
-          if (ChainService.isSample(id, every)) {
+          if (Joiner.isSample(id, every)) {
             visited.add(id);
             LongArrayList path = paths.remove(id);
             if (path != null) {
@@ -124,7 +129,8 @@ public final class Survey {
     var request =
         new ChainService.Sample(unlisted.getFirst(), terms.view(), terms.along(), listFrom);
     ChainService.Listed listed = call(terms, request).await();
-    listed.links().forEach(id -> walks.add(new Walk(LongArrayList.of(id))));
+    listed.links().forEach(id -> walks.add(new Walk(LongArrayList.of(id), false)));
+    listed.oneWay().forEach(id -> walks.add(new Walk(LongArrayList.of(id), true)));
     listFrom = Math.max(0, listed.next());
     if (listed.next() < 0) {
       unlisted.remove();
@@ -145,7 +151,7 @@ public final class Survey {
       long[] asked = share.toArray();
       long[] found = answers.next().ids();
       for (int i = 0; i < asked.length; i++) {
-        above.put(asked[i], Arrays.copyOfRange(found, 2 * i, 2 * i + 2));
+        above.put(asked[i], Arrays.copyOfRange(found, 3 * i, 3 * i + 3));
       }
     }
     List<Walk> before = walks;
@@ -154,11 +160,11 @@ public final class Survey {
   }
 
   /** Only a walk that has just begun goes both ways. */
-  private void goOn(Walk walk, long[] above, Terms terms) {
-    for (long id : above) {
+  private void goOn(Walk walk, long[] ways, Terms terms) {
+    for (long id : walk.onward() ? new long[] {ways[2]} : new long[] {ways[0], ways[1]}) {
       if (id != ChainService.NONE && id != Ids.ROOT && id != walk.cameFrom()) {
         boolean begun = walk.path().size() > 1;
-        Walk longer = begun ? walk : new Walk(walk.path().clone());
+        Walk longer = begun ? walk : new Walk(walk.path().clone(), walk.onward());
         longer.path().add(id);
         keepOrEnd(longer, terms);
         if (begun) {
@@ -171,9 +177,9 @@ public final class Survey {
   /** A walk passes the samples that are near its origin, so that shallow trees yield no pieces. */
   private void keepOrEnd(Walk walk, Terms terms) {
     int links = walk.path().size();
-    if (links > every / 2 && ChainService.isSample(walk.at(), every)) {
-      pieces.add(walk.origin());
-      pieces.add(walk.at());
+    if (links > every / 2 && Joiner.isSample(walk.at(), every)) {
+      pieces.add(walk.onward() ? walk.at() : walk.origin());
+      pieces.add(walk.onward() ? walk.origin() : walk.at());
       if (linksKept < LINKS_KEPT * limits.mostShared() / terms.workers()) {
         linksKept += links;
         paths.computeIfAbsent(walk.origin(), _ -> new LongArrayList()).addAll(walk.path());

@@ -12,9 +12,9 @@ import winnow.collector.search.Scout;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.SearchCalls.Halt;
-import winnow.collector.search.chain.Joiner;
 import winnow.collector.search.spread.SpreadCalls.Report;
 import winnow.model.IdSet;
+import winnow.replica.chain.Joiner;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -198,7 +198,10 @@ public final class SpreadFlood {
       surveys = true;
       scout.replica().counters().get("searches_surveyed").increment();
     }
-    reports.forEach(report -> seeds.add(new IdSet(), joiner.add(report.news()), new IdSet()));
+    for (Report report : reports) {
+      IdSet ahead = joiner.add(report.news().pieces(), report.news().visited());
+      seeds.add(new IdSet(), ahead, new IdSet());
+    }
   }
 
   private void replace(IdSet lost) {

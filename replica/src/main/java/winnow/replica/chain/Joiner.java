@@ -1,11 +1,12 @@
-package winnow.collector.search.chain;
+package winnow.replica.chain;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 
-/** Joins the pieces that the workers' {@link Survey surveys} find. It holds only samples. */
+/** Joins pieces of chains, each of which leads from one sampled object to another. */
 public final class Joiner {
   private final long mostPieces;
   private final IdBits reached = new IdBits();
@@ -17,10 +18,19 @@ public final class Joiner {
     this.mostPieces = mostPieces;
   }
 
-  /** Returns the samples that the flood is now known to be coming to. */
-  public IdSet add(Survey.News news) {
-    LongArrayList front = LongArrayList.wrap(news.visited().toArray());
-    long[] pieces = news.pieces();
+  /** Whether the id is among the one in {@code every} at which pieces begin and end. */
+  public static boolean isSample(long id, int every) {
+    return Long.remainderUnsigned(HashCommon.murmurHash3(id), every) == 0;
+  }
+
+  /**
+   * Returns the samples that the flood is now known to be coming to.
+   *
+   * @param pieces pairs of a sample and of another, from which the flood is sure to come to it
+   * @param visited samples that the flood has come to
+   */
+  public IdSet add(long[] pieces, IdSet visited) {
+    LongArrayList front = LongArrayList.wrap(visited.toArray());
     for (int i = 0; i < pieces.length; i += 2) {
       if (reached.contains(pieces[i + 1])) {
         front.add(pieces[i]);
@@ -39,6 +49,6 @@ public final class Joiner {
         }
       }
     }
-    return ahead.toSet().without(news.visited());
+    return ahead.toSet().without(visited);
   }
 }
