@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.collector.search.SearchCalls;
 import winnow.model.IdSet;
@@ -24,8 +23,6 @@ import winnow.model.log.CollectorRecord;
  * waiting.
  */
 class ProgressTest {
-  private static final String WAITS = "journal/bugs/small-orphan-waits-for-chain.md";
-
   private final Scene scene = new Scene();
   private final long holder = scene.plant(ROOT, 1, 1, false)[0];
 
@@ -69,7 +66,6 @@ class ProgressTest {
   }
 
   @Test
-  @ExpectedToFail(value = WAITS, withExceptions = AssertionError.class)
   void aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds() {
     long[] folder = scene.plant(holder, 102, 101, true);
     scene.edit().unlink(folder[1], folder[0]).commit();

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 
 /**
@@ -15,7 +14,6 @@ import winnow.collector.index.Limits;
  * minutes.
  */
 class SlowShapesTest {
-  private static final String OPEN = "journal/bugs/slow-shapes.md";
   private static final int FAN = 16;
   private static final long HOP_MS = 2;
 
@@ -36,7 +34,6 @@ class SlowShapesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aRingWhoseLinksHoldObjects() {
     long[] links = chain(20_000, 1);
     Scene.Edit edit = scene.edit().link(links[links.length - 1], links[0]);
@@ -47,7 +44,6 @@ class SlowShapesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aChainWhoseLinksReferToTheNextTwo() {
     long[] links = chain(20_000, 2);
 
@@ -56,7 +52,6 @@ class SlowShapesTest {
 
   /** Each commit changes three files, and one in five has a side branch. All are dropped. */
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aHistoryWithManyBranches() {
     int commits = 3_000;
     Scene.Edit edit = scene.edit();

@@ -23,7 +23,7 @@ final class Climb {
     PARKED,
     /** A row above it is missing. It waits for the index to be rebuilt. */
     UNKNOWN,
-    /** It was given up, as the way is long and narrow, or other sweeps are taking it apart. */
+    /** It was given up, as the way is long and narrow. */
     TANGLED
   }
 
@@ -100,7 +100,7 @@ final class Climb {
       if (halt == Halt.NONE && !gaveUp) {
         overReferrers();
       }
-      if (gaveUp || (mayGiveUp && halt == Halt.RECLAIMED)) {
+      if (gaveUp) {
         return Verdict.TANGLED;
       }
     } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));

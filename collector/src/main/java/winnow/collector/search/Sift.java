@@ -3,7 +3,6 @@ package winnow.collector.search;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Viewpoint;
@@ -23,8 +22,28 @@ import winnow.replica.chain.Shortcuts;
  * all of it is dead. Otherwise it leaves out what the anchors reach, and goes up again from the
  * rest. So only a flood upward that meets no anchor finds anything dead, wherever it began, and the
  * {@link Shortcuts} that all the floods take need not be right.
+ *
+ * <p>At first it ignores ranks, since the lower object that would keep a part of a dead set is then
+ * often another part. That can lead it far among the living, so it is bounded, and tries again with
+ * ranks.
  */
 final class Sift {
+  private enum Outcome {
+    DECIDED,
+    /** An older sweep is at work there. */
+    CLAIMED,
+    GIVEN_UP
+  }
+
+  /** A flood has met a claim or a missing row, or has read too much. */
+  private static final class Stopped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Stopped() {
+      super(null, null, false, false);
+    }
+  }
+
   /** A round trip takes about as long as reading so many rows. */
   private static final int ROWS_A_ROUND_TRIP = 128;
 
@@ -60,14 +79,13 @@ final class Sift {
    * decided nothing, unless that is because an older sweep is at work there.
    */
   static boolean run(Scout scout, Findings findings, IdSet from) {
-    Sift sift = new Sift(scout.below(findings.lowest), findings);
     long before = findings.members.size();
-    try {
-      return sift.decide(from) || sift.halt == Halt.CLAIMED;
-    } finally {
-      sift.ended = true;
-      findings.siftedInVain = findings.members.size() == before && sift.halt != Halt.CLAIMED;
+    Outcome outcome = new Sift(scout.below(Rank.BOTTOM), findings).decide(from);
+    if (outcome == Outcome.GIVEN_UP) {
+      outcome = new Sift(scout.below(findings.lowest), findings).decide(from);
     }
+    findings.siftedInVain = outcome != Outcome.CLAIMED && findings.members.size() == before;
+    return outcome != Outcome.GIVEN_UP;
   }
 
   /** Whether so few rows were not worth so many round trips. */
@@ -93,25 +111,38 @@ final class Sift {
     return !isAnchor(row, view, lowest) && row.referrers().count() <= MOST_REFERRERS;
   }
 
-  private boolean decide(IdSet from) {
-    IdSet doubtful =
-        flood(Along.BELOW, from, shortcuts.down(), ids -> ids.without(findings.members), _ -> {});
-    if (doubtful == null) {
-      return false;
-    }
-    doubtful.addAll(from);
-    doubtful.remove(Ids.ROOT);
-    for (int ascent = 0; doubtful != null && ascent < MOST_ASCENTS; ascent++) {
-      if (doubtful.isEmpty()) {
-        return true;
+  private Outcome decide(IdSet from) {
+    try {
+      for (IdSet next = from.copy(); !next.isEmpty(); ) {
+        next.remove(Ids.ROOT);
+        IdSet below = flood(Along.BELOW, next, shortcuts.down(), this::undecided, _ -> {});
+        IdSet doubtful = below.copy();
+        doubtful.addAll(next);
+        long known = findings.members.size() + findings.anchored.size() + doubtful.size();
+        for (int ascent = 0; !doubtful.isEmpty(); ascent++) {
+          if (ascent == MOST_ASCENTS) {
+            return Outcome.GIVEN_UP;
+          }
+          doubtful = ascend(doubtful);
+        }
+        // What it has found on the way up may refer to more.
+        boolean hasGrown = findings.members.size() + findings.anchored.size() > known;
+        next = hasGrown ? undecided(findings.edge).without(next) : new IdSet();
       }
-      doubtful = ascend(doubtful);
+      return Outcome.DECIDED;
+    } catch (Stopped e) {
+      return halt == Halt.CLAIMED ? Outcome.CLAIMED : Outcome.GIVEN_UP;
+    } finally {
+      ended = true;
     }
-    return doubtful != null && doubtful.isEmpty();
   }
 
-  /** Returns what is still in doubt, or null if it has given up. */
-  private @Nullable IdSet ascend(IdSet from) {
+  private IdSet undecided(IdSet ids) {
+    return ids.without(findings.members).without(findings.anchored);
+  }
+
+  /** Returns what is still in doubt. */
+  private IdSet ascend(IdSet from) {
     IdSet anchors = new IdSet();
     IdSet referents = new IdSet();
     LongSummaryStatistics dues = new LongSummaryStatistics();
@@ -126,29 +157,26 @@ final class Sift {
               referents.addAll(reply.aside());
               dues.accept(reply.due());
             });
-    if (above == null) {
-      return null;
-    }
     if (anchors.isEmpty()) {
       findings.members.addAll(above);
       findings.edge.addAll(referents.without(findings.anchored));
+      if (findings.counted) {
+        findings.notTaken.addAll(referents.and(findings.anchored));
+      }
       findings.due = Math.min(findings.due, dues.getMin());
       return new IdSet();
     }
     IdSet anchored = flood(Along.REFERENTS, anchors, shortcuts.down(), ids -> ids.and(above), _ -> {});
-    if (anchored == null) {
-      return null;
-    }
     findings.anchored.addAll(anchored);
     return above.without(anchored).without(findings.members);
   }
 
   /**
-   * Returns what it has visited, or null if it has given up.
+   * Returns what it has visited. Throws {@link Stopped} unless it runs out.
    *
    * @param filter leaves out the objects that the flood should not go to
    */
-  private @Nullable IdSet flood(
+  private IdSet flood(
       Along along,
       IdSet from,
       Shortcuts.Route route,
@@ -171,7 +199,10 @@ final class Sift {
           next.addAll(reply.next());
           return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0] ? filter.apply(next) : null;
         };
-    return flood.run(from, course) ? flood.visited() : null;
+    if (!flood.run(from, course)) {
+      throw new Stopped();
+    }
+    return flood.visited();
   }
 
   /** If it fails, the floods go on a link at a time. */
