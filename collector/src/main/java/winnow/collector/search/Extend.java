@@ -147,6 +147,7 @@ final class Extend {
         likelyDead.removeAll(findings.anchored);
         vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();
       } else if (undecided.size() >= (findings.followsARelease ? 1 : PATIENCE)) {
+        findings.tangled = true;
         return false;
       } else {
         findings.leftOut.addAll(undecided);

@@ -33,6 +33,9 @@ final class Findings {
   /** Objects that a {@link Sift} has found to hang from an anchor. */
   final IdSet anchored = new IdSet();
 
+  /** Whether a bounded Extend has stopped at referents that it could not decide. */
+  boolean tangled;
+
   /** Whether a sift has found nothing dead, or given up. Another would only waste as much. */
   boolean siftedInVain;
 

@@ -72,6 +72,11 @@ public final class Search {
     return !findings.leftOut.without(findings.members).isEmpty();
   }
 
+  /** Whether a bounded search has stopped at shared referents that lie too deep to decide. */
+  public boolean isTangled() {
+    return findings.tangled;
+  }
+
   /** The last use that has kept something which may otherwise die with the members, or 0. */
   public long referentUsedAt() {
     return findings.referentUsedAt;

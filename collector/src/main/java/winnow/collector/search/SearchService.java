@@ -50,7 +50,7 @@ public final class SearchService {
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     Workers.serve(replica, index.limits());
     ChainService.serve(replica, index);
-    IndexShortcuts.serve(replica, index);
+    ShortcutService.serve(replica, index);
     replica.loop().repeat(EXPIRY_CHECK_MS, service.trails::expire);
   }
 

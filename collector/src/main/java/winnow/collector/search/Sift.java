@@ -71,7 +71,7 @@ final class Sift {
   private Sift(Scout scout, Findings findings) {
     this.scout = scout;
     this.findings = findings;
-    shortcuts = IndexShortcuts.of(scout);
+    shortcuts = ShortcutService.shortcutsFor(scout);
   }
 
   /**
