@@ -5,15 +5,19 @@ import static winnow.model.Ids.ROOT;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import winnow.collector.index.Limits;
 
 /**
  * Shapes that must go in far fewer round trips than they have links, or a large one misses the ten
- * minutes.
+ * minutes. {@code -Dshapes=N} tries more random ones.
  */
 class SlowShapesTest {
+  private static final int SHAPES = Integer.getInteger("shapes", 6);
   private static final int FAN = 16;
   private static final long HOP_MS = 2;
 
@@ -24,6 +28,27 @@ class SlowShapesTest {
   private final long holder = scene.plant(ROOT, 1, 1, false)[0];
 
   private record Version(long commit, long[] folders, long[][] files) {}
+
+  private record History(long[] mainLine, long[] tips) {}
+
+  /** What becomes of a chain at its far end. */
+  enum End {
+    DEAD,
+    RING,
+    ALIVE
+  }
+
+  /**
+   * @param ahead how many of the next links each refers to
+   * @param holdsEvery one link in so many holds objects of its own
+   */
+  record Chain(int seed, End end, int ahead, int holdsEvery, boolean early) {
+    static Chain draw(int seed) {
+      Random random = new Random(new Random(seed).nextLong());
+      End end = End.values()[seed % End.values().length];
+      return new Chain(seed, end, random.nextInt(1, 5), random.nextInt(1, 20), random.nextBoolean());
+    }
+  }
 
   @Test
   void aRingThatIsLinkedOneWay() {
@@ -50,10 +75,57 @@ class SlowShapesTest {
     assertGoneInRoundTrips(links.length / 4, links[0]);
   }
 
-  /** Each commit changes three files, and one in five has a side branch. All are dropped. */
   @Test
   void aHistoryWithManyBranches() {
     int commits = 3_000;
+
+    assertGoneInRoundTrips(commits, history(commits, 5).tips());
+  }
+
+  static Chain[] chains() {
+    return IntStream.range(0, SHAPES).mapToObj(Chain::draw).toArray(Chain[]::new);
+  }
+
+  @ParameterizedTest
+  @MethodSource("chains")
+  void aRandomChain(Chain shape) {
+    random.setSeed(shape.seed());
+    scene.ledger.early = shape.early();
+    long[] links = chain(20_000, shape.ahead());
+    Scene.Edit edit = scene.edit();
+    if (shape.end() == End.RING) {
+      edit.link(links[links.length - 1], links[0]);
+    } else if (shape.end() == End.ALIVE) {
+      edit.link(ROOT, links[random.nextInt(links.length / 2, links.length)]);
+    }
+    for (int i = 0; i < links.length; i += shape.holdsEvery()) {
+      edit.link(links[i], create(edit, create(edit)));
+    }
+    edit.commit();
+
+    assertGoneInRoundTrips(links.length / 4, links[0]);
+  }
+
+  static int[] histories() {
+    return IntStream.range(0, SHAPES / 2).toArray();
+  }
+
+  /** An old commit stays, with all that is before it. */
+  @ParameterizedTest
+  @MethodSource("histories")
+  void theNewerPartOfARandomHistory(int seed) {
+    random.setSeed(new Random(seed).nextLong());
+    scene.ledger.early = random.nextBoolean();
+    int commits = 3_000;
+    History history = history(commits, random.nextInt(3, 12));
+    scene.edit().link(ROOT, history.mainLine()[random.nextInt(commits / 2)]).commit();
+
+    assertGoneInRoundTrips(commits, history.tips());
+  }
+
+  /** Each commit changes three files, and some have a side branch. The holder names every tip. */
+  private History history(int commits, int branchEvery) {
+    long[] mainLine = new long[commits];
     Scene.Edit edit = scene.edit();
     long[][] files = new long[FAN][];
     long[] folders = new long[FAN];
@@ -65,14 +137,14 @@ class SlowShapesTest {
     LongStream.Builder tips = LongStream.builder();
     for (int i = 0; i < commits; i++) {
       head = change(edit, head);
-      if (i % 5 == 0) {
+      mainLine[i] = head.commit();
+      if (i % branchEvery == 0) {
         tips.add(change(edit, change(edit, head)).commit());
       }
     }
     long[] named = tips.add(head.commit()).build().toArray();
     edit.link(holder, named).commit();
-
-    assertGoneInRoundTrips(commits, named);
+    return new History(mainLine, named);
   }
 
   private void assertGoneInRoundTrips(int most, long... tops) {
@@ -83,6 +155,7 @@ class SlowShapesTest {
     scene.world.runFor(SmallLedger.GRACE_MS + most * HOP_MS);
 
     assertThat(scene.graph.garbage().size()).as("orphans that are left").isZero();
+    assertThat(scene.counter("safety_alarms") + scene.counter("index_rows_missing")).isZero();
   }
 
   /** Each link is in another block than the last, and refers to the next {@code ahead}. */

@@ -79,6 +79,7 @@ final class Sift {
    * decided nothing, unless that is because an older sweep is at work there.
    */
   static boolean run(Scout scout, Findings findings, IdSet from) {
+    scout.replica().counters().get("searches_sifted").increment();
     long before = findings.members.size();
     Outcome outcome = new Sift(scout.below(Rank.BOTTOM), findings).decide(from);
     if (outcome == Outcome.GIVEN_UP) {

@@ -65,6 +65,28 @@ class AuditStoriesTest {
     assertThat((story.world.millis() - beganMs) / hopMs).as("round trips").isLessThan(links / 4);
   }
 
+  /** The dead part refers to the live one, so the shortcuts lead there too, but not back. */
+  @Test
+  void shortcutsMarkOnlyWhatIsReached() {
+    int links = 3_000;
+    long[] chain = story.newIds(links);
+    story.commit(
+        draft -> {
+          draft.create(chain).link(ROOT, chain[0]).link(ROOT, chain[links / 3]);
+          for (int i = 2; i < links; i++) {
+            draft.link(chain[i - 2], chain[i - 1]).link(chain[i - 2], chain[i]);
+          }
+        });
+    long reachable = audit().reachable();
+    story.order(new Order.Pause("to keep the dead part"));
+    story.unlink(ROOT, chain[0]);
+
+    AuditCalls.Findings findings = audit();
+
+    assertThat(findings.reachable()).isEqualTo(reachable - links / 3);
+    assertThat(findings.examples()).isEmpty();
+  }
+
   @Test
   void aLivingObjectBelowAllItsReferrersIsFoundAndGetsASupportAgain() {
     story.settle();
