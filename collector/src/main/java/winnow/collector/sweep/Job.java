@@ -12,18 +12,20 @@ import winnow.model.IdSet;
  * @param failures how many sweeps have had to leave them for later
  * @param awaited the commit whose approval they have had to wait for, or 0
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
+ * @param tangled whether they are part of a quick job that came to shared objects which it could not
+ *     decide
  */
-record Job(IdSet candidates, boolean thorough, int failures, long awaited, long earlyDue) {
+record Job(IdSet candidates, boolean thorough, int failures, long awaited, long earlyDue, boolean tangled) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   static Job due(IdSet candidates) {
-    return new Job(candidates, false, 0, 0, 0);
+    return new Job(candidates, false, 0, 0, 0, false);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, true, 0, 0, due);
+    return new Job(candidates, true, 0, 0, due, false);
   }
 
   boolean isEarly() {
@@ -31,11 +33,15 @@ record Job(IdSet candidates, boolean thorough, int failures, long awaited, long 
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue);
+    return new Job(ids, true, 0, awaited, earlyDue, false);
+  }
+
+  Job asTangled() {
+    return new Job(candidates, thorough, failures, awaited, earlyDue, true);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, awaited, earlyDue);
+    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -62,11 +68,11 @@ record Job(IdSet candidates, boolean thorough, int failures, long awaited, long 
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, awaited, earlyDue);
+    return new Job(ids, thorough, failures, awaited, earlyDue, tangled);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, thorough, 0, commit, earlyDue);
+    return new Job(ids, thorough, 0, commit, earlyDue, tangled);
   }
 
   long delayMs() {

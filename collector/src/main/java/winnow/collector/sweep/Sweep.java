@@ -207,7 +207,7 @@ final class Sweep {
   private List<Job> outgrown() {
     IdSet first = candidates.and(search.members()).take(1);
     List<Job> jobs = new ArrayList<>(List.of(job.thoroughly(first)));
-    jobs.addAll(job.split(candidates.without(first)));
+    jobs.addAll((search.isTangled() ? job.asTangled() : job).split(candidates.without(first)));
     return jobs;
   }
 

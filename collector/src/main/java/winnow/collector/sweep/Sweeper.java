@@ -32,6 +32,11 @@ import winnow.runtime.Unavailable;
 public final class Sweeper {
   private static final int GATHERINGS_A_CURSOR = 8;
 
+  /** A tangled job that comes to a tangle again rests for so many times as long as it took. */
+  private static final int REST_TIMES = 8;
+
+  private static final long LONGEST_REST_MS = 20_000;
+
   private static final class Lane {
     final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
     final List<Backlog.Task> running = new ArrayList<>();
@@ -54,6 +59,12 @@ public final class Sweeper {
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private final Lane early = new Lane();
+
+  /**
+   * If all of a job's candidates lead into one tangle, each of its parts wastes a quick sweep. At
+   * full speed those would leave no time for the thorough sweep that decides the tangle.
+   */
+  private final Lane tangled = new Lane();
 
   /** The search of each job that has one under way. */
   private final IdentityHashMap<Job, Search> searches = new IdentityHashMap<>();
@@ -150,6 +161,7 @@ public final class Sweeper {
     startSweeps(quick);
     startSweeps(thorough);
     startSweeps(early);
+    startSweeps(tangled);
   }
 
   private void schedule(Backlog.Task task) {
@@ -180,7 +192,10 @@ public final class Sweeper {
     if (job.isEarly()) {
       return early;
     }
-    return job.thorough() ? thorough : quick;
+    if (job.thorough()) {
+      return thorough;
+    }
+    return job.tangled() ? tangled : quick;
   }
 
   private void count(Job job, int change) {
@@ -193,7 +208,7 @@ public final class Sweeper {
 
   private void startSweeps(Lane lane) {
     while (maySweep()
-        && lane.running.size() < limits.sweeping().laneSweeps()
+        && lane.running.size() < (lane == tangled ? 1 : limits.sweeping().laneSweeps())
         && !lane.waiting.isEmpty()) {
       Backlog.Task task = lane.waiting.remove();
       lane.running.add(task);
@@ -202,7 +217,12 @@ public final class Sweeper {
   }
 
   private void run(Lane lane, Backlog.Task task) {
+    long beganMs = replica.loop().millis();
     List<Job> leftOver = task.job().isEarly() ? sweepEarly(task.job()) : sweepDue(task);
+    Search search = searches.get(task.job());
+    if (lane == tangled && search != null && search.isTangled()) {
+      replica.loop().sleep(Math.min(REST_TIMES * (replica.loop().millis() - beganMs), LONGEST_REST_MS));
+    }
     lane.running.remove(task);
     searches.remove(task.job());
     count(task.job(), -1);
