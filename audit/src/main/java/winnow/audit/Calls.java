@@ -79,5 +79,5 @@ final class Calls {
       implements Request<Shortcuts.Samples> {}
 
   /** Leaves out the objects that are marked. */
-  record GetRefs(int partition, long marker, IdSet ids) implements Request<Shortcuts.Refs> {}
+  record GetRefs(int partition, long marker, IdSet ids) implements Request<Shortcuts.Links> {}
 }

@@ -46,7 +46,7 @@ final class Mark {
     }
 
     @Override
-    public Promise<Shortcuts.Refs> refs(int partition, IdSet ids) {
+    public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
       var request = new Calls.GetRefs(partition, marker, ids);
       return loop.fork(() -> partitions.get(partition).store.ask(request));
     }
@@ -74,7 +74,7 @@ final class Mark {
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();
     shortcuts = new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
-    route = shortcuts.down();
+    route = shortcuts.along();
   }
 
   /** In a fiber: marks all that the seeds reach, and returns how many objects that newly marked. */

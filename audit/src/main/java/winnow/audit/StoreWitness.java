@@ -190,11 +190,11 @@ public final class StoreWitness {
     return new Shortcuts.Samples(samples.without(marks(request.marker())), next);
   }
 
-  private Shortcuts.Refs refs(Calls.GetRefs request) {
-    List<Shortcuts.Referrer> objects = new ArrayList<>();
+  private Shortcuts.Links refs(Calls.GetRefs request) {
+    List<Shortcuts.Linked> objects = new ArrayList<>();
     for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker())); !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
-      Function<StoreView, List<Shortcuts.Referrer>> read = view -> referrers(view, ids);
+      Function<StoreView, List<Shortcuts.Linked>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();
       if (unpacedRows < slices.stepRows()) {
         objects.addAll(slices.glance(request.marker(), read));
@@ -203,17 +203,17 @@ public final class StoreWitness {
         objects.addAll(slices.step(request.marker(), read));
       }
     }
-    return new Shortcuts.Refs(objects);
+    return new Shortcuts.Links(objects);
   }
 
-  private static List<Shortcuts.Referrer> referrers(StoreView view, IdSet ids) {
-    List<Shortcuts.Referrer> objects = new ArrayList<>();
+  private static List<Shortcuts.Linked> referrers(StoreView view, IdSet ids) {
+    List<Shortcuts.Linked> objects = new ArrayList<>();
     view.read(
         ids,
         header -> {
           long[] refs = header.refs();
           if (refs.length > 0) {
-            objects.add(Shortcuts.Referrer.withSomeOf(header.id(), refs));
+            objects.add(Shortcuts.Linked.withSomeOf(header.id(), refs));
           }
         });
     return objects;

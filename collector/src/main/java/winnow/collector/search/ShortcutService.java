@@ -17,6 +17,7 @@ import winnow.runtime.Promise;
 
 /**
  * Reads one partition for the {@link Shortcuts} of a {@link Sift}, which see only what may be dead.
+ * The walks go up, since a link may have much below it that leads nowhere.
  *
  * <p>Each sift's walks go over the whole index, and many sweeps may be sifting one dead set. So a
  * younger one gets no samples while an older one walks, whose claims are likely to stop it.
@@ -30,8 +31,8 @@ final class ShortcutService {
   record GetSamples(int partition, Viewpoint view, Walker walker, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
-  record GetRefs(int partition, Viewpoint view, Walker walker, IdSet ids)
-      implements Request<Shortcuts.Refs> {}
+  record GetReferrers(int partition, Viewpoint view, Walker walker, IdSet ids)
+      implements Request<Shortcuts.Links> {}
 
   private record Partitions(Scout scout) implements Shortcuts.Graph {
     @Override
@@ -40,8 +41,8 @@ final class ShortcutService {
     }
 
     @Override
-    public Promise<Shortcuts.Refs> refs(int partition, IdSet ids) {
-      return ask(new GetRefs(partition, scout.view(), scout.walker(false), ids));
+    public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
+      return ask(new GetReferrers(partition, scout.view(), scout.walker(false), ids));
     }
 
     private <R> Promise<R> ask(Request<R> request) {
@@ -62,7 +63,7 @@ final class ShortcutService {
   static void serve(Replica replica, Index index) {
     ShortcutService service = new ShortcutService(replica, index);
     replica.network().serve(GetSamples.class, replica.partition(), service::list);
-    replica.network().serve(GetRefs.class, replica.partition(), service::read);
+    replica.network().serve(GetReferrers.class, replica.partition(), service::read);
   }
 
   static Shortcuts shortcutsFor(Scout scout) {
@@ -86,17 +87,17 @@ final class ShortcutService {
         row -> leadsOn(row, request.view(), request.walker()));
   }
 
-  private Shortcuts.Refs read(GetRefs request) {
+  private Shortcuts.Links read(GetReferrers request) {
     takeTurn(request.walker());
     Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
-    List<Shortcuts.Referrer> objects = new ArrayList<>();
+    List<Shortcuts.Linked> objects = new ArrayList<>();
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);
       if (row != null && leadsOn(row, request.view(), request.walker())) {
-        objects.add(Shortcuts.Referrer.withSomeOf(id, row.referents().inline()));
+        objects.add(Shortcuts.Linked.withSomeOf(id, row.referrers().inline()));
       }
     }
-    return new Shortcuts.Refs(objects);
+    return new Shortcuts.Links(objects);
   }
 
   /** Returns false if it is an older sweep's turn. */
@@ -111,6 +112,6 @@ final class ShortcutService {
   }
 
   private static boolean leadsOn(Row row, Viewpoint view, Walker walker) {
-    return row.referents().inline().length > 0 && Sift.mayBeDead(row, view, walker.ceiling());
+    return row.referents().count() > 0 && row.referrers().inline().length > 0 && Sift.mayBeDead(row, view, walker.ceiling());
   }
 }

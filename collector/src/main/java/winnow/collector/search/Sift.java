@@ -3,6 +3,8 @@ package winnow.collector.search;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Viewpoint;
@@ -43,6 +45,8 @@ final class Sift {
       super(null, null, false, false);
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Sift.class);
 
   /** A round trip takes about as long as reading so many rows. */
   private static final int ROWS_A_ROUND_TRIP = 128;
@@ -116,7 +120,7 @@ final class Sift {
     try {
       for (IdSet next = from.copy(); !next.isEmpty(); ) {
         next.remove(Ids.ROOT);
-        IdSet below = flood(Along.BELOW, next, shortcuts.down(), this::undecided, _ -> {});
+        IdSet below = flood(Along.BELOW, next, shortcuts.against(), this::undecided, _ -> {});
         IdSet doubtful = below.copy();
         doubtful.addAll(next);
         long known = findings.members.size() + findings.anchored.size() + doubtful.size();
@@ -151,7 +155,7 @@ final class Sift {
         flood(
             Along.ABOVE,
             from,
-            shortcuts.up(),
+            shortcuts.along(),
             ids -> ids.without(findings.members),
             reply -> {
               anchors.addAll(IdSet.of(reply.pairs()));
@@ -167,7 +171,7 @@ final class Sift {
       findings.due = Math.min(findings.due, dues.getMin());
       return new IdSet();
     }
-    IdSet anchored = flood(Along.REFERENTS, anchors, shortcuts.down(), ids -> ids.and(above), _ -> {});
+    IdSet anchored = flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
     findings.anchored.addAll(anchored);
     return above.without(anchored).without(findings.members);
   }
@@ -200,7 +204,18 @@ final class Sift {
           next.addAll(reply.next());
           return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0] ? filter.apply(next) : null;
         };
-    if (!flood.run(from, course)) {
+    long beganMs = scout.replica().loop().millis();
+    boolean ranOut = flood.run(from, course);
+    if (flood.rowsVisited() > limits.quickRows()) {
+      LOG.info(
+          "sweep {} sifted {} objects along {} in {} ms{}",
+          scout.sweep(),
+          flood.rowsVisited(),
+          along,
+          scout.replica().loop().millis() - beganMs,
+          ranOut ? "" : ", and stopped");
+    }
+    if (!ranOut) {
       throw new Stopped();
     }
     return flood.visited();

@@ -12,51 +12,52 @@ import winnow.replica.Slices;
 import winnow.runtime.Promise;
 
 /**
- * Finds out which of a sample of the objects reach which others. Walks go down from all the samples
- * in step, and each notes the samples that it meets. A flood that comes to a sample may then go on
+ * Finds out which of a sample of the objects reach which others. Walks go out from all the samples
+ * in step, and each notes the samples that it meets. They follow whatever links the {@link Graph}
+ * gives them: references, or referrers. A flood that comes to a sample may then go on
  * from all that those lead to, by a {@link Route}.
  */
 public final class Shortcuts {
   /** The partitions, which may leave out whatever the flood would not pass. Neither call waits. */
   public interface Graph {
-    /** Lists one slice of the {@link Joiner#isSample samples} that have references. */
+    /** Lists one slice of the {@link Joiner#isSample samples} that have links. */
     Promise<Samples> samples(int partition, long from, int every);
 
-    Promise<Refs> refs(int partition, IdSet ids);
+    Promise<Links> links(int partition, IdSet ids);
   }
 
   /** {@code next} is the {@code from} of the next request, or {@link Slices#END}. */
   public record Samples(IdSet ids, long next) {}
 
-  /** Only the objects that have references. */
-  public record Refs(List<Referrer> objects) {}
+  /** Only the objects that have links. */
+  public record Links(List<Linked> objects) {}
 
-  public record Referrer(long id, long[] refs) {
-    /** An object with more references is worth a round trip of its own. */
-    private static final int MOST_REFS = 64;
+  public record Linked(long id, long[] links) {
+    /** An object with more links is worth a round trip of its own. */
+    private static final int MOST_LINKS = 64;
 
-    /** Of many references it keeps the first and the last, where a chain's link is likely to be. */
-    public static Referrer withSomeOf(long id, long[] refs) {
-      long[] some = Arrays.copyOf(refs, Math.min(refs.length, MOST_REFS));
-      some[some.length - 1] = refs[refs.length - 1];
-      return new Referrer(id, some);
+    /** Of many links it keeps the first ones and the last, where a chain is likely to go on. */
+    public static Linked withSomeOf(long id, long[] links) {
+      long[] some = Arrays.copyOf(links, Math.min(links.length, MOST_LINKS));
+      some[some.length - 1] = links[links.length - 1];
+      return new Linked(id, some);
     }
   }
 
   /** One flood's way over the shortcuts, those that are still to be found included. */
   public final class Route {
     private final Joiner joiner = new Joiner(MOST_PIECES);
-    private final boolean upward;
+    private final boolean against;
     private int joined;
 
-    private Route(boolean upward) {
-      this.upward = upward;
+    private Route(boolean against) {
+      this.against = against;
     }
 
     /** The flood has come to these. Returns the objects that it may now go on from as well. */
     public IdSet beyond(IdSet ids) {
       long[] fresh = new long[pieces.size() - joined];
-      Arrays.setAll(fresh, i -> pieces.getLong(joined + (upward ? i ^ 1 : i)));
+      Arrays.setAll(fresh, i -> pieces.getLong(joined + (against ? i ^ 1 : i)));
       joined = pieces.size();
       return joiner.add(fresh, samplesAmong(ids));
     }
@@ -75,7 +76,7 @@ public final class Shortcuts {
 
   private static final long[] NONE = {};
 
-  /** Goes down a level at a time, and leaves what lies below another sample to that one's walk. */
+  /** Goes a level at a time, and leaves what lies beyond another sample to that one's walk. */
   private final class Walk {
     final long origin;
     final LongOpenHashSet seen;
@@ -89,21 +90,21 @@ public final class Shortcuts {
     }
 
     /** Returns false if it has ended. */
-    boolean step(Long2ObjectOpenHashMap<long[]> refs) {
+    boolean step(Long2ObjectOpenHashMap<long[]> links) {
       LongOpenHashSet leftToOthers = new LongOpenHashSet();
       for (long id : level) {
-        if (id != origin && Joiner.isSample(id, every) && refs.containsKey(id)) {
+        if (id != origin && Joiner.isSample(id, every) && links.containsKey(id)) {
           met.add(id);
           leftToOthers.add(id);
-          Arrays.stream(refs.get(id)).forEach(leftToOthers::add);
+          Arrays.stream(links.get(id)).forEach(leftToOthers::add);
         }
       }
       seen.addAll(leftToOthers);
       LongArrayList next = new LongArrayList();
       for (long id : level) {
-        for (long ref : leftToOthers.contains(id) ? NONE : refs.getOrDefault(id, NONE)) {
-          if (seen.add(ref)) {
-            next.add(ref);
+        for (long link : leftToOthers.contains(id) ? NONE : links.getOrDefault(id, NONE)) {
+          if (seen.add(link)) {
+            next.add(link);
           }
         }
       }
@@ -120,7 +121,7 @@ public final class Shortcuts {
 
   private final List<Walk> walks = new ArrayList<>();
 
-  /** Pairs of a sample and of another that reaches it. */
+  /** Pairs of a sample and of another whose walk met it. */
   private final LongArrayList pieces = new LongArrayList();
 
   private IdSet unwalked = new IdSet();
@@ -137,13 +138,13 @@ public final class Shortcuts {
     listFrom = new long[partitions];
   }
 
-  /** For a flood along the references. */
-  public Route down() {
+  /** For a flood that goes the way of the walks. */
+  public Route along() {
     return new Route(false);
   }
 
-  /** For a flood against them. */
-  public Route up() {
+  /** For a flood that goes the other way. */
+  public Route against() {
     return new Route(true);
   }
 
@@ -207,10 +208,10 @@ public final class Shortcuts {
     while (taken < walks.size() && ids.size() < requestIds) {
       ids.addElements(ids.size(), walks.get(taken++).level);
     }
-    Long2ObjectOpenHashMap<long[]> refs = read(IdSet.of(ids.toLongArray()));
+    Long2ObjectOpenHashMap<long[]> links = read(IdSet.of(ids.toLongArray()));
     List<Walk> goingOn = new ArrayList<>();
     for (Walk walk : walks.subList(0, taken)) {
-      if (walk.step(refs)) {
+      if (walk.step(links)) {
         goingOn.add(walk);
       } else if (pieces.size() < 2 * MOST_PIECES) {
         walk.met.forEach(sample -> pieces.addAll(LongArrayList.of(sample, walk.origin)));
@@ -221,12 +222,12 @@ public final class Shortcuts {
   }
 
   private Long2ObjectOpenHashMap<long[]> read(IdSet ids) {
-    List<Promise<Refs>> replies = new ArrayList<>();
-    ids.byPartition(listFrom.length).forEach((to, share) -> replies.add(graph.refs(to, share)));
-    Long2ObjectOpenHashMap<long[]> refs = new Long2ObjectOpenHashMap<>();
-    for (Refs reply : Promise.awaitAll(replies)) {
-      reply.objects().forEach(object -> refs.put(object.id(), object.refs()));
+    List<Promise<Links>> replies = new ArrayList<>();
+    ids.byPartition(listFrom.length).forEach((to, share) -> replies.add(graph.links(to, share)));
+    Long2ObjectOpenHashMap<long[]> links = new Long2ObjectOpenHashMap<>();
+    for (Links reply : Promise.awaitAll(replies)) {
+      reply.objects().forEach(object -> links.put(object.id(), object.links()));
     }
-    return refs;
+    return links;
   }
 }
