@@ -73,7 +73,8 @@ final class Mark {
     this.loop = loop;
     this.marker = marker;
     partitions = stores.stream().map(Partition::new).toList();
-    shortcuts = new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
+    shortcuts =
+        new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
     route = shortcuts.along();
   }
 

@@ -192,7 +192,8 @@ public final class StoreWitness {
 
   private Shortcuts.Links refs(Calls.GetRefs request) {
     List<Shortcuts.Linked> objects = new ArrayList<>();
-    for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker())); !rest.isEmpty(); ) {
+    for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker()));
+        !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
       Function<StoreView, List<Shortcuts.Linked>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();

@@ -46,7 +46,8 @@ class SlowShapesTest {
     static Chain draw(int seed) {
       Random random = new Random(new Random(seed).nextLong());
       End end = End.values()[seed % End.values().length];
-      return new Chain(seed, end, random.nextInt(1, 5), random.nextInt(1, 20), random.nextBoolean());
+      return new Chain(
+          seed, end, random.nextInt(1, 5), random.nextInt(1, 20), random.nextBoolean());
     }
   }
 

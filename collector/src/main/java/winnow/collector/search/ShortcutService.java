@@ -112,6 +112,8 @@ final class ShortcutService {
   }
 
   private static boolean leadsOn(Row row, Viewpoint view, Walker walker) {
-    return row.referents().count() > 0 && row.referrers().inline().length > 0 && Sift.mayBeDead(row, view, walker.ceiling());
+    return row.referents().count() > 0
+        && row.referrers().inline().length > 0
+        && Sift.mayBeDead(row, view, walker.ceiling());
   }
 }

@@ -17,8 +17,8 @@ import winnow.model.Rank;
 import winnow.replica.chain.Shortcuts;
 
 /**
- * Decides all that lies below some referents of the members at once, where {@link Extend} would take
- * a round trip for each link.
+ * Decides all that lies below some referents of the members at once, where {@link Extend} would
+ * take a round trip for each link.
  *
  * <p>It floods down from them, and then up from all that it has visited. If that meets no anchor,
  * all of it is dead. Otherwise it leaves out what the anchors reach, and goes up again from the
@@ -54,7 +54,9 @@ final class Sift {
   /** An object with more referrers is likely to be alive, and so is much that lies below it. */
   private static final int MOST_REFERRERS = 4_096;
 
-  /** A flood is given up past so many times {@link Limits#mostShared} rows: it is among the living. */
+  /**
+   * A flood is given up past so many times {@link Limits#mostShared} rows: it is among the living.
+   */
   private static final int MOST_ROWS = 4;
 
   /** Each link that a flood jumps to allows it so many more, times the distance between samples. */
@@ -104,7 +106,9 @@ final class Sift {
         && isNarrow(flood.rowsVisited(), flood.depth());
   }
 
-  /** Whether the object keeps what it reaches from a sweep whose members rank no lower than this. */
+  /**
+   * Whether the object keeps what it reaches from a sweep whose members rank no lower than this.
+   */
   static boolean isAnchor(Row row, Viewpoint view, Rank lowest) {
     return row.lead() == Ids.ROOT
         || row.rank().isBelow(lowest)
@@ -171,7 +175,8 @@ final class Sift {
       findings.due = Math.min(findings.due, dues.getMin());
       return new IdSet();
     }
-    IdSet anchored = flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
+    IdSet anchored =
+        flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
     findings.anchored.addAll(anchored);
     return above.without(anchored).without(findings.members);
   }
@@ -202,7 +207,9 @@ final class Sift {
           IdSet next = surveying ? route.beyond(reply.visited()) : new IdSet();
           mostRows[0] += next.size() * ROWS_A_JUMP * limits.spreading().sampleEvery();
           next.addAll(reply.next());
-          return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0] ? filter.apply(next) : null;
+          return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0]
+              ? filter.apply(next)
+              : null;
         };
     long beganMs = scout.replica().loop().millis();
     boolean ranOut = flood.run(from, course);

@@ -12,10 +12,16 @@ import winnow.model.IdSet;
  * @param failures how many sweeps have had to leave them for later
  * @param awaited the commit whose approval they have had to wait for, or 0
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
- * @param tangled whether they are part of a quick job that came to shared objects which it could not
- *     decide
+ * @param tangled whether they are part of a quick job that came to shared objects which it could
+ *     not decide
  */
-record Job(IdSet candidates, boolean thorough, int failures, long awaited, long earlyDue, boolean tangled) {
+record Job(
+    IdSet candidates,
+    boolean thorough,
+    int failures,
+    long awaited,
+    long earlyDue,
+    boolean tangled) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;

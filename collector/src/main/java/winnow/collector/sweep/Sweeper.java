@@ -221,7 +221,9 @@ public final class Sweeper {
     List<Job> leftOver = task.job().isEarly() ? sweepEarly(task.job()) : sweepDue(task);
     Search search = searches.get(task.job());
     if (lane == tangled && search != null && search.isTangled()) {
-      replica.loop().sleep(Math.min(REST_TIMES * (replica.loop().millis() - beganMs), LONGEST_REST_MS));
+      replica
+          .loop()
+          .sleep(Math.min(REST_TIMES * (replica.loop().millis() - beganMs), LONGEST_REST_MS));
     }
     lane.running.remove(task);
     searches.remove(task.job());

@@ -14,8 +14,8 @@ import winnow.runtime.Promise;
 /**
  * Finds out which of a sample of the objects reach which others. Walks go out from all the samples
  * in step, and each notes the samples that it meets. They follow whatever links the {@link Graph}
- * gives them: references, or referrers. A flood that comes to a sample may then go on
- * from all that those lead to, by a {@link Route}.
+ * gives them: references, or referrers. A flood that comes to a sample may then go on from all that
+ * those lead to, by a {@link Route}.
  */
 public final class Shortcuts {
   /** The partitions, which may leave out whatever the flood would not pass. Neither call waits. */

@@ -28,7 +28,9 @@ public final class ChainService {
   /** Lists the sampled links of a few blocks. */
   record Sample(int partition, Viewpoint view, Along along, long from) implements Request<Listed> {}
 
-  /** {@code next} is negative after the last block. Walks from {@code oneWay} go the flood's way. */
+  /**
+   * {@code next} is negative after the last block. Walks from {@code oneWay} go the flood's way.
+   */
   record Listed(IdSet links, IdSet oneWay, long next) {}
 
   record Step(int partition, Viewpoint view, Along along, IdSet ids) implements Request<Above> {}
@@ -119,7 +121,8 @@ public final class ChainService {
       return NONE;
     }
     boolean isOneWay =
-        row.referents().count() > 0 && Arrays.binarySearch(row.referents().inline(), row.lead()) < 0;
+        row.referents().count() > 0
+            && Arrays.binarySearch(row.referents().inline(), row.lead()) < 0;
     return isOneWay && row.lead() != Hints.ABSENT ? row.lead() : NONE;
   }
 
