@@ -185,8 +185,9 @@ final class Extend {
     if (mostRows != UNBOUNDED || findings.siftedInVain || ++rounds < patience) {
       return;
     }
-    if (Sift.isNarrow(findings.members.size() - membersBefore, rounds)) {
-      Sift.run(scout, findings, findings.edge.without(findings.members));
+    IdSet edge = findings.edge.without(findings.members);
+    if (!edge.isEmpty() && Sift.isNarrow(findings.members.size() - membersBefore, rounds)) {
+      Sift.run(scout, findings, edge);
     }
     rounds = 0;
     membersBefore = findings.members.size();
