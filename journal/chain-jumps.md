@@ -24,4 +24,4 @@ So it is made again without jumps (the mutant `chain_gaps`). A jump over a link 
 In the first, the lanes used 2.3 s of CPU and the JIT compiler 7 s, and the benchmark saw the Execute 1.5 s late. In virtual time, with 2 ms for each request, eight random shapes of 20,000 links took 1.4 to 2.1 s.
 The walks read 1.5 rows for each link, or 3 in a list that is linked both ways. It has not run on separate machines, or in a database much larger than the chain.
 
-**The audit has the same problem, and keeps it.** It took a turn of the pacer for each link, and a build over 600,000 links had not ended after eight minutes. Small steps now skip the pacer, and it takes 474 s.
+**The audit had the same problem.** It took a turn of the pacer for each link, and a build over 600,000 links had not ended after eight minutes. Small steps now skip the pacer, and it took 474 s, until it got [shortcuts](sifts.md).

@@ -31,3 +31,5 @@ On the small history of `HistoryCostTest` the sift read 16,000 to 17,000 rows in
 
 Two thirds of the objects go in the first 60 to 100 s. For the rest the lanes are nearly idle. The 30,000 survivors have lost their supports, and each release of one more dead referrer queues them again:
 `survivors_queued` passed 300,000, summed over the copies. Releases wait for those sweeps, and a dead blob waits for its last release. The next thing to try is to give the survivors their supports in one flood from above.
+
+A later [sift](sifts.md) that goes down too, jumps, and ignores ranks cured a generated history. Redis's was not run again.

@@ -1,21 +1,27 @@
-# Shapes that take a round trip a link
+# Shapes that took a round trip a link
 
 **Found by** an independent tester (a model), with 16 partitions on busy cores. Each passed the ten minutes.
 
-| shape | measured then | now |
+| shape | then | now, one run each on four cores of a crowded machine |
 | --- | --- | --- |
-| a ring that is linked one way | 2,640 links a second; too slow from 1.6M links | It jumps, if its links hold nothing else. Otherwise **open** |
-| a chain whose links refer to the next two | 1,760 links a second; from 1.06M | **Open** |
-| a history like git's with 24,000 branches, of 1.3M objects | 45 objects a second if its oldest sixth stays, and about 600 if all goes | **Open**, but the lag is now true |
-| the audit of a live list, which a rebuild waits for | under 3,300 links a second; from 2M or fewer | **Open** |
+| a rebuild over a live list of 2M links | nothing reclaimed after 600 s | an orphan went 37 s after its window |
+| a ring of 3M links that is linked one way | 2,640 links a second | RING |
+| a chain of 1.6M links that each refer to the next two | 1,760 links a second | SKIP |
+| a history like git's, of 1.3M objects with 24,000 branches, whose oldest sixth stays | 27,993 of 1.15M after 618 s | all after 216 s |
+| the same, if all of it goes | 377,667 after 612 s | GITALL |
 
-**The ring.** A climb first followed hints all the way round, and that flood never jumps. The flood over referrers jumped only along links that point both ways.
-Now hints are given up after 32,768 hops, and an object with one referrer and one referent is a link: a flood that visits the referent is sure to visit it.
-A longer live chain pays for this with a survey, and a walk that is made again without jumps. The first try gave up after 4,096 hops, and `RankStoriesTest` caught that cost: a live list of 6,000 had about twice the rows read. The cost is still there beyond 32,768 hops, where the ten minutes begin to matter more. A link with several referents does not say which of them leads on.
+**The audit** marked a link at a time, and no sweep starts before a build's audit ends. It now takes [shortcuts](../sifts.md).
 
-**The chain with shared links** is decided one link at a time, by a descent and then a `Confirm`. A jump there must know that all of a link's referrers are dead, which a survey of single rows cannot tell.
+**The ring.** A climb first followed hints all the way round, and that flood never jumps. Hints are now given up after 32,768 hops.
+A longer live chain pays for this with a survey, and a walk that is made again without jumps. The first try gave up after 4,096 hops, and `RankStoriesTest` caught that cost: a live list of 6,000 had about twice the rows read.
+The survey's walks went toward where the flood comes from, and a link that holds other objects does not say which referent that is. From a one-way link they now go the flood's own way, up its lead.
 
-**The history.** Each branch is a candidate with a sweep of its own, and they all climb the same main line and wait for each other. They should be searched together.
-A smaller history of 163,100 objects took 161 s after [the cascades](cascade-of-releases.md) were fixed, against the tester's 217 s; both were single runs on a crowded machine. The lag rose all the while, where it had fallen to 6 s.
+**The chain with shared links** was decided one link at a time, by a descent and then a `Confirm`. **In the history**, each branch had a sweep of its own, which stopped at the first commit that another branch held.
+Both are now decided at once, by a [sift](../sifts.md).
 
-**Tests.** `SlowShapesTest`, and `AuditStoriesTest.aLongLiveListIsAuditedInFewRoundTrips`. The open shapes are marked as expected to fail.
+**What is left.** A sift gives up after four million rows that are not on a chain, so a much larger history still goes in many small sweeps. That was not run.
+The walk that lowers a long live list, and the sweep limit's walk to the root, still take a round trip or two a link.
+
+The tester's script for the history expects 441 orphans too few, since it takes files that one commit replaced twice to be reachable. A walk of its input gives 1,148,352, which is what went.
+
+**Tests.** `SlowShapesTest`, whose random chains and histories have a bound on virtual time, and `AuditStoriesTest.aLongLiveListIsAuditedInFewRoundTrips` and `shortcutsMarkOnlyWhatIsReached`.

@@ -5,8 +5,9 @@
 **Cause.** A thorough job takes its candidates one after another and condemns at the end. Due candidates also waited for an early job that had any of them.
 
 **Fix.** Once a candidate's walk has taken a second, the others get a job of their own, and an early job keeps only that one from its due sweep. The long walk goes on, so no work is lost, as it would be if the job were stopped and split.
+A thorough set also waited for the walk from a live object that it refers to. That walk is now given up after 256 round trips for a [sift](../sifts.md), which jumps along the list and lowers nothing.
 
-**What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all. A thorough set waits for the walk from a live object that it refers to.
+**What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all.
 And a job stops trying after three candidates that meet an older walk, so an orphan behind three such candidates waits for that walk.
 
-**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`. `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds` is expected to fail.
+**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`. `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds`. `aSmallOrphanDoesNotWaitBehindCandidatesThatWaitForAWalk` is expected to fail.
