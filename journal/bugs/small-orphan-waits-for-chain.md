@@ -6,8 +6,9 @@
 
 **Fix.** Once a candidate's walk has taken a second, the others get a job of their own, and an early job keeps only that one from its due sweep. The long walk goes on, so no work is lost, as it would be if the job were stopped and split.
 A thorough set also waited for the walk from a live object that it refers to. That walk is now given up after 256 round trips for a [sift](../sifts.md), which jumps along the list and lowers nothing.
+And a job stops trying after three candidates that meet an older walk, so an orphan behind those waited for the whole walk. Every 64th attempt now tries them all, so it waits two to three minutes.
+Trying all at every attempt would cost a climb for each candidate of a large dead set, every few seconds. Splitting the job would fill the partition's list of jobs.
 
 **What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all.
-And a job stops trying after three candidates that meet an older walk, so an orphan behind three such candidates waits for that walk.
 
-**Test.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`. `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds`. `aSmallOrphanDoesNotWaitBehindCandidatesThatWaitForAWalk` is expected to fail.
+**Tests.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`, `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds` and `aSmallOrphanDoesNotWaitBehindCandidatesThatWaitForAWalk`.

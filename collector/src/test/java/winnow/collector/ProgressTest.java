@@ -77,6 +77,31 @@ class ProgressTest {
     assertThat(scene.graph.reclaimed().size()).isEqualTo(101);
   }
 
+  /** The documents all hang from the end of the list, and come before the folder in their job. */
+  @Test
+  void aSmallOrphanDoesNotWaitBehindCandidatesThatWaitForAWalk() {
+    long end = idIn(1);
+    long[] documents = LongStream.generate(() -> idIn(0)).limit(5).toArray();
+    long folder = idIn(0);
+    Scene.Edit edit = scene.edit().link(holder, end, folder).link(holder, documents);
+    LongStream.of(documents).forEach(document -> edit.link(end, document).link(document));
+    for (int i = 0; i < 100; i++) {
+      long page = scene.nearId();
+      edit.link(folder, page).link(page, folder);
+    }
+    edit.commit();
+    liveList(20_000, i -> i % Scene.PARTITIONS, end);
+    scene.world.wires().delay(message -> message.reply() == null ? 20 : 0);
+    scene.edit().unlink(holder, end).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 20_000);
+
+    scene.edit().unlink(holder, folder).unlink(holder, documents).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + 240_000);
+
+    assertThat(scene.counter("ranks_lowered")).as("the walk is still on its way").isZero();
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(101);
+  }
+
   /** A request that read them all would time out, and so would every one that repeated it. */
   @Test
   void noRequestReadsTheReferencesOfManyWideRows() {

@@ -20,6 +20,9 @@ import winnow.runtime.Unavailable;
 final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
 
+  /** So many attempts at a job that keeps having to wait take two to three minutes. */
+  private static final int TRY_ALL_EVERY = 64;
+
   private final Scout scout;
   private final Job job;
   private final IdSet candidates;
@@ -213,13 +216,20 @@ final class Sweep {
 
   private List<Job> thoroughly() {
     count("sweeps_thorough", 1);
-    IdSet parked = search.exhaust(candidates);
+    IdSet parked = (job.failures() + 1) % TRY_ALL_EVERY == 0 ? exhaustEach() : search.exhaust(candidates);
     count("candidates_parked", parked.size());
 
     if (!settle(parked)) {
       return List.of(job.later(job.candidates()));
     }
     return parked.isEmpty() ? List.of() : List.of(job.later(parked));
+  }
+
+  /** The search skips the rest once a few have to wait, and an orphan may be among that rest. */
+  private IdSet exhaustEach() {
+    IdSet parked = new IdSet();
+    candidates.forEach(candidate -> parked.addAll(search.exhaust(IdSet.of(candidate))));
+    return parked.without(search.members());
   }
 
   /** Returns false if another sweep is in the way. */
