@@ -48,6 +48,7 @@ final class Climb {
   private boolean wasCut;
   private boolean mayGiveUp;
   private boolean gaveUp;
+  private boolean hasBranched;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
@@ -150,9 +151,15 @@ final class Climb {
         IdSet.of(id),
         reply -> {
           IdSet next = course.onward(reply);
-          gaveUp = next != null && mayGiveUp && Sift.isOnAChain(flood, scout.limits());
+          gaveUp = next != null && mayGiveUp && isBetterSifted(flood, next);
           return gaveUp ? null : next;
         });
+  }
+
+  /** A count walks a plain list to its end anyway, and a climb at least lowers it for the next. */
+  private boolean isBetterSifted(Flood flood, IdSet next) {
+    hasBranched = hasBranched || next.without(visited).size() > 1;
+    return (hasBranched || !findings.counted) && Sift.isOnAChain(flood, scout.limits());
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
