@@ -23,8 +23,9 @@ An earlier sift [was taken out](hash-ids.md). It went up only, with no jumps, an
 - **36 sifts each walked the whole index.** Now the oldest has the turn. With this and the rests, only 28,495 had gone after 251 s.
 - **The walks went down**, and each read the whole tree of a commit: about five rows for each object. Going up they read about two, and the history went in 216 s.
   The audit has no referrers, so its walks go down.
+- **A count for the sweep limit sifted a plain live list three times**, and lowered nothing, which `deletionsFromALongLiveListShareOneWalkToTheRoot` caught. While counting, only a climb that has branched is given up.
 
-The three changes were made one after another, and the last was not measured without the other two.
+The changes for real processes were made one after another, and the last was not measured without the other two.
 
 ## Costs
 

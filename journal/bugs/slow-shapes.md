@@ -5,10 +5,10 @@
 | shape | then | now, one run each on four cores of a crowded machine |
 | --- | --- | --- |
 | a rebuild over a live list of 2M links | nothing reclaimed after 600 s | an orphan went 37 s after its window |
-| a ring of 3M links that is linked one way | 2,640 links a second | RING |
-| a chain of 1.6M links that each refer to the next two | 1,760 links a second | SKIP |
+| a ring of 3M links that is linked one way | 2,640 links a second | all after 48 s |
+| a chain of 1.6M links that each refer to the next two | 1,760 links a second | all after 17 s |
 | a history like git's, of 1.3M objects with 24,000 branches, whose oldest sixth stays | 27,993 of 1.15M after 618 s | all after 216 s |
-| the same, if all of it goes | 377,667 after 612 s | GITALL |
+| the same, if all of it goes | 377,667 after 612 s | all after 264 s |
 
 **The audit** marked a link at a time, and no sweep starts before a build's audit ends. It now takes [shortcuts](../sifts.md).
 
@@ -19,7 +19,7 @@ The survey's walks went toward where the flood comes from, and a link that holds
 **The chain with shared links** was decided one link at a time, by a descent and then a `Confirm`. **In the history**, each branch had a sweep of its own, which stopped at the first commit that another branch held.
 Both are now decided at once, by a [sift](../sifts.md).
 
-**What is left.** A sift gives up after four million rows that are not on a chain, so a much larger history still goes in many small sweeps. That was not run.
+**What is left.** A sift gives up after four million rows that are not on a chain, so a much larger history still goes in many small sweeps. That was not run, nor was a history under a sweep limit.
 The walk that lowers a long live list, and the sweep limit's walk to the root, still take a round trip or two a link.
 
 The tester's script for the history expects 441 orphans too few, since it takes files that one commit replaced twice to be reachable. A walk of its input gives 1,148,352, which is what went.

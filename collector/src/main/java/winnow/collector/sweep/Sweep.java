@@ -216,7 +216,8 @@ final class Sweep {
 
   private List<Job> thoroughly() {
     count("sweeps_thorough", 1);
-    IdSet parked = (job.failures() + 1) % TRY_ALL_EVERY == 0 ? exhaustEach() : search.exhaust(candidates);
+    IdSet parked =
+        (job.failures() + 1) % TRY_ALL_EVERY == 0 ? exhaustEach() : search.exhaust(candidates);
     count("candidates_parked", parked.size());
 
     if (!settle(parked)) {
