@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -45,7 +46,7 @@ class SlowShapesTest {
   record Chain(int seed, End end, int ahead, int holdsEvery, boolean early) {
     static Chain draw(int seed) {
       Random random = new Random(new Random(seed).nextLong());
-      End end = End.values()[seed % End.values().length];
+      End end = List.of(End.DEAD, End.RING, End.ALIVE).get(seed % 3);
       return new Chain(
           seed, end, random.nextInt(1, 5), random.nextInt(1, 20), random.nextBoolean());
     }
