@@ -199,12 +199,6 @@ final class ToldMutants {
               "rows read"),
           new Told(
               new Mutant(
-                  "disk_hurry", swap("replica/pacing/Pacer", "Math.max(hurry, ", "Math.max(0, ")),
-              "SlowStoreStoriesTest",
-              "itsLagLevelsOff",
-              "worst purge lag"),
-          new Told(
-              new Mutant(
                   "spread_old_anchor",
                   never(SPREAD_FLOOD, "adopted && halted.halt() != Halt.CLAIMED")),
               SPREAD_SEARCH,

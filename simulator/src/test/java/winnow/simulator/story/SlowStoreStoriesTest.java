@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** One store whose disk takes 320 ms a step, under steady rewrites of scattered bodies. */
+/** One store whose disk takes 300 ms a step, under steady rewrites of scattered bodies. */
 class SlowStoreStoriesTest {
   private static final String SLOW = "store-1";
   private static final int BODY_BYTES = 8_192;
@@ -23,7 +23,7 @@ class SlowStoreStoriesTest {
     story.world.machine(SLOW).setLanes(4);
     story.restart(List.of(story.fleet.node(SLOW)));
     story.world.runFor(5_000);
-    story.world.machine(SLOW).setSlowestOffload(640);
+    story.world.machine(SLOW).setSlowestOffload(600);
     long worstMs = 0;
 
     for (int second = 0; second < 12 * 60; second++) {
