@@ -26,6 +26,10 @@ import winnow.model.log.Commit;
 final class Requests {
   private record Written(long id, List<Long> refs, ByteBuffer body) {}
 
+  /** The ledger repeats these from its log, without their ids. */
+  private static final Set<Refusal.Code> REMEMBERED =
+      EnumSet.of(Refusal.Code.INVALID, Refusal.Code.DANGLING_REFERENCE, Refusal.Code.TOO_LARGE);
+
   private static final class Fate {
     final Api.Transaction transaction;
     long tid;
@@ -93,7 +97,10 @@ final class Requests {
           "request %s committed at %d, and is told %s"
               .formatted(transaction.requestId(), fate.tid, refusal.code()));
     }
-    boolean repeated = !fate.refusals.add(refusal.code()) && refusal.ids().length == 0;
+    boolean repeated =
+        !fate.refusals.add(refusal.code())
+            && refusal.ids().length == 0
+            && REMEMBERED.contains(refusal.code());
     boolean justified =
         switch (refusal.code()) {
           case INVALID -> committedById.containsKey(transaction.requestId());
