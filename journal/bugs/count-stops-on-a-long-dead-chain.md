@@ -5,7 +5,9 @@
   reaches was not counted, so 203 orphans passed a limit of 150. Likewise two rings of 200 that were being saved passed a limit of 250.
 - **Cause.** The count took an object as reachable once it had followed hints for 64 steps, so that a deletion from a live list need not walk the list.
 - **Fix.** Only a path to the root counts. After 64 steps, `LongPaths` goes on depth first, and remembers every sixteenth object of a path that gets there. If it finds none, the walk over all referrers decides.
-  A path that was read after a commit clears its objects for that commit, whatever is cut later, and commits are counted a window late. So the memory needs no invalidation, and one walk serves for a window.
+  A path that was read after a commit clears its objects for that commit, whatever is cut later, so the memory needs no invalidation, and one walk serves for all commits before it.
+- **A mistake in the first fix.** It compared a path's age with the sweep's horizon, not with the commits that were counted, and dropped its memory when a walk began. A walk that outlasted the window then served nobody else.
+  An independent tester (a model) showed it: of one deletion a second from a list of 60,000, with a window of 5 s, about none went in 80 s. Now all 60 go, the slowest 57 s late on an overloaded machine. Before any of this the lag was under 2 s.
 
 | option | verdict, by reasoning |
 | --- | --- |
@@ -17,6 +19,6 @@
 
 - **What it costs.** Only where the limit can bind. In each window, a partition with a candidate deep in a live list walks that list, at a round trip a link, in up to four slots at once. Those
   candidates wait for it, and so may other thorough sweeps of that partition; the lag shows it. In the story, 40 deletions from a list of 4,000 on four partitions read 84,000 rows in all. Nothing was timed.
-  A walk holds about 10 to 20 bytes a link, and a partition remembers at most 262,144 ids.
+  A walk holds about 10 to 20 bytes a link, and a partition remembers at most 131,072 ids.
 - **Tests.** In `SweepQuestionStoriesTest`: `whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted` and `aDetachOfNothingButLongRingsInUseIsCounted`, which failed before, and
-  `deletionsFromALongLiveListShareOneWalkToTheRoot`. The mutants are `count_far` and `count_remembers_paths`.
+  `deletionsFromALongLiveListShareOneWalkToTheRoot` and `aWalkThatOutlastsTheWindowIsSharedToo`. The mutants are `count_far` and `count_remembers_paths`.

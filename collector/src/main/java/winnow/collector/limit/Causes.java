@@ -136,6 +136,11 @@ public record Causes(
     return groups;
   }
 
+  /** 0 if there is none. */
+  public long newest() {
+    return byCommit.isEmpty() ? 0 : byCommit.lastKey();
+  }
+
   public IdSet commits() {
     IdSet commits = new IdSet();
     byCommit.keySet().forEach(commits::add);

@@ -1,5 +1,6 @@
 package winnow.collector.limit;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -12,25 +13,23 @@ import winnow.model.Ids;
  * which spares each deletion from a live list a walk along the whole of it.
  *
  * <p>A path that was read after a commit shows that its objects are no orphans of that commit or of
- * any earlier one, whatever happens to it later. Commits are counted a window after they were made,
- * so one walk serves for a window.
+ * any earlier one, whatever happens to it later. So one walk serves for all commits that were made
+ * before it began, however long it takes and however many of them wait.
  */
 public final class LongPaths {
   /** One object in so many of a path is remembered. */
   private static final int SPACING = 16;
 
-  private static final int MOST_REMEMBERED = 1 << 18;
+  private static final int MOST_REMEMBERED = 1 << 17;
 
-  /** The root reached each of the ids by references that all existed at or after the position. */
-  private record Proven(long position, IdSet ids) {}
-
-  private Proven proven = new Proven(0, new IdSet());
+  /** For each id, a position at or after which all references of a path from the root existed. */
+  private final Long2LongOpenHashMap provenAt = new Long2LongOpenHashMap();
 
   /**
    * Whether the root is known to reach the object, if references dropped after the commit count.
    */
   boolean reaches(long id, long commit) {
-    return commit <= proven.position() && proven.ids().contains(id);
+    return id == Ids.ROOT || provenAt.getOrDefault(id, -1) >= commit;
   }
 
   /**
@@ -41,33 +40,36 @@ public final class LongPaths {
    * @param mayEnter is asked about each referrer that the walk would go on to
    */
   boolean find(long start, long commit, Neighbours neighbours, LongPredicate mayEnter) {
-    if (commit > proven.position()) {
-      proven = new Proven(neighbours.position(), new IdSet());
-    }
-    Proven known = proven;
-    boolean readsAreNewer = neighbours.position() >= known.position();
+    long began = neighbours.position();
     LongArrayList path = LongArrayList.of(start);
-    if (!extend(path, known.ids(), neighbours, mayEnter)) {
-      return false;
-    }
-    for (int i = 0;
-        readsAreNewer && i < path.size() && known.ids().size() < MOST_REMEMBERED;
-        i += SPACING) {
-      known.ids().add(path.getLong(i));
-    }
-    return true;
+    OptionalLong goal = extend(path, commit, neighbours, mayEnter);
+    goal.ifPresent(id -> remember(path, Math.min(began, provenAt.getOrDefault(id, began))));
+    return goal.isPresent();
   }
 
-  /** Gives up once it has gone back more than ahead, as it soon does in a wide detached set. */
-  private static boolean extend(
-      LongArrayList path, IdSet goals, Neighbours neighbours, LongPredicate mayEnter) {
+  private void remember(LongArrayList path, long position) {
+    if (provenAt.size() + path.size() / SPACING > MOST_REMEMBERED) {
+      provenAt.clear();
+    }
+    for (int i = 0; i < path.size() && i / SPACING < MOST_REMEMBERED; i += SPACING) {
+      provenAt.mergeLong(path.getLong(i), position, Math::max);
+    }
+  }
+
+  /**
+   * Returns the reachable object that the path ends below. Gives up once it has gone back more than
+   * ahead, as it soon does in a wide detached set.
+   */
+  private OptionalLong extend(
+      LongArrayList path, long commit, Neighbours neighbours, LongPredicate mayEnter) {
     for (long stepsBack = 0; !path.isEmpty() && stepsBack <= path.size() + SPACING; ) {
       long[] referrers =
           neighbours.above(IdSet.of(path.topLong())).stream()
               .flatMapToLong(row -> Arrays.stream(row.referrers()))
               .toArray();
-      if (Arrays.stream(referrers).anyMatch(id -> id == Ids.ROOT || goals.contains(id))) {
-        return true;
+      OptionalLong goal = Arrays.stream(referrers).filter(id -> reaches(id, commit)).findFirst();
+      if (goal.isPresent()) {
+        return goal;
       }
       OptionalLong next = Arrays.stream(referrers).filter(mayEnter).findFirst();
       if (next.isPresent()) {
@@ -77,6 +79,6 @@ public final class LongPaths {
         stepsBack++;
       }
     }
-    return false;
+    return OptionalLong.empty();
   }
 }

@@ -63,13 +63,16 @@ public final class OrphanCount {
   /**
    * Searches from the candidates, then from all others of the commits whose candidates are
    * detached, and so on. Returns how many orphans these commits have together.
+   *
+   * @param newestCommit of those that the candidates are owed to
    */
-  public long run(IdSet candidates) {
+  public long run(IdSet candidates, long newestCommit) {
     search.beginCounting();
     decide(candidates);
-    Reachability graph = asOf(scout.view().horizon());
-    graph.assumeDetached(search.members());
-    IdSet detached = graph.detachedAmong(candidates);
+    Reachability first = asOf(scout.view().horizon());
+    first.countOnlyThrough(newestCommit);
+    first.assumeDetached(search.members());
+    IdSet detached = first.detachedAmong(candidates);
     IdSet searched = candidates.copy();
     for (IdSet next = widen(detached, searched);
         !next.isEmpty();
@@ -78,6 +81,9 @@ public final class OrphanCount {
       searched.addAll(next);
     }
     IdSet members = search.members();
+    long newestMet = candidatesByCommit.isEmpty() ? 0 : candidatesByCommit.lastKey();
+    Reachability graph = newestMet <= newestCommit ? first : asOf(scout.view().horizon());
+    graph.countOnlyThrough(Math.max(newestMet, newestCommit));
     graph.assumeDetached(members);
     searched.addAll(search.survivors());
     orphans = neighbours.descend(searched, ids -> graph.detachedAmong(ids.without(members)));

@@ -34,7 +34,7 @@ final class Reachability {
   private final LongPaths longPaths;
 
   /** A long path counts if it was read at or after this TID. */
-  private final long pathsSince;
+  private long pathsSince;
 
   private final IdSet reachable = IdSet.of(Ids.ROOT);
   private final IdSet detached = new IdSet();
@@ -63,6 +63,11 @@ final class Reachability {
   /** Errs toward reachable instead: each reference that was dropped after the commit counts. */
   void trustLaterDrops() {
     trustsLaterDrops = true;
+  }
+
+  /** No later commit is counted, so older paths will do. */
+  void countOnlyThrough(long newestCommit) {
+    pathsSince = Math.min(pathsSince, newestCommit);
   }
 
   void assumeDetached(IdSet ids) {

@@ -80,11 +80,12 @@ public final class PausedCount {
     if (candidates.isEmpty()) {
       return;
     }
-    List<IdSet> groups = Causes.of(candidates, scout).divide(candidates);
+    Causes causes = Causes.of(candidates, scout);
+    List<IdSet> groups = causes.divide(candidates);
     Search search = new Search(scout);
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
-      if (count.run(candidates) <= terms.limit()) {
+      if (count.run(candidates, causes.newest()) <= terms.limit()) {
         return;
       }
       if (groups.size() == 1) {

@@ -118,7 +118,7 @@ final class Sweep {
       }
     }
     if (apart.isEmpty()) {
-      return counted(terms, causes.divide(candidates));
+      return counted(terms, causes);
     }
     if (!rest.isEmpty()) {
       apart.add(job.only(rest));
@@ -127,10 +127,11 @@ final class Sweep {
   }
 
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
-  private List<Job> counted(Terms terms, List<IdSet> groups) {
+  private List<Job> counted(Terms terms, Causes causes) {
+    List<IdSet> groups = causes.divide(candidates);
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
-      if (count.run(candidates) > terms.limit() && groups.size() > 1) {
+      if (count.run(candidates, causes.newest()) > terms.limit() && groups.size() > 1) {
         return job.split(groups);
       }
       List<AskApproval> questions = count.questions();

@@ -63,7 +63,9 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "count_remembers_paths",
-                  drop("collector/limit/LongPaths", "known.ids().add(path.getLong(i));")),
+                  drop(
+                      "collector/limit/LongPaths",
+                      "provenAt.mergeLong(path.getLong(i), position, Math::max);")),
               SWEEP_QUESTION,
               "deletionsFromALongLiveListShareOneWalkToTheRoot",
               "less than"),

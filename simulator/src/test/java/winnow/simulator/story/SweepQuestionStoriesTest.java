@@ -467,7 +467,16 @@ class SweepQuestionStoriesTest {
 
   @Test
   void deletionsFromALongLiveListShareOneWalkToTheRoot() {
-    long[] list = chain(4_000);
+    assertDeletionsShareWalks(4_000);
+  }
+
+  @Test
+  void aWalkThatOutlastsTheWindowIsSharedToo() {
+    assertDeletionsShareWalks(12_000);
+  }
+
+  private void assertDeletionsShareWalks(int links) {
+    long[] list = chain(links);
     story.order(new Order.SetSweepLimit(1_000));
     long[] deleted = new long[40];
     for (int i = 0; i < deleted.length; i++) {
