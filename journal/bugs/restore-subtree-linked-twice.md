@@ -11,3 +11,4 @@
 **What remains.** Without `--map`, nothing tells such a run from a wish for a second copy. Looking for a child of the parent that resembles the top would take any empty folder for a copy.
 
 **Test.** `ContinuousBackupTest.aReclaimedFolderWithCyclesComesBackUnderNewIdsAndKeepsWhatItShared`.
+What remains is open: `aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce` there runs the command twice, and is expected to fail.

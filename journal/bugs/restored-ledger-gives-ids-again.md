@@ -31,3 +31,5 @@ A copy that was made during an import skips nothing: finishing that import again
 what was detached between the restore and the first heartbeat of a lost node.
 
 **Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the six after it.
+The restore from a backup is open, and `IdsAfterRestoreTest` is expected to fail: a cluster is 30 days old, and its ledger restarts an hour after the backup.
+The restore's first id is then below one that the old cluster gave. The test shows that order, not an id that is given twice.

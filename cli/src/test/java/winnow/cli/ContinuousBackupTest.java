@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
 import winnow.database.backup.TransferFailure;
@@ -350,6 +352,25 @@ class ContinuousBackupTest {
     assertThat(last.getData()).isEqualTo(text("was " + (top + size - 1)));
     assertThat(client.read(top).getState()).isEqualTo(State.RECLAIMED);
     assertThat(client.status().getHoldsList()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-subtree-linked-twice.md",
+      withExceptions = AssertionError.class)
+  void aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce() {
+    long top = child(0, "folder");
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, top));
+    awaitReclaimed(top);
+    Object[] restore = {"restore-subtree", top, "--under", 0, "--from", folder, "--dir", dir()};
+    command(restore);
+    long copy = Iterables.getOnlyElement(client.read(0).getRefsList());
+
+    // As after a run that was killed just after its link.
+    command(restore);
+
+    assertThat(client.read(0).getRefsList()).containsExactly(copy);
   }
 
   private void assertStaysLost(long id, Object... words) {
