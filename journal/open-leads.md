@@ -4,7 +4,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Ledger and histories
 
-- The ids that a restart of the whole ledger skips soon pass the jump of a restore from a backup or an export. A restored cluster then stays clear of the old one's ids only by chance.
+- `preview --since` can miss detaches after a restore with a wrong clock. The oracle would reject the ledger's repeat of a refusal for a future version, which names no ids.
 - If a wrong clock made TIDs repeat and no node of the lost history is ever heard, a client's lost TID is not recognised.
 - Random seeds have no restore or recovery that loses commits, because the oracle knows one history.
 - `Losses.canFeed` with a cut that is not applied; `Redial` on starved cores; `SmallestHeap`'s refusal may stop being true; a member left on an old release; moving a member; gateways that reach only a relay.
@@ -30,8 +30,9 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - A small detach that refers to a large later one may get a needless question. Thirteen relinked questions once still stood after 30 s; `QuestionReview`'s back-off is suspected.
 - A folder is not named as in use while the same document, with a parent pointer, keeps being moved in and out.
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
-- After a 59 s outage of the ledger, the earlier code reported 21 s for an orphan that had been due for 82 s. Not tried on the new lag.
-- The mutants `count_hubs` and `count_met_commits` were refitted to larger or other faults, so nothing shows that their first faults are still caught.
+- `Reachability.prove` takes a round trip a link; `Shortcuts` could serve it. Candidates that are counted together for the sweep limit wait for each other.
+- Not run: a git-like history under a sweep limit; a dead tangle that points into a large live tree, whose sift reads up to 4M rows and parks other sweeps.
+- `explain` still blames a move that takes two commits. `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.
 - A job that waits for approval holds its partition's cursor. The status keeps the first count after a partial relink.
 - A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. The cost of `OrphanCount` for a folder of a million; `Pieces.deliver`; long holds over heavy churn.
 
@@ -42,7 +43,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token. A 3 MiB body hangs with `curl --http2`, but not with the JDK's client.
 - The cache counts serialized bytes, and counts as fresh on a link that is slower than the feed. `transact` throws `RECLAIMED` when an object that it only read has gone.
 - With most gateways frozen, the doubling waits can use up a call's timeout. A frozen gateway still gets calls while the others fail their probes too. A connection that never opens is not dialled again.
-- The lag of a backup that has been retired grows for ever, and no order clears it. `backup` exits 1 if no ledger member answers at its start. `restore --at` a time after the last commit is refused.
+- The lag of a backup that has been retired grows for ever, and no order clears it. A removed `rescued` file is not noticed. The time of an import's closing check was not measured at scale.
 - A restore does not search older stretches for a lost body's sound copy until they expire. `salvage` takes the number of partitions from the highest that it finds.
 - The status said "and 25 more" of 1,998 lost bodies. `relink` under a parent with a lost body ended with "no memory for more large reads".
 - Not run: the connection limit under floods; the cache across a forced recovery; two backups across elections; salvage with doomed files; a record with relays, full disks, a recovery that loses commits, or over 1,100 commits/s.

@@ -45,6 +45,10 @@ public record Lineage(List<Term> terms) {
     if (terms.isEmpty() || position.tid() <= terms.getFirst().after()) {
       return false;
     }
+    // A database's founding records come before its first term's, and so have no term.
+    if (position.term() == 0 && terms.getFirst().after() == 0) {
+      return false;
+    }
     long end = Long.MAX_VALUE;
     for (Term term : terms.reversed()) {
       if (term.id() == position.term()) {

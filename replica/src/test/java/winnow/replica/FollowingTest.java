@@ -91,6 +91,7 @@ class FollowingTest {
     single.start("store-0");
     single.world.runUntil(() -> single.replica("store-0", 0) != null);
     Replica copy = single.replica("store-0", 0);
+    assertThat(copy.reclaimed().unfolded().isEmpty()).as("folded already").isFalse();
     long longestStepMs = 0;
     while (!copy.reclaimed().unfolded().isEmpty()) {
       long beforeMs = copy.time().clockMs();

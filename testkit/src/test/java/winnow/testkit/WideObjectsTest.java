@@ -1,5 +1,7 @@
 package winnow.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -45,9 +47,11 @@ class WideObjectsTest {
   private static final int LARGE_BODIES = 32;
   private static final int BLOCK = 4_096;
 
-  @Test
-  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(@TempDir Path dir) throws IOException {
-    var options = TestCluster.smallest().stores(3).partitions(16).memoryMib(256);
+  /** A single store takes all of the calls itself. Three can replace one of their number. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(int stores, @TempDir Path dir) throws IOException {
+    var options = TestCluster.smallest().stores(stores).partitions(16).memoryMib(256);
     try (TestCluster cluster = TestCluster.throwaway(dir, options);
         Visit nodes = cluster.visit()) {
       cluster.awaitHealthy();
@@ -73,7 +77,9 @@ class WideObjectsTest {
           .isEqualTo(2L + FILES + LARGE_BODIES);
       assertThat(commitsWriting(client, folder, first, version)).isEqualTo(EDITS);
       assertThat(objectsIn(backup, backups)).isEqualTo(2L + FILES + LARGE_BODIES);
-      replaceAStore(cluster);
+      if (stores > 1) {
+        replaceAStore(cluster);
+      }
       assertThat(client.operator().audit())
           .returns(0L, AuditReply::getIndexMismatches)
           .returns(0L, AuditReply::getReplicaMismatches);

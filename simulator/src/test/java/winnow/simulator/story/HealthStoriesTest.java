@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,20 @@ class HealthStoriesTest {
 
     assertThat(after.purgeLagMs()).isGreaterThanOrEqualTo(before.purgeLagMs());
     assertThat(after.erasureLagMs()).isGreaterThanOrEqualTo(before.erasureLagMs());
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/lag-leaves-out-time-with-no-leader.md", withExceptions = AssertionError.class)
+  void theReclaimLagCountsTheTimeWithNoLeader() {
+    long orphan = story.child(Story.ROOT);
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().pause());
+    story.runUntilFloorPasses(story.unlink(Story.ROOT, orphan));
+    story.fleet.nodes(Role.LEDGER).forEach(node -> node.machine().crash());
+    story.world.runFor(60_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(10_000);
+
+    assertThat(story.status().reclaimLagMs()).isGreaterThan(65_000);
   }
 
   @Test

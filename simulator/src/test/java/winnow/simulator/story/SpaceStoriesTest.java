@@ -170,7 +170,7 @@ class SpaceStoriesTest {
   @Test
   void aFullDiskStillFreesTheBodiesOfScatteredObjects() {
     long[] ids = linkedObjects(i -> i % 16 == 0, 5_000);
-    List<Node> stores = cramp(Role.STORE);
+    List<Node> stores = cramp(Role.STORE, 4 << 20);
     story.unlink(ROOT, dropped);
     long before = story.diskBytes(Role.STORE);
     story.world.runFor(30_000);
@@ -183,7 +183,7 @@ class SpaceStoriesTest {
   @Test
   void emptyingOneObjectOfEachPageOnAFullDiskStopsNoStore() {
     long[] ids = linkedObjects(_ -> false, 0);
-    List<Node> stores = cramp(Role.STORE);
+    List<Node> stores = cramp(Role.STORE, 4 << 20);
     story.world.runFor(2_000);
 
     int emptied = 0;
@@ -263,7 +263,7 @@ class SpaceStoriesTest {
   /** Detaches 400 of 6,400 objects, chosen by their places in the order of ids. */
   private void assertStoresSurviveDetaching(IntPredicate isDetached) {
     long[] ids = linkedObjects(isDetached, 0);
-    List<Node> stores = cramp(Role.STORE);
+    List<Node> stores = cramp(Role.STORE, 2 << 20);
 
     story.unlink(ROOT, dropped);
     story.world.runFor(60_000);
@@ -300,11 +300,11 @@ class SpaceStoriesTest {
   }
 
   /** Leaves 40,000 bytes free, which is under half of the reserve. */
-  private List<Node> cramp(Role role) {
+  private List<Node> cramp(Role role, long totalBytes) {
     List<Node> nodes = story.fleet.nodes(role);
     for (Node node : nodes) {
       MemoryDisk disk = node.machine().disk();
-      disk.setTotalBytes(disk.allocatedBytes("") < 1 << 20 ? 2 << 20 : 4 << 20);
+      disk.setTotalBytes(totalBytes);
       disk.fill(40_000);
     }
     return nodes;
