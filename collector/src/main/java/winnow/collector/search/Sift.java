@@ -178,7 +178,8 @@ final class Sift {
     IdSet anchored =
         flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
     findings.anchored.addAll(anchored);
-    return above.without(anchored).without(findings.members);
+    // The rest of what lies above is other commits' orphans, which only share a live referent.
+    return from.without(anchored).without(findings.members);
   }
 
   /**

@@ -1,5 +1,7 @@
 package winnow.simulator.story;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
@@ -51,6 +53,34 @@ class SweepLimitStoriesTest {
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.status().objectsReclaimed()).isEqualTo(80);
+  }
+
+  @Test
+  void tanglesThatShareOnlyALiveObjectCountApart() {
+    story.order(new Order.SetSweepLimit(2_000));
+    long template = story.child(story.child(story.child(ROOT)));
+    List<Long> tops = LongStream.range(0, 3).mapToObj(_ -> tangleEndingAt(template)).toList();
+    story.world.runFor(LONG_ENOUGH_MS);
+    tops.forEach(top -> story.unlink(ROOT, top));
+    story.world.runFor(4 * LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
+    assertThat(story.status().objectsReclaimed()).isEqualTo(4_500);
+  }
+
+  /** A chain of 1,500 whose links each refer to the next two. Returns its top. */
+  private long tangleEndingAt(long end) {
+    long[] links = story.newIds(1_500);
+    LongArrays.shuffle(links, new Random(links[0]));
+    story.commit(
+        draft -> {
+          draft.create(links).link(ROOT, links[0]).link(links[0], links[1]);
+          for (int i = 2; i < links.length; i++) {
+            draft.link(links[i - 2], links[i]).link(links[i - 1], links[i]);
+          }
+          draft.link(links[links.length - 1], end);
+        });
+    return links[0];
   }
 
   @Test
