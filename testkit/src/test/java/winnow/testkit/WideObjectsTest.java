@@ -1,7 +1,5 @@
 package winnow.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -18,8 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.Subscription;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
@@ -50,7 +49,8 @@ class WideObjectsTest {
   /** A single store takes all of the calls itself. Three can replace one of their number. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(int stores, @TempDir Path dir) throws IOException {
+  void nodesWithTheLeastMemoryOutliveEveryCallAndJob(int stores, @TempDir Path dir)
+      throws IOException {
     var options = TestCluster.smallest().stores(stores).partitions(16).memoryMib(256);
     try (TestCluster cluster = TestCluster.throwaway(dir, options);
         Visit nodes = cluster.visit()) {

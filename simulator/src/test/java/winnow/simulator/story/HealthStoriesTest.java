@@ -1,11 +1,11 @@
 package winnow.simulator.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -139,7 +139,9 @@ class HealthStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/lag-leaves-out-time-with-no-leader.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/lag-leaves-out-time-with-no-leader.md",
+      withExceptions = AssertionError.class)
   void theReclaimLagCountsTheTimeWithNoLeader() {
     long orphan = story.child(Story.ROOT);
     story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().pause());
