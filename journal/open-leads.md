@@ -31,6 +31,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - A folder is not named as in use while the same document, with a parent pointer, keeps being moved in and out.
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
 - `Reachability.prove` takes a round trip a link; `Shortcuts` could serve it. Candidates that are counted together for the sweep limit wait for each other.
+- The status once showed a question with the id 0, about 25,517 objects that were already reclaimed; `Causes.main` may give 0 for a stale search. Under a limit, none of a tangle of that size had gone after 136 s on busy cores.
 - Not run: a git-like history under a sweep limit; a dead tangle that points into a large live tree, whose sift reads up to 4M rows and parks other sweeps.
 - `explain` still blames a move that takes two commits. `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.
 - A job that waits for approval holds its partition's cursor. The status keeps the first count after a partial relink.

@@ -178,8 +178,9 @@ final class Sift {
     IdSet anchored =
         flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
     findings.anchored.addAll(anchored);
-    // The rest of what lies above is other commits' orphans, which only share a live referent.
-    return from.without(anchored).without(findings.members);
+    // The rest of what lies above may be other commits' orphans, which only share a live referent.
+    // Taking them along saves their sweeps, but the sweep limit counts each commit alone.
+    return (findings.counted ? from : above).without(anchored).without(findings.members);
   }
 
   /**
