@@ -37,7 +37,7 @@ final class IndexPartition implements PartitionState<Share> {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
-    index = new Index(replica, limits, witness::beforeUse, history);
+    index = new Index(replica, limits, this::beforeUse, history);
 
     ReclaimedLookup.serve(replica);
     HintSetter.serve(replica, index);
@@ -94,6 +94,11 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void close() {
     index.close();
+  }
+
+  private void beforeUse(Row row) {
+    witness.beforeUse(row);
+    sweeper.noteUse(row.id());
   }
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {

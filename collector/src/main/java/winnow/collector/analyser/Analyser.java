@@ -27,7 +27,7 @@ public final class Analyser {
               .forEach((partition, ids) -> shares.add(partition, new Share.Suspects(ids)));
       case CollectorRecord.Release release -> splitRelease(release, partitions, shares);
       case CollectorRecord.Cursor cursor ->
-          shares.add(cursor.partition(), new Share.Settled(cursor.position()));
+          shares.add(cursor.partition(), new Share.Settled(cursor.position(), cursor.after()));
       case CollectorRecord.Rerank(long position, List<CollectorRecord.Lowered> lines, _) ->
           byPartition(lines, CollectorRecord.Lowered::id, partitions)
               .forEach((partition, own) -> shares.add(partition, new Share.Reranks(position, own)));

@@ -24,7 +24,7 @@ public sealed interface Share {
       implements Share {}
 
   @Tag(3)
-  record Settled(long position) implements Share {}
+  record Settled(long position, long after) implements Share {}
 
   @Tag(4)
   record Reranks(long position, List<CollectorRecord.Lowered> lines) implements Share {}

@@ -345,18 +345,24 @@ public final class CandidateQueue {
     if (position <= cursor) {
       return;
     }
+    removeDue(cursor, position);
+    cursor = position;
+    older.headMap(cursor, true).clear();
+    stored.put(CURSOR, new Encoder().number(cursor).toArray());
+  }
+
+  /** Forgets the due lists after one position and through a later one. */
+  void removeDue(long after, long through) {
     List<byte[]> settled = new ArrayList<>();
     try (KeyValueReader.Scan scan =
-        stored.scan(Keys.of(DUE, cursor + 1), Keys.of(DUE, position + 1))) {
+        stored.scan(Keys.of(DUE, after + 1), Keys.of(DUE, through + 1))) {
       while (scan.next()) {
         settled.add(scan.key());
       }
     }
     settled.forEach(stored::delete);
     settled.forEach(key -> groups.remove(Keys.number(key, 0)));
-    cursor = position;
-    older.headMap(cursor, true).clear();
-    stored.put(CURSOR, new Encoder().number(cursor).toArray());
+    peeked = null;
   }
 
   /** Every id that is waiting or due. */

@@ -137,7 +137,8 @@ public final class Index {
         Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
         departures.batchEnded();
       }
-      case Share.Settled settled -> queue.settle(settled.position());
+      case Share.Settled(long position, long after) when after == 0 -> queue.settle(position);
+      case Share.Settled(long position, long after) -> queue.removeDue(after, position);
       case Share.Reranks reranks -> {
         if (era.includes(reranks.position())) {
           rerank(tid, reranks.lines());

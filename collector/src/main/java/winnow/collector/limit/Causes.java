@@ -19,6 +19,7 @@ import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * The commits that made some objects into candidates.
@@ -26,12 +27,16 @@ import winnow.runtime.Promise;
  * @param byCommit those of the objects that are due candidates of a commit. One may be of several
  * @param partitions where each of those commits may have candidates, as far as that is known
  * @param lastUse the newest use of any of the objects
+ * @param anyReclaimed whether any of the objects has gone
  */
 public record Causes(
-    NavigableMap<Long, IdSet> byCommit, Map<Long, int[]> partitions, long lastUse) {
+    NavigableMap<Long, IdSet> byCommit,
+    Map<Long, int[]> partitions,
+    long lastUse,
+    boolean anyReclaimed) {
   record Classify(int partition, Viewpoint view, IdSet ids) implements Request<Classified> {}
 
-  record Classified(List<Cause> causes, long lastUse) {}
+  record Classified(List<Cause> causes, long lastUse, boolean anyReclaimed) {}
 
   /** {@code partitions} is empty if the copy does not know them. */
   record Cause(long commit, IdSet ids, int[] partitions) {}
@@ -74,6 +79,7 @@ public record Causes(
     NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
     Map<Long, int[]> partitions = new TreeMap<>();
     long lastUse = 0;
+    boolean anyReclaimed = false;
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       IdSet chunk = rest.take(scout.limits().condemnIds());
       for (Classified reply :
@@ -87,9 +93,10 @@ public record Causes(
           }
         }
         lastUse = Math.max(lastUse, reply.lastUse());
+        anyReclaimed |= reply.anyReclaimed();
       }
     }
-    return new Causes(byCommit, partitions, lastUse);
+    return new Causes(byCommit, partitions, lastUse, anyReclaimed);
   }
 
   /** In a fiber: the due candidates of some of the commits, wherever they are. */
@@ -150,8 +157,13 @@ public record Causes(
   /**
    * The commit under which an operator approves the objects: the newest of those with the most
    * candidates among them, or else their last use.
+   *
+   * @throws Unavailable if another sweep has taken some since they were counted
    */
   public long main() {
+    if (anyReclaimed) {
+      throw new Unavailable("another sweep has reclaimed objects that this one has counted");
+    }
     return byCommit.descendingMap().entrySet().stream()
         .max(Comparator.comparingLong(group -> group.getValue().size()))
         .map(Map.Entry::getKey)
@@ -186,6 +198,6 @@ public record Causes(
         .forEach(
             (commit, due) -> groups.add(new Cause(commit, due.and(present), known.of(commit))));
     groups.removeIf(group -> group.ids().isEmpty());
-    return new Classified(groups, lastUse);
+    return new Classified(groups, lastUse, present.size() < request.ids().size());
   }
 }

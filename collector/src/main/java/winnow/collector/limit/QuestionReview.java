@@ -1,72 +1,175 @@
 package winnow.collector.limit;
 
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import winnow.collector.index.RankEra;
 import winnow.collector.search.Scout;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.LimitCalls;
+import winnow.model.message.LimitCalls.Question;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
 /**
- * Takes this partition's tops out of the questions to the operator, once the root reaches them
- * again or they are reclaimed. It does not depend on any candidate, so it works in a new index too.
+ * Keeps the questions to the operator up to date. It takes this partition's tops out of them once
+ * the root reaches those again or they are reclaimed, and lowers the counts that no sweep renews.
+ * It does not depend on any candidate, so it works in a new index too.
  */
 public final class QuestionReview {
   /** A partition that knows of no question looks for one this often. */
   private static final long IDLE_MS = 10_000;
 
   private final Replica replica;
+  private final RankEra era;
   private final Approvals approvals;
-  private final BooleanSupplier mayReview;
   private final Supplier<Scout> scouts;
-  private long nextAtMs;
 
-  public QuestionReview(
-      Replica replica, Approvals approvals, BooleanSupplier mayReview, Supplier<Scout> scouts) {
+  /** This partition's tops that have had a brief look, and have not been used since. */
+  private IdSet seen = new IdSet();
+
+  public QuestionReview(Replica replica, RankEra era, Approvals approvals, Supplier<Scout> scouts) {
     this.replica = replica;
+    this.era = era;
     this.approvals = approvals;
-    this.mayReview = mayReview;
     this.scouts = scouts;
-    nextAtMs = replica.loop().millis();
   }
 
-  /** In a fiber. Call it every {@link LimitCalls#POLL_MS}. */
-  public void run() {
-    long beganMs = replica.loop().millis();
-    if (!mayReview.getAsBoolean() || beganMs < nextAtMs) {
-      return;
+  public void start() {
+    replica.loop().repeat(LimitCalls.POLL_MS, this::reviewUsedTops);
+    repeatWithRests(this::reviewAllTops);
+    repeatWithRests(this::recount);
+  }
+
+  /** Hears of each older object that a commit uses. It does not wait. */
+  public void noteUse(long id) {
+    seen.remove(id);
+  }
+
+  private void repeatWithRests(Runnable work) {
+    long[] nextAtMs = {replica.loop().millis()};
+    replica
+        .loop()
+        .repeat(
+            LimitCalls.POLL_MS,
+            () -> {
+              long beganMs = replica.loop().millis();
+              if (beganMs >= nextAtMs[0]) {
+                work.run();
+                long tookMs = replica.loop().millis() - beganMs;
+                nextAtMs[0] = beganMs + Approvals.RECOUNT_RATIO * tookMs;
+              }
+            });
+  }
+
+  /** Most re-links are of a top itself. They need not wait for a review that walks a whole set. */
+  private void reviewUsedTops() {
+    List<Question> questions = questions();
+    IdSet before = seen;
+    seen = new IdSet();
+    questions.forEach(question -> seen.addAll(ownTops(question)));
+    IdSet used = seen.without(before);
+    try {
+      for (Question question : questions) {
+        for (IdSet rest = used.and(question.tops()); !rest.isEmpty(); ) {
+          Scout scout = scouts.get();
+          reviewBriefly(question, rest.take(scout.limits().sweepCandidates()), scout);
+        }
+      }
+    } catch (Unavailable e) {
+      seen.removeAll(used);
+      throw e;
     }
-    LimitCalls.Terms terms = approvals.termsForReview(IDLE_MS);
-    if (terms.questions().isEmpty() || replica.position() < terms.version()) {
-      return;
+  }
+
+  private void reviewBriefly(Question question, IdSet tops, Scout scout) {
+    int[] roundTripsLeft = {Reachability.HINT_STEPS + scout.limits().searching().quickRoundTrips()};
+    LongConsumer spend =
+        _ -> {
+          if (roundTripsLeft[0]-- == 0) {
+            throw new OrphanCount.Unfinished();
+          }
+        };
+    try {
+      withdrawUnlessDetached(question, tops, asItIs(new Neighbours(scout, spend)), scout);
+    } catch (OrphanCount.Unfinished e) {
+      // The review of all tops decides these.
     }
-    Scout scout = scouts.get();
-    Reachability graph =
-        new Reachability(
-            new Neighbours(scout, _ -> checkStillWanted()), Long.MAX_VALUE, new LongPaths());
-    for (LimitCalls.Question question : terms.questions()) {
-      IdSet own =
-          question
-              .tops()
-              .byPartition(replica.partitions())
-              .getOrDefault(replica.partition(), new IdSet());
-      IdSet settled = own.without(graph.detachedAmong(own));
-      while (!settled.isEmpty()) {
-        IdSet piece = settled.take(scout.limits().condemnIds());
-        replica
-            .cluster()
-            .askLedger(
-                new LimitCalls.Withdraw(
-                    new LedgerRecord.WithdrawQuestion(question.commit(), piece)));
+  }
+
+  private void reviewAllTops() {
+    List<Question> questions = questions();
+    if (!questions.isEmpty()) {
+      Scout scout = scouts.get();
+      Reachability graph = asItIs(new Neighbours(scout, _ -> require(mayReview())));
+      questions.forEach(it -> withdrawUnlessDetached(it, ownTops(it), graph, scout));
+    }
+  }
+
+  private void withdrawUnlessDetached(
+      Question question, IdSet tops, Reachability graph, Scout scout) {
+    for (IdSet settled = tops.without(graph.detachedAmong(tops)); !settled.isEmpty(); ) {
+      IdSet piece = settled.take(scout.limits().condemnIds());
+      var withdrawal = new LedgerRecord.WithdrawQuestion(question.commit(), piece);
+      replica.cluster().askLedger(new LimitCalls.Withdraw(withdrawal));
+    }
+  }
+
+  /**
+   * The partition of a question's first top counts all that the tops keep. That may include other
+   * commits' orphans, so it only ever lowers the count.
+   */
+  private void recount() {
+    for (Question question : questions()) {
+      int first = Ids.partition(question.tops().next(0), replica.partitions());
+      if (first == replica.partition()
+          && needsRecount(question)
+          && !approvals.terms(0).approves(question.commit())) {
+        Scout scout = scouts.get();
+        Neighbours neighbours = new Neighbours(scout, _ -> require(needsRecount(question)));
+        long left = neighbours.descend(question.tops(), asItIs(neighbours)::detachedAmong).size();
+        if (left > 0 && left < question.objects()) {
+          var count = new LedgerRecord.AskApproval(question.commit(), left, new IdSet());
+          replica.cluster().askLedger(new LimitCalls.Ask(count));
+        }
       }
     }
-    nextAtMs = beganMs + Approvals.RECOUNT_RATIO * (replica.loop().millis() - beganMs);
   }
 
-  private void checkStillWanted() {
-    if (!mayReview.getAsBoolean()) {
+  /** No sweep runs during a pause or a hold, and a new index has no candidate of older commits. */
+  private boolean needsRecount(Question question) {
+    return mayReview()
+        && (replica.paused() || replica.time().held() || question.commit() < era.builtAt());
+  }
+
+  /** In a fiber. Empty unless this copy may review them. */
+  private List<Question> questions() {
+    if (!mayReview()) {
+      return List.of();
+    }
+    LimitCalls.Terms terms = approvals.termsForReview(IDLE_MS);
+    return replica.position() < terms.version() ? List.of() : terms.questions();
+  }
+
+  private IdSet ownTops(Question question) {
+    return question
+        .tops()
+        .byPartition(replica.partitions())
+        .getOrDefault(replica.partition(), new IdSet());
+  }
+
+  private static Reachability asItIs(Neighbours neighbours) {
+    return new Reachability(neighbours, Long.MAX_VALUE, new LongPaths());
+  }
+
+  private boolean mayReview() {
+    return era.hasStarted() && replica.leads();
+  }
+
+  private static void require(boolean stillWanted) {
+    if (!stillWanted) {
       throw new Unavailable("this copy no longer reviews the questions");
     }
   }

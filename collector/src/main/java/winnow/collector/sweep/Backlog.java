@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.DueTimes;
@@ -12,7 +12,8 @@ import winnow.model.IdSet;
 
 /**
  * The due candidates that this copy has taken from the queue, until they are settled. They settle
- * in any order; the cursor may pass only what has nothing unsettled before it.
+ * in any order; the cursor may pass only what has nothing unsettled before it. An operator may take
+ * days to answer, so what is settled behind a ticket that waits for one is recorded by itself.
  */
 final class Backlog {
   /** What was taken from the queue at one time. */
@@ -23,8 +24,14 @@ final class Backlog {
     final long dueMs;
     int jobs;
 
-    private Ticket(long after, long dueMs) {
+    /** No other candidates are queued through this position. */
+    private long through;
+
+    private boolean hasAwaited;
+
+    private Ticket(long after, long through, long dueMs) {
       this.after = after;
+      this.through = through;
       this.dueMs = dueMs;
     }
   }
@@ -32,9 +39,12 @@ final class Backlog {
   /** A job and the ticket that waits for it. */
   record Task(Job job, Ticket ticket) {}
 
+  /** All that fell due after one position and through another is settled. */
+  record Stretch(long after, long through) {}
+
   private final CandidateQueue queue;
   private final int jobSize;
-  private final Set<Ticket> unsettled = new LinkedHashSet<>();
+  private final SequencedSet<Ticket> unsettled = new LinkedHashSet<>();
   private long taken;
 
   Backlog(CandidateQueue queue, int jobSize) {
@@ -53,7 +63,7 @@ final class Backlog {
       List<Job> jobs = jobs(dues);
       if (!jobs.isEmpty()) {
         long dueMs = dues.stream().mapToLong(CandidateQueue.Due::sinceMs).min().orElseThrow();
-        Ticket ticket = new Ticket(dues.getFirst().position() - 1, dueMs);
+        Ticket ticket = new Ticket(dues.getFirst().position() - 1, taken, dueMs);
         unsettled.add(ticket);
         return tasks(ticket, jobs);
       }
@@ -80,7 +90,7 @@ final class Backlog {
 
   /** An early job settles nothing, so the cursor does not wait for its ticket. */
   static Task early(Job job) {
-    return tasks(new Ticket(0, 0), List.of(job)).getFirst();
+    return tasks(new Ticket(0, 0, 0), List.of(job)).getFirst();
   }
 
   /** Another task for the same ticket. */
@@ -102,6 +112,25 @@ final class Backlog {
     return unsettled.isEmpty() ? taken : unsettled.iterator().next().after;
   }
 
+  /** What is settled just behind the tickets that have awaited approval, and is still queued. */
+  List<Stretch> settledAhead() {
+    List<Stretch> stretches = new ArrayList<>();
+    long end = taken;
+    for (Ticket ticket : unsettled.reversed()) {
+      if (ticket.hasAwaited && ticket.through < end) {
+        List<CandidateQueue.Due> next = queue.dueAfter(ticket.through, 1);
+        if (!next.isEmpty() && next.getFirst().position() <= end) {
+          ticket.through = next.getFirst().position() - 1;
+          stretches.add(new Stretch(ticket.through, end));
+        } else {
+          ticket.through = end;
+        }
+      }
+      end = ticket.after;
+    }
+    return stretches;
+  }
+
   /** Whether candidates that were listed as due before {@code clockMs} are still to be taken. */
   boolean isBehind(long clockMs) {
     return queue.firstListedMs(taken) < clockMs;
@@ -113,6 +142,7 @@ final class Backlog {
 
   private static List<Task> tasks(Ticket ticket, List<Job> jobs) {
     ticket.jobs += jobs.size();
+    ticket.hasAwaited |= jobs.stream().anyMatch(job -> job.awaited() != 0);
     return jobs.stream().map(job -> new Task(job, ticket)).toList();
   }
 }

@@ -19,7 +19,6 @@ import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
-import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -55,6 +54,7 @@ public final class Sweeper {
   private final EarlyProbe probe;
   private final Backlog backlog;
   private final Approvals approvals;
+  private final QuestionReview review;
   private final LongPaths longPaths = new LongPaths();
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
@@ -89,15 +89,15 @@ public final class Sweeper {
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
-    QuestionReview review =
-        new QuestionReview(
-            replica,
-            approvals,
-            () -> era.hasStarted() && replica.leads(),
-            () -> scouts.ignoringUses(true));
-    replica.loop().repeat(LimitCalls.POLL_MS, review::run);
+    review = new QuestionReview(replica, era, approvals, () -> scouts.ignoringUses(true));
+    review.start();
     replica.loop().repeat(2 * gatherMs, () -> inspector.run(scouts));
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
+  }
+
+  /** Hears of each older object that a commit uses. It does not wait. */
+  public void noteUse(long id) {
+    review.noteUse(id);
   }
 
   /** The log's clock when the oldest unsettled candidate fell due. */
@@ -302,8 +302,13 @@ public final class Sweeper {
   private void saveCursor() {
     long position = backlog.settledThrough();
     if (queue.hasDueThrough(position)) {
-      var cursor = new CollectorRecord.Cursor(replica.partition(), position);
-      replica.awaitPosition(replica.cluster().submit(cursor));
+      recordSettled(0, position);
     }
+    backlog.settledAhead().forEach(stretch -> recordSettled(stretch.after(), stretch.through()));
+  }
+
+  private void recordSettled(long after, long through) {
+    var cursor = new CollectorRecord.Cursor(replica.partition(), through, after);
+    replica.awaitPosition(replica.cluster().submit(cursor));
   }
 }

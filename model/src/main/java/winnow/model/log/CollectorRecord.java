@@ -31,9 +31,17 @@ public sealed interface CollectorRecord extends LogRecord {
   /** The reclaimed referrers that one survivor loses. */
   record Released(long survivor, IdSet referrers) {}
 
-  /** All that was due in the partition at {@code position} is settled. */
+  /**
+   * All that fell due in the partition through {@code position} is settled.
+   *
+   * @param after if it is not 0, this holds only for what fell due after it, and the cursor stays
+   */
   @Tag(32)
-  record Cursor(int partition, long position) implements CollectorRecord {}
+  record Cursor(int partition, long position, @Since(3) long after) implements CollectorRecord {
+    public Cursor(int partition, long position) {
+      this(partition, position, 0);
+    }
+  }
 
   /**
    * Lowers ranks, each after that of its support.

@@ -113,6 +113,7 @@ final class Coverage {
     queue.removeIf(
         candidate ->
             Ids.partition(candidate.id(), partitions) == cursor.partition()
+                && candidate.fellDueAt() > cursor.after()
                 && candidate.fellDueAt() <= cursor.position());
   }
 

@@ -1,7 +1,6 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -19,22 +18,14 @@ import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 
 /** One commit's orphans count together against the sweep limit, and wait in nobody's way. */
-class SweepLimitStoriesTest {
-  private static final long LONG_ENOUGH_MS = 15_000;
-
-  private final Story story = new Story();
-
+class SweepLimitStoriesTest extends SweepLimitStories {
   @Test
   void aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved() {
     story.order(new Order.SetSweepLimit(5_000));
     long[] folder = story.folder(6_000, 1);
     long emptied = empty(folder);
-    story.world.runFor(LONG_ENOUGH_MS);
 
-    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
-    assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(emptied, 6_000L));
+    assertWaiting(emptied, 6_000);
 
     story.order(new Order.Approve(emptied));
     story.world.runFor(LONG_ENOUGH_MS);
@@ -107,12 +98,8 @@ class SweepLimitStoriesTest {
     story.link(folder[1], shared);
     long emptied = empty(folder);
     story.unlink(ROOT, shared);
-    story.world.runFor(LONG_ENOUGH_MS);
 
-    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
-    assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(emptied, 8L));
+    assertWaiting(emptied, 8);
   }
 
   @Test
@@ -227,14 +214,5 @@ class SweepLimitStoriesTest {
         });
     story.world.runFor(LONG_ENOUGH_MS);
     return folder[0];
-  }
-
-  private long empty(long[] folder) {
-    return story.commit(
-        draft -> Arrays.stream(folder).skip(1).forEach(id -> draft.unlink(folder[0], id)));
-  }
-
-  private List<Status.Sweep> waiting() {
-    return story.status().sweeps().stream().filter(Status.Sweep::awaitsApproval).toList();
   }
 }

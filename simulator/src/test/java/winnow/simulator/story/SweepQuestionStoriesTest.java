@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +20,7 @@ import winnow.model.message.Status;
  * A commit past the sweep limit is asked about whatever else keeps its orphans, and they then stay
  * until the operator has decided.
  */
-class SweepQuestionStoriesTest {
-  private static final long LONG_ENOUGH_MS = 15_000;
-
-  private final Story story = new Story();
-
+class SweepQuestionStoriesTest extends SweepLimitStories {
   @Test
   void aRefusalMayRelinkOneTopAfterAnother() {
     story.order(new Order.SetSweepLimit(10));
@@ -221,7 +216,7 @@ class SweepQuestionStoriesTest {
     long shared = story.child(ROOT);
     story.link(folder[1], shared);
     story.world.wires().drop(message -> message.request() instanceof LimitCalls.Ask);
-    long emptied = drop(folder[0], Arrays.copyOfRange(folder, 1, folder.length));
+    long emptied = empty(folder);
     story.unlink(ROOT, shared);
     story.world.runFor(LONG_ENOUGH_MS);
     story.world.wires().heal();
@@ -311,7 +306,7 @@ class SweepQuestionStoriesTest {
     story.commit(edit -> Arrays.stream(tops).forEach(id -> edit.link(draft, id)));
     story.unlink(ROOT, draft);
     // Its sweeps make every partition fetch the old limit.
-    long earlier = drop(others[0], Arrays.copyOfRange(others, 1, others.length));
+    long earlier = empty(others);
     story.world.runFor(500);
     long dropped = drop(ROOT, tops);
     story.world.runFor(500);
@@ -491,60 +486,5 @@ class SweepQuestionStoriesTest {
     assertThat(waiting()).isEmpty();
     // Each partition walks it in up to four slots at once. Without memory it is walked 40 times.
     assertThat(story.counted("index_rows_read")).isLessThan(24L * list.length);
-  }
-
-  /** The tops of new folders under the root. */
-  private long[] folders(int count, int documents) {
-    return LongStream.range(0, count).map(_ -> story.folder(documents, 1)[0]).toArray();
-  }
-
-  /** Objects in a row, of which the root refers to the first. */
-  private long[] chain(int length) {
-    long[] ids = story.newIds(length);
-    story.commit(
-        draft -> {
-          draft.create(ids);
-          for (int i = 0; i < length; i++) {
-            draft.link(i == 0 ? ROOT : ids[i - 1], ids[i]);
-          }
-        });
-    return ids;
-  }
-
-  private long[] ring(int length) {
-    long[] ids = chain(length);
-    story.link(ids[length - 1], ids[0]);
-    return ids;
-  }
-
-  /** A project under the root, and then its folders. */
-  private long[] project(int folders, int documents) {
-    long[] ids = story.newIds(1 + folders);
-    story.commit(
-        draft -> {
-          draft.create(ids).link(ROOT, ids[0]);
-          for (long folder : Arrays.copyOfRange(ids, 1, ids.length)) {
-            long[] children = story.newIds(documents);
-            draft.create(children).link(ids[0], folder);
-            Arrays.stream(children).forEach(id -> draft.link(folder, id));
-          }
-        });
-    return ids;
-  }
-
-  private long drop(long parent, long[] children) {
-    return story.commit(draft -> Arrays.stream(children).forEach(id -> draft.unlink(parent, id)));
-  }
-
-  private void assertWaiting(long commit, long objects) {
-    story.world.runFor(LONG_ENOUGH_MS);
-    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
-    assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(commit, objects));
-  }
-
-  private List<Status.Sweep> waiting() {
-    return story.status().sweeps().stream().filter(Status.Sweep::awaitsApproval).toList();
   }
 }
