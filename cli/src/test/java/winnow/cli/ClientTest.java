@@ -83,6 +83,28 @@ class ClientTest {
     assertThat(value(cluster.client.read(copy))).isEqualTo(7);
   }
 
+  @Test
+  void aTransactionRunsAgainIfSomethingThatItOnlyReadHasBeenReclaimed() {
+    WinnowClient client = cluster.client;
+    long source = cluster.publish();
+    long copy = cluster.publish();
+    cluster.detach(source);
+    try {
+      client.update(
+          transaction -> {
+            String state = transaction.read(List.of(source, copy)).getFirst().getState().name();
+            transaction.write(copy, List.of(), ByteString.copyFromUtf8(state));
+            client.operator().setGrace(Duration.ofSeconds(1));
+            SharedCluster.await(
+                "it goes", () -> client.read(source).getState() == StoredObject.State.RECLAIMED);
+          });
+    } finally {
+      client.operator().setGrace(Duration.ofMinutes(10));
+    }
+
+    assertThat(client.read(copy).getData().toStringUtf8()).isEqualTo("RECLAIMED");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 4 << 20, (41 << 20) + 17})
   void anAttachmentReadsBackWhole(int length) throws IOException {

@@ -1,5 +1,6 @@
 package winnow.client;
 
+import java.util.OptionalLong;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -27,10 +28,15 @@ final class Connection {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final long MOST_OPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final ManagedChannel channel;
   private final String token;
   private final long attemptMs;
   private @Nullable Pipe pipe;
+
+  /** Since when every {@link #redial} has found it trying to open. */
+  private volatile OptionalLong openingSinceNanos = OptionalLong.empty();
 
   Connection(String host, int port, ChannelCredentials credentials, String token, long attemptMs) {
     this.token = token;
@@ -94,9 +100,20 @@ final class Connection {
     }
   }
 
-  /** gRPC would otherwise wait up to two minutes before it tries a refused address again. */
+  /**
+   * gRPC would otherwise wait up to two minutes before it tries a refused address again, and for
+   * ever for a peer that accepted the connection and then vanished.
+   */
   void redial() {
     channel.resetConnectBackoff();
+    long now = System.nanoTime();
+    long since = openingSinceNanos.orElse(now);
+    boolean opening = !isOpen() && channel.getState(false) != ConnectivityState.IDLE;
+    boolean stuck = opening && now - since > MOST_OPENING_NANOS;
+    openingSinceNanos = opening && !stuck ? OptionalLong.of(since) : OptionalLong.empty();
+    if (stuck) {
+      channel.enterIdle();
+    }
   }
 
   boolean isClosed() {

@@ -1,5 +1,6 @@
 package winnow.client;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,12 +20,13 @@ import winnow.v1.StoredObject;
  * Keeps the objects that were read last, and follows the change feed to drop those that change. For
  * any number of threads.
  *
- * <p>Each read shows one snapshot, which is usually milliseconds old. If the feed has been silent
- * for 3 s, a read first catches up. The feed does not report reclaiming, so an orphan may still
+ * <p>Each read shows one snapshot, which is usually milliseconds old. If it may be 3 s old, because
+ * the feed is silent or behind, a read first catches up. The feed does not report reclaiming, so an orphan may still
  * read as present. If the database goes back to an earlier state, the cache empties itself.
  */
 public final class ObjectCache implements AutoCloseable {
   private static final long MOST_STALE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long PROBE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_PAUSE_MS = 1_000;
   private static final int SYNC_LIMIT = 10_000;
   private static final int ENTRY_BYTES = 200;
@@ -37,6 +39,9 @@ public final class ObjectCache implements AutoCloseable {
 
   /** How far the cache has followed the feed, and how often it has started afresh. */
   private record Cursor(long starts, long tid) {}
+
+  /** A question for the newest TID. A cache that has reached the answer was fresh when it asked. */
+  private record Probe(long askedNanos, CompletableFuture<ReadReply> newest) {}
 
   private final WinnowClient client;
   private final long maxBytes;
@@ -151,8 +156,9 @@ public final class ObjectCache implements AutoCloseable {
     while (!Thread.currentThread().isInterrupted() && !client.isClosed()) {
       Cursor from = cursor();
       try (Subscription subscription = client.subscribe(from.tid())) {
-        while (apply(from.starts(), subscription.next())) {
-          // Until the cache starts afresh, and so needs the feed from another TID.
+        // Until the cache starts afresh, and so needs the feed from another TID.
+        for (Probe probe = probe(); apply(from.starts(), subscription.next()); ) {
+          probe = checkFreshness(probe);
         }
       } catch (WinnowException e) {
         if (e.error() == Failure.Error.SNAPSHOT_TOO_OLD) {
@@ -161,6 +167,27 @@ public final class ObjectCache implements AutoCloseable {
         recover();
       }
     }
+  }
+
+  private Probe probe() {
+    return new Probe(System.nanoTime(), client.readAsync(ReadRequest.getDefaultInstance()));
+  }
+
+  /**
+   * A reply of the feed proves nothing by arriving, since it may have waited behind others. Returns
+   * the probe to look at after the next one.
+   */
+  private Probe checkFreshness(Probe probe) {
+    if (!probe.newest().isDone()) {
+      return probe;
+    }
+    if (!probe.newest().isCompletedExceptionally()) {
+      if (tid() < probe.newest().join().getTid()) {
+        return probe;
+      }
+      markFresh(probe.askedNanos());
+    }
+    return System.nanoTime() - probe.askedNanos() < PROBE_EVERY_NANOS ? probe : probe();
   }
 
   private void recover() {
@@ -205,10 +232,6 @@ public final class ObjectCache implements AutoCloseable {
         commit.getWrittenList().forEach(this::drop);
         cursor = new Cursor(starts, commit.getTid());
       }
-    }
-    // After a silence, a reply may have waited for as long, with others behind it.
-    if (!isStale()) {
-      heardAtNanos = System.nanoTime();
     }
     return true;
   }

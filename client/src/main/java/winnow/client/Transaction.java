@@ -81,13 +81,28 @@ public final class Transaction {
     }
     CommitRequest.Builder request = CommitRequest.newBuilder().addAllWrites(writes.values());
     for (StoredObject object : seen.values()) {
-      // A reclaimed object can never change, and a check of it would be refused.
-      if (!writes.containsKey(object.getId())
-          && object.getState() != StoredObject.State.RECLAIMED) {
+      if (isChecked(object.getId())) {
         request.addChecksBuilder().setId(object.getId()).setVersion(object.getVersion());
       }
     }
-    return client.commit(request.build());
+    try {
+      return client.commit(request.build());
+    } catch (WinnowException e) {
+      if (e.error() == Failure.Error.RECLAIMED
+          && e.failure().getIdsList().stream().anyMatch(this::isChecked)) {
+        // The snapshot is out of date, and the work may have no need of that object.
+        throw new WinnowException(e.failure().toBuilder().setError(Failure.Error.CONFLICT).build());
+      }
+      throw e;
+    }
+  }
+
+  /** A reclaimed object can never change, and a check of it would be refused. */
+  private boolean isChecked(long id) {
+    StoredObject object = seen.get(id);
+    return object != null
+        && !writes.containsKey(id)
+        && object.getState() != StoredObject.State.RECLAIMED;
   }
 
   /** Writing an absent parent would create it, as an orphan that takes its children with it. */

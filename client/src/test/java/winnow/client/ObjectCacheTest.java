@@ -92,6 +92,18 @@ class ObjectCacheTest {
     assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 2);
   }
 
+  @Test
+  void aFeedThatKeepsComingButStaysBehindDoesNotKeepItFresh() throws InterruptedException {
+    StreamObserver<ChangesReply> stream = gateway.streams.take();
+    gateway.newest = LOST + 1_000;
+    for (int i = 1; i <= 35; i++) {
+      stream.onNext(change(LOST + i, 2));
+      Thread.sleep(100);
+    }
+
+    assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 1_000);
+  }
+
   private static ChangesReply change(long tid, long written) {
     return ChangesReply.newBuilder()
         .setTid(tid)
