@@ -24,12 +24,23 @@ The argument assumes under a billion ids a second, on average.
 
 A skip is dated no earlier than the log's end. Without that, a start with the clock years behind made the next one skip those years, as an independent tester (a model) showed.
 
-**Left as it is.** A cluster that is restored from a backup jumps by 2^40 and more, but the old cluster may have skipped further at a restart after the backup's end. The two then give ids from different
-places, which meet only by chance. The cure is for a backup to carry the last skip.
+**A restore from a backup or an export** jumped by 2^40 and one for each microsecond. The old cluster may have skipped far further at a restart after the backup's end, so the new ids could later run into its.
+Now both use `IdLine`. The "next id" of a backup or an export is the line's height at its TID, so no format changed, and a restore follows that line to the present and adds 2^40.
+Files of earlier releases have the plain next id, so a restore also goes above the line of a database founded in 1970. `salvage` has no ledger to ask, and draws a line from the founding through its highest id.
+Two restores with the clock behind the file's TID gave the very same ids; they now jump by chance, as a ledger does.
+
+| option | why not |
+| --- | --- |
+| Only the line from 1970 | A database that was imported with high ids, or restored before, is above it |
+| Only the carried line | An export made just before an upgrade has none |
+| A new field for the last skip | A new version of the export, for a number that fits the old field |
+
+It costs large ids: about 1.8 × 10^18 after any restore, where they were 2 × 10^15.
+
+**Left as it is.** Where a clock is wrong, only chance keeps histories apart. So too for two clusters that both go on running after one was restored from the other.
 A copy that was made during an import skips nothing: finishing that import again gives the ids that any import of the file gives.
 `preview --since` a TID in a gap lists all that was detached after the gap, which is right. If a wrong clock made TIDs repeat, it may leave out
 what was detached between the restore and the first heartbeat of a lost node.
 
 **Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the six after it.
-The restore from a backup is open, and `IdsAfterRestoreTest` is expected to fail: a cluster is 30 days old, and its ledger restarts an hour after the backup.
-The restore's first id is then below one that the old cluster gave. The test shows that order, not an id that is given twice.
+`IdsAfterRestoreTest` has the restores. It shows the order of the ids, not an id that is given twice.

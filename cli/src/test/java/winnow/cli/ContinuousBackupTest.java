@@ -31,14 +31,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
 import winnow.database.backup.TransferFailure;
 import winnow.server.backup.Progress;
 import winnow.server.backup.Visit;
 import winnow.server.backup.continuous.Backup;
+import winnow.server.backup.continuous.Graft;
 import winnow.server.backup.continuous.Restore;
+import winnow.server.backup.continuous.Subtree;
 import winnow.server.backup.folder.Catalog;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
@@ -355,9 +356,6 @@ class ContinuousBackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restore-subtree-linked-twice.md",
-      withExceptions = AssertionError.class)
   void aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce() {
     long top = child(0, "folder");
     backUpOnce();
@@ -367,10 +365,21 @@ class ContinuousBackupTest {
     command(restore);
     long copy = Iterables.getOnlyElement(client.read(0).getRefsList());
 
+    rewrite(copy, "edited since");
+
     // As after a run that was killed just after its link.
-    command(restore);
+    Output second = command(restore);
 
     assertThat(client.read(0).getRefsList()).containsExactly(copy);
+    assertThat(second.err()).contains("already refers to " + copy);
+
+    // As for a run that began before the first had linked.
+    var subtree = new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), top);
+    assertThatThrownBy(() -> new Graft(client, subtree).linkUnder(0, false, () -> {}))
+        .hasMessageContaining("already refers to " + copy);
+
+    assertThat(command(ObjectArrays.concat(restore, "--again")).exitCode()).isZero();
+    assertThat(client.read(0).getRefsList()).hasSize(2);
   }
 
   private void assertStaysLost(long id, Object... words) {

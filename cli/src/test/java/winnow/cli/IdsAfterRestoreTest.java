@@ -1,12 +1,17 @@
 package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.database.backup.Courier;
+import winnow.database.backup.Loading;
+import winnow.database.store.BulkCalls;
+import winnow.model.IdLine;
+import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.message.LedgerCalls;
 import winnow.server.backup.Import;
@@ -30,20 +35,55 @@ class IdsAfterRestoreTest {
   private final Courier courier = Exporter.visitor(fleet);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restored-ledger-gives-ids-again.md",
-      withExceptions = AssertionError.class)
   void aRestoreGoesOnAboveTheIdsGivenAfterALaterRestartOfTheLedger() {
-    allocate();
-    stopTheLedgerFor(Duration.ofDays(30));
-    allocate();
-    LedgerCalls.Newest backup = newest();
+    LedgerCalls.Newest backup = backUpAfter30Days();
     stopTheLedgerFor(Duration.ofHours(1));
-    long given = allocate();
 
-    long first = Import.idAfterRestore(backup.nextId(), backup.position(), newest().position());
+    assertThat(allocate()).isLessThan(firstIdAfterRestoring(backup.idOnTheLine(), backup));
+  }
 
-    assertThat(first).as("the first id after the restore").isGreaterThan(given);
+  @Test
+  void soDoesOneFromAnEarlierReleaseWhichKeptTheNextId() {
+    LedgerCalls.Newest backup = backUpAfter30Days();
+    stopTheLedgerFor(Duration.ofHours(1));
+
+    assertThat(allocate()).isLessThan(firstIdAfterRestoring(backup.nextId(), backup));
+  }
+
+  @Test
+  void soDoesOneOfADatabaseWithHighIds() {
+    world.call(
+        courier.loop(),
+        () -> {
+          Loading load = Loading.begin(courier, 1, 0);
+          load.send(courier, 0, List.of(new BulkCalls.Item(0, new long[0], new byte[0])));
+          load.finish(courier, 1, 3L << 60, new IdSet(), "imported");
+          return true;
+        });
+    LedgerCalls.Newest backup = backUpAfter30Days();
+    stopTheLedgerFor(Duration.ofHours(1));
+
+    assertThat(allocate()).isLessThan(firstIdAfterRestoring(backup.idOnTheLine(), backup));
+  }
+
+  @Test
+  void twoRestoresWithTheClockBehindTheBackupGoOnInDifferentPlaces() {
+    long tid = 1_800_000_000_000_000L;
+
+    assertThat(IdLine.afterRestore(100, tid, tid + 1, world.random()))
+        .isNotCloseTo(IdLine.afterRestore(100, tid, tid + 1, world.random()), within(1L << 32));
+  }
+
+  /** The ledger does not restart in that time, so its next id falls behind its line. */
+  private LedgerCalls.Newest backUpAfter30Days() {
+    allocate();
+    fleet.nodes(Role.LEDGER).forEach(it -> it.machine().jumpClock(Duration.ofDays(30).toMillis()));
+    allocate();
+    return newest();
+  }
+
+  private long firstIdAfterRestoring(long nextId, LedgerCalls.Newest backup) {
+    return Import.idAfterRestore(nextId, backup.position(), newest().position());
   }
 
   private void stopTheLedgerFor(Duration time) {

@@ -1,12 +1,12 @@
 package winnow.client;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.ChangesReply;
@@ -21,8 +21,9 @@ import winnow.v1.StoredObject;
  * any number of threads.
  *
  * <p>Each read shows one snapshot, which is usually milliseconds old. If it may be 3 s old, because
- * the feed is silent or behind, a read first catches up. The feed does not report reclaiming, so an orphan may still
- * read as present. If the database goes back to an earlier state, the cache empties itself.
+ * the feed is silent or behind, a read first catches up. The feed does not report reclaiming, so an
+ * orphan may still read as present. If the database goes back to an earlier state, the cache
+ * empties itself.
  */
 public final class ObjectCache implements AutoCloseable {
   private static final long MOST_STALE_NANOS = TimeUnit.SECONDS.toNanos(3);

@@ -83,7 +83,7 @@ final class SmallLedger implements GateLog {
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
           network.serve(
               LedgerCalls.GetNewest.class,
-              _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0, 0));
+              _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0, 0, 0));
           network.serve(InUseCalls.Report.class, _ -> new InUseCalls.Answer(false));
           network.serve(LimitCalls.GetTerms.class, _ -> terms());
           network.serve(

@@ -13,6 +13,7 @@ import winnow.runtime.Disk;
  */
 public final class Origin {
   private static final String FOLDER = "founded";
+  private static final String PARTITIONS = "partition-count";
 
   private Origin() {}
 
@@ -20,6 +21,12 @@ public final class Origin {
   static void claim(Disk disk, Topology topology) {
     founded(disk).forEach(founded -> require(founded, topology));
     disk.openFile(FOLDER + "/" + topology.founded()).close();
+    disk.openFile(PARTITIONS + "/" + topology.partitions()).close();
+  }
+
+  /** Blocks. How many partitions the disk's database has, if the disk says. */
+  public static Stream<Integer> partitions(Disk disk) {
+    return disk.list(PARTITIONS).stream().map(Integer::valueOf);
   }
 
   /** Blocks. The TID at which the disk's database was founded, unless the disk is new. */

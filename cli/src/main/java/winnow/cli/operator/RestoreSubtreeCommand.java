@@ -66,6 +66,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       description = "Gives an empty body to each object whose body is lost in the backup.")
   boolean lostAsEmpty;
 
+  @Option(names = "--again", description = "Links a copy although the parent has an earlier run's.")
+  boolean again;
+
   @Override
   int run(WinnowClient client, Screen screen) {
     StoredObject under = client.read(parent);
@@ -78,6 +81,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     OptionalLong linkedBefore = draftedTop();
     if (linkedBefore.isPresent() && under.getRefsList().contains(linkedBefore.getAsLong())) {
       return finishEarlierRun(client, screen, linkedBefore.getAsLong());
+    }
+    if (!again) {
+      Graft.requireNoCopy(under, id);
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -95,11 +101,12 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       return screen.refuse(
           "these objects' bodies were damaged in every copy: "
               + lost
-              + ". An earlier --at may have them. With --lost-as-empty they come back empty");
+              + ". An earlier --at may have older versions. With --lost-as-empty they come back empty");
     }
     Graft graft = new Graft(client, subtree);
     long linked =
-        screen.whileWaiting("committing", () -> graft.linkUnder(parent, () -> draftMap(graft)));
+        screen.whileWaiting(
+            "committing", () -> graft.linkUnder(parent, again, () -> draftMap(graft)));
     nameMap();
 
     long top = graft.newId(id);

@@ -14,7 +14,7 @@ import winnow.runtime.Unavailable;
  * misses what dies meanwhile: a version that it misses has been replaced, and is in a later pass.
  *
  * @param after 0 in the first pass, which reads every object
- * @param nextId no id at {@code tid} is this high
+ * @param nextId no id at {@code tid} is this high. It is on the {@link winnow.model.IdLine}
  * @param seen where the ledger and the stores stood when they answered. What was read counts only
  *     once {@link Courier#verify} has found all of these kept
  */
@@ -45,7 +45,7 @@ public record Pass(long after, long tid, long nextId, PositionsSeen seen) {
 
   private static Pass upToTheEnd(Courier courier, long after, PositionsSeen seen) {
     LedgerCalls.Newest newest = newest(courier, seen);
-    return new Pass(after, newest.position(), newest.nextId(), seen);
+    return new Pass(after, newest.position(), newest.idOnTheLine(), seen);
   }
 
   private static LedgerCalls.Newest newest(Courier courier, PositionsSeen seen) {

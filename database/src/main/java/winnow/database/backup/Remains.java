@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.SavedObjects;
+import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Origin;
@@ -47,15 +48,22 @@ public final class Remains {
   /** Likewise all copies. One that stopped a moment earlier still has nearly every body. */
   private final List<List<SavedCopy>> found;
 
+  private final long founded;
   private final long tid;
   private final long newestTid;
 
   /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public Remains(List<Disk> stores, Consumer<Damaged> onDamage) {
-    this(byPartition(open(stores, onDamage)), onDamage, 0);
+    this(
+        byPartition(open(stores, onDamage), stores),
+        stores.stream().flatMap(Origin::founded).findAny().orElse(0L),
+        onDamage,
+        0);
   }
 
-  private Remains(List<List<SavedCopy>> found, Consumer<Damaged> onDamage, long passedOverTid) {
+  private Remains(
+      List<List<SavedCopy>> found, long founded, Consumer<Damaged> onDamage, long passedOverTid) {
+    this.founded = founded;
     this.found = found;
     this.onDamage = onDamage;
     LongSummaryStatistics reached =
@@ -78,8 +86,10 @@ public final class Remains {
     return SavedHistories.chooseOne(opened, stores, onDamage);
   }
 
-  private static List<List<SavedCopy>> byPartition(List<SavedCopy> all) {
-    int partitions = 1 + all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
+  /** The folders of earlier releases do not say how many partitions there are. */
+  private static List<List<SavedCopy>> byPartition(List<SavedCopy> all, List<Disk> stores) {
+    int highest = all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
+    int partitions = stores.stream().flatMap(Origin::partitions).reduce(highest + 1, Math::max);
     return IntStream.range(0, partitions)
         .mapToObj(partition -> ofPartition(all, partition))
         .toList();
@@ -104,7 +114,7 @@ public final class Remains {
       others.set(
           e.partition,
           own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
-      return new Remains(others, onDamage, newestTid).read(reader);
+      return new Remains(others, founded, onDamage, newestTid).read(reader);
     }
   }
 
@@ -115,6 +125,11 @@ public final class Remains {
 
   public long tid() {
     return tid;
+  }
+
+  /** Only the ledger knew its {@link IdLine}, so this takes one that began at the highest id. */
+  public long idOnTheLine(long highestId) {
+    return new IdLine(highestId + 1, founded).at(tid);
   }
 
   /** The furthest that any copy got. Commits after {@link #tid} are left out. */

@@ -37,6 +37,8 @@ public final class LedgerCalls {
    * @param rebuilding whether the index has yet to be built from the stores
    * @param rebuildMarker where the present attempt at that began, or 0
    * @param term the id of the term that {@code position} is in
+   * @param idOnTheLine where the {@link winnow.model.IdLine} is at {@code position}, and at least
+   *     {@code nextId}. A backup or an export keeps this as its next id
    */
   public record Newest(
       long position,
@@ -47,7 +49,8 @@ public final class LedgerCalls {
       long sinceAuditMs,
       boolean rebuilding,
       long rebuildMarker,
-      long term) {
+      long term,
+      long idOnTheLine) {
     public Position end() {
       return new Position(position, term);
     }

@@ -38,6 +38,7 @@ final class ExportFile {
   private final IdSet objects = new IdSet();
 
   private long objectRecords;
+  private long highestId;
   private int laters;
   private long bytes;
   private long digest;
@@ -154,6 +155,7 @@ final class ExportFile {
     synchronized (this) {
       items.forEach(item -> objects.add(item.id()));
       objectRecords += items.size();
+      items.forEach(item -> highestId = Math.max(highestId, item.id()));
     }
   }
 
@@ -164,11 +166,17 @@ final class ExportFile {
     append(runs);
     synchronized (this) {
       objects.removeAll(ids);
+      highestId = Math.max(highestId, ids.last());
     }
   }
 
   synchronized boolean hasAny(IdSet ids) {
     return ids.intersects(objects);
+  }
+
+  /** Of the objects and the reclaimed ids so far. */
+  synchronized long highestId() {
+    return highestId;
   }
 
   synchronized long objects() {

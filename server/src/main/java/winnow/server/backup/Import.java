@@ -1,5 +1,6 @@
 package winnow.server.backup;
 
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.store.BulkCalls;
+import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 
@@ -59,14 +61,9 @@ public final class Import {
     return loading.tid();
   }
 
-  /**
-   * The first id to hand out after restoring a database that had got to this id and TID.
-   *
-   * <p>Nobody knows which ids that database gave out later, so a restore skips far ahead. It also
-   * skips one for each microsecond since, so that two restores do not give out the same ids.
-   */
+  /** The first id to hand out after restoring a backup or an export with this next id and TID. */
   public static long idAfterRestore(long nextId, long tid, long importTid) {
-    return Math.max(nextId, tid) + Ids.LOST + (importTid - tid);
+    return IdLine.afterRestore(nextId, tid, importTid, new SecureRandom());
   }
 
   /**

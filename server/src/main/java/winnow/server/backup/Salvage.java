@@ -53,10 +53,10 @@ public final class Salvage {
   }
 
   private static Result fill(ExportFile file, Remains remains) {
-    // Only the ledger knew the next id. An import goes on above the ids in the file.
     file.start(remains.tid(), 0);
     remains.readObjects(items -> file.addObjects(items, remains.lost()));
     remains.readReclaimed(file::addReclaimed);
+    file.later(remains.tid(), remains.idOnTheLine(file.highestId()));
     return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost());
   }
 }

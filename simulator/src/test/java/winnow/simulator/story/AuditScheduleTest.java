@@ -67,7 +67,7 @@ class AuditScheduleTest {
     @SuppressWarnings("unchecked") // GetNewest is answered by a Newest.
     public <R> R askLedger(Request<R> request, long timeoutMillis) {
       if (request instanceof LedgerCalls.GetNewest) {
-        return (R) new LedgerCalls.Newest(1, 1, 1, 1, 1, world.millis(), false, 0, 0);
+        return (R) new LedgerCalls.Newest(1, 1, 1, 1, 1, world.millis(), false, 0, 0, 1);
       }
       begun.add(asker.name());
       throw new Unavailable("not now");

@@ -121,6 +121,16 @@ class SalvageStoriesTest {
     assertThatThrownBy(() -> remains(early, late)).hasMessageContaining("no snapshot in common");
   }
 
+  @Test
+  void aMissingLastPartitionIsNamed() {
+    presentOnceSaved();
+    int last = story.fleet.layout().partitions() - 1;
+    MemoryDisk store = stop("store-1");
+    store.delete("partitions/" + last);
+
+    assertThatThrownBy(() -> remains(store)).hasMessageContaining("copy of partition " + last);
+  }
+
   private Map<Long, String> presentOnceSaved() {
     story.world.runFor(UNTIL_SAVED_MS);
     Map<Long, String> present = new TreeMap<>();

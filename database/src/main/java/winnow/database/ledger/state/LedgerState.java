@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
+import winnow.model.IdLine;
 import winnow.model.Ids;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
@@ -376,7 +377,8 @@ public final class LedgerState {
         clockMs() - lastAudit.clockMs(),
         rebuild.wanted(),
         rebuild.attempt(),
-        topology.term());
+        topology.term(),
+        Math.max(nextId, idLine().at(position)));
   }
 
   public long position() {
@@ -387,9 +389,11 @@ public final class LedgerState {
     return nextId;
   }
 
-  /** Where the ids stood when they last jumped, or else as if they had at the founding. */
-  public LedgerRecord.SkipIds lastSkip() {
-    return lastSkip.nextId() == 0 ? new LedgerRecord.SkipIds(nextId, topology.founded()) : lastSkip;
+  /** It goes through where the ids last jumped, or else as if they had at the founding. */
+  public IdLine idLine() {
+    return lastSkip.nextId() == 0
+        ? new IdLine(nextId, topology.founded())
+        : new IdLine(lastSkip.nextId(), lastSkip.wallMicros());
   }
 
   /** Whether any client was ever given ids. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
@@ -66,8 +67,18 @@ record BackedUpState(
 
   /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
   Found read(Consumer<List<BulkCalls.Item>> receiver) {
+    return read(receiver, _ -> true);
+  }
+
+  /** The same, for one who knows from an earlier reading which bodies are lost. */
+  void readAgain(IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
+    read(receiver, knownAsLost::contains);
+  }
+
+  private Found read(Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
     Found found = new Found(new IdSet(), new IdSet(), new IdSet());
-    Consumer<Piece> taker = piece -> receiver.accept(take(piece, found));
+    List<BulkCalls.Version> lost = new ArrayList<>();
+    Consumer<Piece> taker = piece -> receiver.accept(take(piece, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
     scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
     for (Stretch stretch : sources.reversed()) {
@@ -79,6 +90,16 @@ record BackedUpState(
             THREADS,
             partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
       }
+    }
+    for (BulkCalls.Version version :
+        RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
+      long id = version.item().id();
+      if (!mayBeLost.test(id)) {
+        throw new TransferFailure(
+            "the backup has lost the body of object " + id + " since it was checked");
+      }
+      found.lost().add(id);
+      receiver.accept(List.of(version.item()));
     }
     return found;
   }
@@ -109,8 +130,8 @@ record BackedUpState(
     return newest || earlier < tid;
   }
 
-  /** Returns the objects that count. */
-  private List<BulkCalls.Item> take(Piece piece, Found found) {
+  /** Returns the objects that count, but for those that it adds to {@code lost}. */
+  private List<BulkCalls.Item> take(Piece piece, Found found, List<BulkCalls.Version> lost) {
     List<BulkCalls.Item> items = new ArrayList<>();
     synchronized (found) {
       if (piece instanceof Piece.Reclaimed gone) {
@@ -121,9 +142,10 @@ record BackedUpState(
           if (version.version() <= tid
               && !found.reclaimed().contains(id)
               && found.objects().add(id)) {
-            items.add(version.item());
             if (page.isLost(version)) {
-              found.lost().add(id);
+              lost.add(version);
+            } else {
+              items.add(version.item());
             }
           }
         }

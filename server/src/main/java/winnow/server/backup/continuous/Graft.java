@@ -1,6 +1,7 @@
 package winnow.server.backup.continuous;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,10 +12,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.database.backup.TransferFailure;
+import winnow.database.gateway.Api;
 import winnow.database.ledger.CommitMemory;
 import winnow.database.store.BulkCalls;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
+import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
 /**
@@ -23,12 +27,18 @@ import winnow.v1.Write;
  * <p>All its objects are first created empty, so that cycles may span commits, and then written.
  * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
  * until then. If this is interrupted, the hold lapses and they go like any orphans.
+ *
+ * <p>The new top's id is one whose low bits follow from the old id. So a later run can tell that
+ * the parent has a copy, whatever has been written to that since.
  */
 public final class Graft {
   /** So many empty objects fit every node's memory. */
   private static final int WRITES_A_COMMIT = 5_000;
 
   private static final Duration HOLD = Duration.ofSeconds(30);
+
+  /** Any other child of the parent passes for a copy once in 17 million times. */
+  private static final long MARK_BITS = (1 << 24) - 1;
 
   private final WinnowClient client;
   private final Subtree subtree;
@@ -40,6 +50,7 @@ public final class Graft {
 
   private final CommitRequest.Builder unsent = CommitRequest.newBuilder();
   private long unsentBytes;
+  private long newTop;
 
   public Graft(WinnowClient client, Subtree subtree) {
     this.client = client;
@@ -47,12 +58,29 @@ public final class Graft {
     oldIds = subtree.members.toArray();
   }
 
+  /** Throws if the parent refers to what an earlier run made of the old top. */
+  public static void requireNoCopy(StoredObject parent, long oldTop) {
+    for (long child : parent.getRefsList()) {
+      if (child > oldTop && (child & MARK_BITS) == markOf(oldTop)) {
+        throw new TransferFailure(
+            ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
+                    + " more was linked. If you want another copy, add --again")
+                .formatted(parent.getId(), child, oldTop));
+      }
+    }
+  }
+
+  private static long markOf(long oldTop) {
+    return HashCommon.murmurHash3(oldTop) & MARK_BITS;
+  }
+
   /**
    * Returns the TID at which the parent refers to the new top.
    *
+   * @param again whether the parent may have a copy already
    * @param onceNumbered is run when the new ids are known, and before anything is linked
    */
-  public long linkUnder(long parent, Runnable onceNumbered) {
+  public long linkUnder(long parent, boolean again, Runnable onceNumbered) {
     long from = client.status().getTid();
     AddHoldRequest hold =
         AddHoldRequest.newBuilder()
@@ -68,14 +96,22 @@ public final class Graft {
           timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
       createEmpty();
       onceNumbered.run();
-      subtree.state.read(this::write);
+      subtree.state.readAgain(subtree.lostInState, this::write);
       send();
-      tid = client.operator().relink(newId(subtree.top), parent);
+      // One transaction, so that of two runs only one links, however late its commit arrives.
+      tid =
+          client.update(
+              tx -> {
+                if (!again) {
+                  requireNoCopy(tx.read(parent), subtree.top);
+                }
+                tx.link(parent, newTop);
+              });
     }
     try {
       client.operator().releaseHold(hold.getName());
     } catch (WinnowException e) {
-      // It lapses by itself. To fail now would have the operator link a second copy.
+      // It lapses by itself.
     }
     return tid;
   }
@@ -86,6 +122,9 @@ public final class Graft {
 
   /** An object that the database still has keeps its id. */
   public long newId(long old) {
+    if (old == subtree.top) {
+      return newTop;
+    }
     int index = Arrays.binarySearch(oldIds, old);
     return index < 0 ? old : firstIds.getLong(index / WRITES_A_COMMIT) + index % WRITES_A_COMMIT;
   }
@@ -98,13 +137,24 @@ public final class Graft {
     }
   }
 
+  private long allocateMarked() {
+    while (true) {
+      long first = client.allocate(Api.MAX_IDS);
+      long offset = (markOf(subtree.top) - first) & MARK_BITS;
+      if (offset < Api.MAX_IDS) {
+        return first + offset;
+      }
+    }
+  }
+
   private void createEmpty() {
+    newTop = allocateMarked();
     for (int done = 0; done < oldIds.length; done += WRITES_A_COMMIT) {
       int count = Math.min(WRITES_A_COMMIT, oldIds.length - done);
-      long first = client.allocate(count);
+      firstIds.add(client.allocate(count));
       CommitRequest.Builder commit = CommitRequest.newBuilder();
-      LongStream.range(first, first + count).forEach(id -> commit.addWritesBuilder().setId(id));
-      firstIds.add(first);
+      Arrays.stream(oldIds, done, done + count)
+          .forEach(old -> commit.addWritesBuilder().setId(newId(old)));
       versions.add(client.commit(commit.build()));
     }
   }

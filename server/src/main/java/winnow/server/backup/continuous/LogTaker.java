@@ -203,6 +203,6 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
   private static Stretch.Head headAt(long through, BackupCalls.News news) {
     var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
     return new Stretch.Head(
-        through, place, news.newest().nextId(), news.newest().term(), news.gaps());
+        through, place, news.newest().idOnTheLine(), news.newest().term(), news.gaps());
   }
 }

@@ -101,7 +101,7 @@ public final class Restore {
 
   /** Hands over every object once, in batches, on several threads at once. */
   public void read(Consumer<List<BulkCalls.Item>> receiver) {
-    state.read(receiver);
+    state.readAgain(lost(), receiver);
   }
 
   /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */

@@ -23,7 +23,7 @@ public final class Subtree {
   final BackedUpState state;
   final long top;
   final IdSet members = new IdSet();
-  private final IdSet lost;
+  final IdSet lostInState;
   private long shared;
 
   /** Without a TID, it takes the last state before the top was reclaimed. It changes nothing. */
@@ -45,7 +45,7 @@ public final class Subtree {
               });
       graph.index();
       walk(client, graph, ids.objects());
-      lost = ids.lost().and(members);
+      lostInState = ids.lost();
     }
   }
 
@@ -64,7 +64,7 @@ public final class Subtree {
 
   /** The members whose body was damaged in every copy, and is empty in the backup. */
   public IdSet lost() {
-    return lost.copy();
+    return lostInState.and(members);
   }
 
   private void walk(WinnowClient client, ScratchGraph graph, IdSet inBackup) {

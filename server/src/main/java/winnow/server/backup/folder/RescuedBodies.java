@@ -1,8 +1,11 @@
 package winnow.server.backup.folder;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import winnow.database.store.BulkCalls;
@@ -38,6 +41,36 @@ public final class RescuedBodies {
     if (Folders.exists(folder.resolve(fileOf(base)))) {
       FrameReader.readWhole(folder, fileOf(base), receiver);
     }
+  }
+
+  /**
+   * Hands over the sound copy of each of these lost versions that any stretch has, and returns the
+   * rest. The oldest are searched first, since a running backup moves bodies to newer ones.
+   */
+  public static Collection<BulkCalls.Version> search(
+      Path folder,
+      Catalog catalog,
+      List<BulkCalls.Version> lost,
+      Consumer<BulkCalls.Item> receiver) {
+    Map<Key, BulkCalls.Version> left = new LinkedHashMap<>();
+    lost.forEach(version -> left.put(new Key(version), version));
+    Consumer<Piece> taker =
+        piece -> {
+          if (piece instanceof Piece.Versions page) {
+            for (BulkCalls.Version version : page.versions()) {
+              if (!page.isLost(version) && left.remove(new Key(version)) != null) {
+                receiver.accept(version.item());
+              }
+            }
+          }
+        };
+    for (Stretch stretch : catalog.stretches()) {
+      if (!left.isEmpty()) {
+        new StretchFiles(folder, stretch, catalog.partitions())
+            .readWhatMayHave(left.values(), taker);
+      }
+    }
+    return left.values();
   }
 
   /** If there is such a file, it has its label and its end. */

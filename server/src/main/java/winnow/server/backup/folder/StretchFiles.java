@@ -1,7 +1,11 @@
 package winnow.server.backup.folder;
 
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
+import winnow.database.store.BulkCalls;
+import winnow.model.Ids;
 
 /** Checks the files that the catalog lists for a stretch. A flaw is a {@link BadFile}. */
 record StretchFiles(Path folder, Stretch stretch, int partitions) {
@@ -37,6 +41,28 @@ record StretchFiles(Path folder, Stretch stretch, int partitions) {
       String name = stretch.logFile(i);
       Extent durable = stretch.log().get(i).durable();
       unlessDamaged(() -> FrameReader.readBackwards(folder, name, durable, receiver));
+    }
+  }
+
+  /** The same for only those files that may have one of these versions. */
+  void readWhatMayHave(Collection<BulkCalls.Version> wanted, Consumer<Piece> receiver) {
+    unlessDamaged(() -> RescuedBodies.read(folder, stretch, receiver));
+    if (stretch.isScanned() && stretch.hasObjects()) {
+      wanted.stream()
+          .filter(it -> it.version() <= stretch.start().tid())
+          .map(it -> stretch.objectsFile(Ids.partition(it.item().id(), partitions)))
+          .distinct()
+          .toList()
+          .forEach(name -> unlessDamaged(() -> FrameReader.readWhole(folder, name, receiver)));
+    }
+    List<Stretch.LogFile> log = stretch.log();
+    for (int i = 0; i < log.size(); i++) {
+      String name = stretch.logFile(i);
+      Stretch.LogFile file = log.get(i);
+      long through = i + 1 < log.size() ? log.get(i + 1).after() : stretch.head().through();
+      if (wanted.stream().anyMatch(it -> file.after() < it.version() && it.version() <= through)) {
+        unlessDamaged(() -> FrameReader.readBackwards(folder, name, file.durable(), receiver));
+      }
     }
   }
 

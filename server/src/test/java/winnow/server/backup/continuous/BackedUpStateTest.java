@@ -1,6 +1,7 @@
 package winnow.server.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,17 +74,45 @@ class BackedUpStateTest {
   void aBodyThatTheDatabaseHasLostOutlivesTheStretchesThatHadIt() {
     for (long tid : List.of(40L, 50L)) {
       log(tid, new Piece.Reclaimed(tid - 1, new IdSet()));
-      int index = folder.catalog().stretches().size() - 1;
-      scan(index, tid, tid, false);
-      var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
-      publish(
-          folder.catalog().stretches().get(index).objectsFile(0),
-          new Piece.Versions(List.of(new BulkCalls.Version(empty, 20, 0)), IdSet.of(DRAFT), -1));
+      scanWithTheDraftLost(tid);
       folder.expire(_ -> true, () -> {});
       assertThat(folder.catalog().stretches()).hasSize(1);
       folder.beginBase();
     }
 
+    assertTheNewestStateHasTheDraft();
+  }
+
+  @Test
+  void aBodyThatTheNewestBaseHasAsLostComesFromAnOlderStretch() {
+    scanWithTheDraftLost(30);
+
+    assertTheNewestStateHasTheDraft();
+  }
+
+  @Test
+  void aBodyThatIsLostBetweenTwoReadingsIsNotGivenAsEmpty() throws IOException {
+    scanWithTheDraftLost(30);
+    BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
+    IdSet lost = state.read(_ -> {}).lost();
+    Files.delete(path.resolve(folder.catalog().stretches().getFirst().logFile(0)));
+
+    List<BulkCalls.Item> items = new ArrayList<>();
+    assertThatThrownBy(() -> state.readAgain(lost, items::addAll))
+        .hasMessageContaining("lost the body of object " + DRAFT);
+    assertThat(items).isEmpty();
+  }
+
+  private void scanWithTheDraftLost(long tid) {
+    int index = folder.catalog().stretches().size() - 1;
+    scan(index, tid, tid, false);
+    var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
+    publish(
+        folder.catalog().stretches().get(index).objectsFile(0),
+        new Piece.Versions(List.of(new BulkCalls.Version(empty, 20, 0)), IdSet.of(DRAFT), -1));
+  }
+
+  private void assertTheNewestStateHasTheDraft() {
     List<BulkCalls.Item> items = new ArrayList<>();
     BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
     assertThat(state.read(items::addAll).lost().isEmpty()).isTrue();

@@ -137,7 +137,8 @@ class BackupProofsTest {
             0,
             false,
             0,
-            now.term() + 1);
+            now.term() + 1,
+            now.idOnTheLine());
 
     withFolder(folder -> new LogTaker(visit, folder, notes::add).step(lost));
 
