@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -74,10 +75,18 @@ public final class Folders {
 
   /** As du counts them, for a gauge. Files that go away meanwhile, or fail, count as nothing. */
   public static long allocatedBytes(Path path) {
+    return allocatedBytes(path, _ -> false);
+  }
+
+  /** The same, without some files or folders. */
+  public static long allocatedBytes(Path path, Predicate<Path> leftOut) {
+    if (leftOut.test(path)) {
+      return 0;
+    }
     try {
       List<String> names = isFolder(path) ? list(path) : List.of();
       return Libc.allocatedBytes(path)
-          + names.stream().mapToLong(name -> allocatedBytes(path.resolve(name))).sum();
+          + names.stream().mapToLong(name -> allocatedBytes(path.resolve(name), leftOut)).sum();
     } catch (IOException | UncheckedIOException e) {
       return 0;
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.replica.pacing.IndexRoom;
 import winnow.replica.partition.Lane;
 import winnow.replica.partition.NodeMemory;
 import winnow.runtime.Host;
@@ -36,10 +37,11 @@ public final class Replicas {
     this.partitionsByLane = new int[host.lanes()];
     this.foundOnDisk = Lane.partitionsOn(host.disk());
     NodeMemory memory = new NodeMemory(host);
+    IndexRoom room = new IndexRoom(host.disk());
     for (int i = 0; i < host.lanes(); i++) {
       Loop loop = host.newLoop(role.word() + "-" + i);
       Promise<Lane<?>> lane = new Promise<>();
-      loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory)));
+      loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory, room)));
       lanes.add(work -> loop.execute(() -> work.accept(lane.await())));
     }
   }

@@ -33,6 +33,11 @@ public interface Disk {
 
   long totalBytes();
 
+  /** What the tables hold only in their write-ahead logs. They will write it once more, as files. */
+  default long unflushedBytes() {
+    return 0;
+  }
+
   /** The space that is kept for the records and work that free space. */
   default long reserveBytes() {
     return Math.min(totalBytes() / 20, 4L << 30);

@@ -10,19 +10,25 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.platform.Folders;
+import winnow.platform.disk.Ballast;
 import winnow.platform.disk.FolderDisk;
 import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.chaos.fault.Volume;
+import winnow.v1.ReferrersRequest;
 
 /** A store's use of files, with its data folder on a file system of its own. It needs root. */
 class FileSystemsTest {
@@ -39,24 +45,50 @@ class FileSystemsTest {
         "needs root, and loop devices");
   }
 
-  @Test
-  void aStoreStartsAndServesOnADiskWithNoByteLeft() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"store-1", "collector-1", "ledger-1"})
+  void aNodeStartsAndServesOnADiskWithNoByteLeftMoreThanOnce(String node) throws IOException {
     try (Volume volume = new Volume(scratch)) {
       Path dir = Files.createDirectory(scratch.resolve("cluster"));
-      Files.createSymbolicLink(dir.resolve("store-1"), volume.folder());
+      Files.createSymbolicLink(dir.resolve(node), volume.folder());
       var options =
           new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1);
-      LocalCluster cluster = LocalCluster.up(dir, options);
+      LocalCluster cluster = LocalCluster.up(dir, options.partitions(2));
       try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
         client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
-        cluster.kill("store-1");
-        volume.exhaust();
+        for (int start = 0; start < 2; start++) {
+          cluster.kill(node);
+          volume.exhaust();
 
-        cluster.up();
+          cluster.up();
 
-        assertThat(client.read(0).getRefsList()).hasSize(1);
+          var child = ReferrersRequest.newBuilder().setId(client.read(0).getRefs(0)).build();
+          assertThat(client.referrers(child).getReferrersList()).containsExactly(0L);
+          assertThat(cluster.process(node)).isPresent();
+        }
       } finally {
         cluster.down();
+      }
+    }
+  }
+
+  @Test
+  void aTableWithALargeWriteAheadLogOpensOnADiskWithNoByteLeft() throws IOException {
+    byte[] row = new byte[1 << 20];
+    new Random(1).nextBytes(row);
+    List<KeyValues.Change> rows =
+        IntStream.range(0, 40).mapToObj(i -> new KeyValues.Change(Keys.of('r', i), row)).toList();
+    try (Volume volume = new Volume(scratch)) {
+      try (FolderDisk disk = open(volume.folder());
+          KeyValues table = disk.openKeyValues("rows")) {
+        table.write(rows);
+        Ballast.adjust(volume.folder(), disk);
+      }
+      volume.exhaust();
+
+      try (FolderDisk disk = open(volume.folder());
+          KeyValues table = disk.openKeyValues("rows")) {
+        assertThat(table.get(Keys.of('r', 39))).isEqualTo(row);
       }
     }
   }

@@ -3,37 +3,72 @@ package winnow.platform.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
+import winnow.runtime.Disk;
 
 /**
- * A file that holds nothing but space. Opening a table writes to it, so a store whose disk has
- * reached zero could not start, not even to serve reads and hand its partitions over.
+ * A file that holds nothing but space. Opening a table or the ledger's log writes to it, so a node
+ * whose disk has reached zero could not start, not even to serve reads and hand its partitions
+ * over. The file has enough for a few starts, and for the tables' write-ahead logs, which opening
+ * turns into files. A start takes only what it lacks.
  */
 public final class Ballast {
-  private static final long BYTES = 8 << 20;
+  /** A ledger member may copy its open log file twice, which has up to 4 MiB. */
+  private static final long START_BYTES = 10 << 20;
+
+  private static final int STARTS = 3;
+
+  /** The file grows by no less than this. */
+  private static final long STEP_BYTES = 1 << 20;
 
   private Ballast() {}
 
-  /** Before anything is opened: gives the space up if the disk has little else. */
-  public static void dropIfNeeded(Path node) throws IOException {
-    if (Files.getFileStore(FolderDisk.dataFolder(node)).getUsableSpace() < BYTES) {
-      Files.deleteIfExists(file(node));
+  /** Gives up what the disk lacks for a start that opens write-ahead logs of this size. */
+  public static synchronized void makeRoom(Path node, long logBytes) throws IOException {
+    long free = Files.getFileStore(FolderDisk.dataFolder(node)).getUsableSpace();
+    long lacking = START_BYTES + logBytes - free;
+    long size = Folders.allocatedBytes(file(node));
+    if (lacking > 0 && size > 0) {
+      Files.delete(file(node));
       // Some file systems count the space as free only once the removal is durable.
       Folders.sync(FolderDisk.dataFolder(node));
+      take(node, size - lacking);
     }
   }
 
-  /** Takes the space, unless it has it. The caller has seen that the disk has room. */
-  public static void take(Path node) throws IOException {
-    if (Folders.allocatedBytes(file(node)) < BYTES) {
-      Libc.allocate(Files.write(file(node), new byte[0]), BYTES);
+  /**
+   * Takes what the next starts will need, as far as that leaves the running node room. On a full
+   * disk it gives nothing up, since whatever is filling the disk would take that too.
+   */
+  public static synchronized void adjust(Path node, Disk disk) throws IOException {
+    long logs = disk.unflushedBytes();
+    long size = Folders.allocatedBytes(file(node));
+    long wanted = STARTS * START_BYTES + logs;
+    long affordable = Math.min(wanted, size + disk.freeBytes() - logs - 2 * START_BYTES);
+    if (affordable >= size + STEP_BYTES) {
+      take(node, affordable);
+    } else if (size > wanted + START_BYTES && !disk.isFull()) {
+      Files.delete(file(node));
+      take(node, wanted);
     }
   }
 
   /** What a node's folder takes up for its work, which is all but this file. */
   public static long bytesBeside(Path node) {
-    return Folders.allocatedBytes(node) - Folders.allocatedBytes(file(node));
+    return Folders.allocatedBytes(node.toAbsolutePath().normalize(), file(node)::equals);
+  }
+
+  private static void take(Path node, long bytes) {
+    try {
+      if (bytes > 0) {
+        Files.write(file(node), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Libc.allocate(file(node), bytes);
+      }
+    } catch (IOException _) {
+      // Something else has taken the space. The node runs without, and tries again once there is room.
+    }
   }
 
   private static Path file(Path node) {

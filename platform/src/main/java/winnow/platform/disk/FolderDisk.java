@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -30,10 +31,14 @@ import winnow.runtime.KeyValues;
 public final class FolderDisk implements Disk, AutoCloseable {
   private static final int FLUSH_SECONDS = 10;
 
+  /** What opening a table may write, apart from the rows of its write-ahead logs. */
+  private static final long OPENING_BYTES = 1 << 20;
+
   private interface Operation<T> {
     T run() throws IOException;
   }
 
+  private final Path node;
   private final Path root;
   private final Path trash;
   private final FileStore device;
@@ -43,11 +48,15 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** After a burst every table asks to be compacted, and together they would swamp the disk. */
   private final Lock compactionTurn = new ReentrantLock(true);
 
+  /** The size of the write-ahead logs of the tables that are being opened. */
+  private final AtomicLong openingBytes = new AtomicLong();
+
   private final ScheduledExecutorService flusher;
   private volatile boolean rocksLoaded;
   private long second;
 
   public FolderDisk(Path folder, long tablesBytes, ThreadFactory threads) {
+    node = folder;
     root = dataFolder(folder);
     // It is inside the data folder, which may be a file system of its own.
     trash = root.resolve("trash");
@@ -78,17 +87,25 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public KeyValues openKeyValues(String path) {
     Path folder = resolve(path);
-    return attempt(
-        "open",
-        folder,
-        () -> {
-          Folders.create(folder);
-          rocksLoaded = true;
-          RocksTable table =
-              new RocksTable(folder, rocks.get().options(), compactionTurn, tables::remove);
-          tables.add(table);
-          return table;
-        });
+    return attempt("open", folder, () -> openTable(folder));
+  }
+
+  private RocksTable openTable(Path folder) throws IOException {
+    Folders.create(folder);
+    rocksLoaded = true;
+    long logBytes = RocksTable.logBytesIn(folder);
+    long allLogBytes = openingBytes.addAndGet(logBytes);
+    try {
+      if (logBytes > 0 && freeBytes() < allLogBytes + OPENING_BYTES) {
+        Ballast.makeRoom(node, allLogBytes);
+      }
+      RocksTable table =
+          new RocksTable(folder, rocks.get().options(), compactionTurn, tables::remove);
+      tables.add(table);
+      return table;
+    } finally {
+      openingBytes.addAndGet(-logBytes);
+    }
   }
 
   @Override
@@ -166,6 +183,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long unflushedBytes() {
+    return openingBytes.get() + tables.stream().mapToLong(RocksTable::logBytes).sum();
+  }
+
+  @Override
   public void close() {
     flusher.close();
     tables.forEach(RocksTable::close);
@@ -174,13 +196,20 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Each table has its own second, so that their flushes do not all meet at the disk. */
+  /**
+   * Each table has its own second, so that their flushes do not all meet at the disk. A flush that
+   * ran out of space would stop the node, so the largest logs may have to stay.
+   */
   private void flushSome() {
     second++;
+    long flushing = 0;
     for (RocksTable table : tables) {
       table.compactWhile(this::hasRoomToRewrite);
-      if (Math.floorMod(table.hashCode() + second, FLUSH_SECONDS) == 0) {
-        table.flushRecent();
+      table.measureLogs();
+      long bytes = flushing + table.logBytes();
+      if (Math.floorMod(table.hashCode() + second, FLUSH_SECONDS) == 0
+          && table.flushRecent(() -> bytes < freeBytes())) {
+        flushing = bytes;
       }
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
@@ -38,11 +39,15 @@ final class RocksTable implements KeyValues {
   /** The files that a table has only once it has been created whole. */
   private static final Pattern HOLDS_ROWS = Pattern.compile(".*\\.(sst|log)|" + HighWater.FILE);
 
+  private final Path folder;
   private final RocksHandle handle;
   private final HighWater highWater;
   private final Lock compactionTurn;
   private final Consumer<RocksTable> onClose;
   private final AtomicLong unflushedBytes = new AtomicLong();
+
+  /** The size of the write-ahead logs when they were last measured, and what was written since. */
+  private final AtomicLong logBytes = new AtomicLong();
 
   /** Held from a write's ordinal until it is durable, so that ordinals are in the log's order. */
   private final Lock writing = new ReentrantLock();
@@ -57,6 +62,7 @@ final class RocksTable implements KeyValues {
 
   private RocksTable(
       Path folder, RocksHandle handle, Lock compactionTurn, Consumer<RocksTable> onClose) {
+    this.folder = folder;
     this.compactionTurn = compactionTurn;
     this.handle = handle;
     this.onClose = onClose;
@@ -129,6 +135,7 @@ final class RocksTable implements KeyValues {
       WriteCount.addTo(batch, writes + 1);
       db.write(durably.setSync(true), batch);
       writes++;
+      logBytes.addAndGet(batch.getDataSize());
       highWater.write(db.getLatestSequenceNumber());
       return batch.getDataSize() + deleted * DELETED_ROW_BYTES;
     }
@@ -168,23 +175,49 @@ final class RocksTable implements KeyValues {
         });
   }
 
+  /** The size of the write-ahead logs of the table in this folder. */
+  static long logBytesIn(Path folder) {
+    return Folders.list(folder).stream()
+        .filter(name -> name.endsWith(".log"))
+        .mapToLong(name -> Folders.allocatedBytes(folder.resolve(name)))
+        .sum();
+  }
+
+  long logBytes() {
+    return logBytes.get();
+  }
+
+  /** Notices the logs that RocksDB has deleted. */
+  void measureLogs() {
+    long known = logBytes.get();
+    try {
+      if (known >= WORTH_FLUSHING_BYTES) {
+        logBytes.addAndGet(logBytesIn(folder) - known);
+      }
+    } catch (UncheckedIOException e) {
+      // The figure stays too high until the next call.
+    }
+  }
+
   /**
    * Starts to move recent writes out of the write-ahead log. RocksDB does so only when a write
    * buffer fills, so once writing stopped the log would stay, and so would all that it deletes.
+   * Returns whether it has started.
    */
-  void flushRecent() {
-    if (unflushedBytes.get() < WORTH_FLUSHING_BYTES) {
-      return;
-    }
-    unflushedBytes.set(0);
+  boolean flushRecent(BooleanSupplier hasRoom) {
     try (FlushOptions options = new FlushOptions()) {
-      handle.use(
+      if (unflushedBytes.get() < WORTH_FLUSHING_BYTES || !hasRoom.getAsBoolean()) {
+        return false;
+      }
+      unflushedBytes.set(0);
+      return handle.use(
           db -> {
             db.flush(options.setWaitForFlush(false).setAllowWriteStall(true));
             return true;
           });
     } catch (Unavailable | Damaged | UncheckedIOException e) {
       // It was closed meanwhile, or its owner meets the same failure at its next write.
+      return false;
     }
   }
 

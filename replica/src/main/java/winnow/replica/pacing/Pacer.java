@@ -103,10 +103,6 @@ public final class Pacer {
     diskFilling = disk.freeBytes() < Math.min(disk.totalBytes() / 10, 8L << 30);
   }
 
-  public boolean isDiskFilling() {
-    return diskFilling;
-  }
-
   /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
   public void pace(long overdueMs) {
     loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), SLICE_NANOS, Promise.of(true));

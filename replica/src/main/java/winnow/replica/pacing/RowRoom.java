@@ -33,8 +33,16 @@ public final class RowRoom {
     return replica.roomForRows(lastBytes(replica.disk()));
   }
 
+  /**
+   * For the whole node, so that {@code keptBytes} stay free. A row is on the disk twice while the
+   * table moves it from its log to its files.
+   */
+  public static long onDisk(Disk disk, long keptBytes) {
+    return (disk.freeBytes() - disk.unflushedBytes() - keptBytes) / 2;
+  }
+
   /** What neither background work nor an index takes, so that the node can go on and can start. */
-  public static long lastBytes(Disk disk) {
+  static long lastBytes(Disk disk) {
     return Math.min(disk.reserveBytes() / 16, ENOUGH_TO_GO_ON_BYTES);
   }
 }

@@ -16,6 +16,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
+import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.Pacer;
 import winnow.replica.routing.Routes;
 import winnow.replica.stream.Pieces;
@@ -50,6 +51,7 @@ public final class Lane<S> {
   private final Pieces<S> pieces;
   private final Pacer pacer;
   private final NodeMemory memory;
+  private final IndexRoom indexRoom;
   private final Follower<S> current;
   private final Follower<S> catchingUp;
   private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
@@ -61,7 +63,8 @@ public final class Lane<S> {
   private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
-  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory) {
+  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory, IndexRoom indexRoom) {
+    this.indexRoom = indexRoom;
     this.memory = memory;
     this.host = host;
     this.loop = loop;
@@ -230,6 +233,10 @@ public final class Lane<S> {
 
   NodeMemory memory() {
     return memory;
+  }
+
+  IndexRoom indexRoom() {
+    return indexRoom;
   }
 
   Pacer pacer() {

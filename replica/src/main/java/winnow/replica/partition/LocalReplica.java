@@ -15,6 +15,7 @@ import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
+import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
@@ -210,12 +211,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     }
   }
 
-  /** The ledger keeps room on the stores' disks, but no commit is refused for an index's sake. */
+  /** A copy that cannot save falls behind, so that a sibling leads in its place. */
   private void awaitDiskRoom() {
-    while (!isStopped()
-        && lane.role() == Role.COLLECTOR
-        && lane.pacer().isDiskFilling()
-        && disk().freeBytes() < RowRoom.lastBytes(disk())) {
+    while (!isStopped() && saver.lacksRoom()) {
       lane.loop().sleep(CHORES_MS);
     }
   }
@@ -299,6 +297,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public Optional<IndexRoom> indexRoom() {
+    return lane.role() == Role.COLLECTOR ? Optional.of(lane.indexRoom()) : Optional.empty();
+  }
+
+  @Override
   public long unsavedLimit() {
     return lane.unsavedLimit();
   }
@@ -348,10 +351,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     return folder.disk();
   }
 
-  /** A row is on the disk twice while the table moves it from its log to its files. */
   @Override
   public long roomForRows(long keptBytes) {
-    return (disk().freeBytes() - keptBytes) / 2 / lane.copiesOnNode() - rows.unsavedBytes();
+    return RowRoom.onDisk(disk(), keptBytes) / lane.copiesOnNode() - rows.unsavedBytes();
   }
 
   @Override

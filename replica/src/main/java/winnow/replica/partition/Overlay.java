@@ -28,6 +28,11 @@ final class Overlay implements Rows {
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private long bytes;
 
+    /** More than the changes take in a table. */
+    long bytes() {
+      return bytes;
+    }
+
     List<KeyValues.Change> changes() {
       List<KeyValues.Change> changes = new ArrayList<>(rows.size());
       rows.forEach(

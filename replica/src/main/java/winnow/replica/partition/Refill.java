@@ -17,6 +17,7 @@ import winnow.replica.ReplicaKind;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Slices;
 import winnow.replica.refill.PartInbox;
+import winnow.replica.refill.ScratchFile;
 import winnow.runtime.Damaged;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
@@ -169,7 +170,7 @@ final class Refill {
   private Bookmark fill(KeyValues table, DataFile scratch) {
     Overlay rows = new Overlay(scope, table, () -> 0);
     Bookmark start = fetchReclaimed(rows, table);
-    ReplicaKind.Builder builder = lane.kind().builder(rows, scratch, marker);
+    ReplicaKind.Builder builder = lane.kind().builder(rows, new ScratchFile(scratch, lane.indexRoom()), marker);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,
@@ -220,8 +221,8 @@ final class Refill {
     return start.bookmark();
   }
 
-  private static void save(Overlay rows, KeyValues table) {
-    table.write(rows.freeze().changes());
+  private void save(Overlay rows, KeyValues table) {
+    lane.indexRoom().spendOrRefuse(rows.freshBytes(), () -> table.write(rows.freeze().changes()));
     rows.dropOldest();
   }
 

@@ -1,10 +1,14 @@
 package winnow.replica.partition;
 
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
+import winnow.replica.pacing.IndexRoom;
 import winnow.runtime.Counters;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -17,6 +21,8 @@ import winnow.runtime.Promise;
  * their {@link Bookmark} go in one atomic write. So a restart finds the state of one position.
  */
 final class Saver {
+  private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
+  private static final long ROOM_POLL_MS = 100;
   private static final long BUSY_INTERVAL_MS = 1_000;
   private static final long AWAITED_INTERVAL_MS = 200;
 
@@ -34,6 +40,9 @@ final class Saver {
 
     /** How much memory unsaved rows may take before their writers must wait. */
     long unsavedLimit();
+
+    /** Where each save must claim its space, unless the ledger keeps room for this copy. */
+    Optional<IndexRoom> indexRoom();
   }
 
   private record Save(
@@ -54,6 +63,7 @@ final class Saver {
   private long durable;
   private long durableMs;
   private long lastBegunAt;
+  private boolean lacksRoom;
 
   Saver(
       Loop loop,
@@ -110,6 +120,11 @@ final class Saver {
     return overlay.unsavedBytes() > share * source.unsavedLimit();
   }
 
+  /** Whether a save is waiting for space on the disk. */
+  boolean lacksRoom() {
+    return lacksRoom;
+  }
+
   /** Saves at once, and gives the table as it is at this very moment. */
   Promise<KeyValues.Snapshot> snapshot() {
     Promise<KeyValues.Snapshot> snapshot = new Promise<>();
@@ -143,16 +158,35 @@ final class Saver {
     return written;
   }
 
+  /** In a fiber: claims the room. */
+  private void awaitRoom(IndexRoom room, long bytes) {
+    for (; !room.tryClaim(bytes); loop.sleep(ROOM_POLL_MS)) {
+      if (!lacksRoom) {
+        LOG.warn("An index copy waits until the disk has room to save {} bytes twice", bytes);
+      }
+      lacksRoom = true;
+    }
+    lacksRoom = false;
+  }
+
+  private void write(Save save) {
+    save.files().run();
+    table.write(save.rows().changes());
+    if (save.awaited()) {
+      table.forbidGoingBack();
+    }
+  }
+
   private void writeOldest() {
     Save save = queue.getFirst();
-    loop.awaitOffloaded(
-        () -> {
-          save.files().run();
-          table.write(save.rows().changes());
-          if (save.awaited()) {
-            table.forbidGoingBack();
-          }
-        });
+    IndexRoom room = source.indexRoom().orElse(null);
+    if (room == null) {
+      loop.awaitOffloaded(() -> write(save));
+    } else {
+      long bytes = save.rows().bytes();
+      awaitRoom(room, bytes);
+      loop.awaitOffloaded(() -> room.spend(bytes, () -> write(save)));
+    }
     overlay.dropOldest();
     durable = save.position();
     durableMs = save.clockMs();

@@ -18,7 +18,6 @@ import winnow.consensus.RatisConsensus;
 import winnow.database.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
-import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
@@ -50,7 +49,7 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FAILED = 1;
   private static final int LOG_PATIENCE_SECONDS = 2;
-  private static final long BALLAST_CHECK_MS = 60_000;
+  private static final long BALLAST_CHECK_MS = 1_000;
   private static final Duration LAST_SAVE = Duration.ofSeconds(10);
 
   private final NodeSettings node;
@@ -95,10 +94,12 @@ public final class NodeProcess {
                       obstacle + ". Stop what uses the port, or give this node another.");
                 });
       }
-      if (node.role() == Role.STORE) {
-        Path data = FolderDisk.dataFolder(node.dir());
+      Path data = FolderDisk.dataFolder(node.dir());
+      if (holdsData()) {
         Folders.create(data);
-        Ballast.dropIfNeeded(node.dir());
+        Ballast.makeRoom(node.dir(), 0);
+      }
+      if (node.role() == Role.STORE) {
         Holes.require(data);
         Holes.requireOwnSegments(data);
       }
@@ -127,6 +128,9 @@ public final class NodeProcess {
                 (long) node.share().tablesMib(node.role()) << 20,
                 NodeProcess::halt));
     Usage.report(host, node.dir());
+    if (holdsData()) {
+      keepBallast(host);
+    }
     Peers peers =
         new Peers(
             new Member(node.name(), node.role(), node.address().toString(), node.rack()),
@@ -134,25 +138,26 @@ public final class NodeProcess {
     switch (node.role()) {
       case LEDGER -> startLedger(host, peers);
       case RELAY -> Roles.startRelay(host, peers);
-      case STORE -> startStore(host, peers);
+      case STORE -> saveAtExit(Roles.startStore(host, peers));
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
     }
   }
 
-  private void startStore(Host host, Peers peers) {
-    saveAtExit(Roles.startStore(host, peers));
-    Loop loop = host.newLoop("ballast");
-    loop.repeat(BALLAST_CHECK_MS, () -> loop.awaitOffloaded(() -> keepBallast(host.disk())));
+  private boolean holdsData() {
+    return node.role() != Role.GATEWAY && node.role() != Role.RELAY;
   }
 
-  private void keepBallast(Disk disk) {
+  private void keepBallast(Host host) {
+    Loop loop = host.newLoop("ballast");
+    loop.repeat(BALLAST_CHECK_MS, () -> loop.awaitOffloaded(() -> adjustBallast(host.disk())));
+  }
+
+  private void adjustBallast(Disk disk) {
     try {
-      if (disk.space() == Heartbeat.Space.AMPLE) {
-        Ballast.take(node.dir());
-      }
+      Ballast.adjust(node.dir(), disk);
     } catch (IOException e) {
-      LOG.warn("No space could be set aside for a start on a full disk: {}", e.toString());
+      LOG.warn("The space for a start on a full disk could not be adjusted: {}", e.toString());
     }
   }
 

@@ -221,6 +221,36 @@ class SpaceStoriesTest {
   }
 
   @Test
+  void aCollectorWhoseRoomIsTooSmallForOneCommitWaitsAlsoAfterARestart() {
+    long[] ids = linkedObjects(i -> i % 16 == 0, 0);
+    List<Node> collectors = cramp(Role.COLLECTOR, 2 << 20);
+    story.commit(0, draft -> Arrays.stream(ids).forEach(id -> draft.link(dropped, id)));
+    story.world.runFor(10_000);
+    System.out.println("DBG "+story.status().blockers()+collectors.stream().map(n->n.machine().disk().freeBytes()+"/"+n.machine().disk().allocatedBytes("")).toList());
+    assertThat(collectors).allMatch(node -> node.machine().isUp());
+    story.restart(collectors);
+    story.world.runFor(10_000);
+
+    assertThat(collectors).allMatch(node -> node.machine().isUp());
+    System.out.println("DBG "+story.status().blockers()+collectors.stream().map(n->n.machine().disk().freeBytes()+"/"+n.machine().disk().allocatedBytes("")).toList());
+    assertThat(story.status().healthy()).isFalse();
+    collectors.forEach(node -> node.machine().disk().relent());
+    story.settle();
+  }
+
+  @Test
+  void aBuildThatFindsNoRoomStopsNoCollectorAndEndsOnceThereIsSome() {
+    linkedObjects(i -> i % 16 == 0, 0);
+    List<Node> collectors = cramp(Role.COLLECTOR, 2 << 20);
+    story.order(new Order.Rebuild());
+    story.world.runFor(10_000);
+
+    assertThat(collectors).allMatch(node -> node.machine().isUp());
+    collectors.forEach(node -> node.machine().disk().relent());
+    story.settle();
+  }
+
+  @Test
   void pruningOnAFullDiskWaitsForRoom() {
     long[] ids = story.folder(3_000, 10);
     story.order(new Order.SetGrace(60_000));

@@ -67,7 +67,9 @@ public final class Volume implements AutoCloseable {
 
   /** Leaves nothing, so that the nodes' own writes fail. */
   public void exhaust() {
-    takeAllBut(64L << 20);
+    if (folder.toFile().getUsableSpace() > 128L << 20) {
+      takeAllBut(64L << 20);
+    }
     try (var out = Files.newOutputStream(filler, StandardOpenOption.APPEND)) {
       for (byte[] block = new byte[4096]; ; ) {
         out.write(block);
