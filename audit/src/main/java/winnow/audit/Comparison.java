@@ -19,6 +19,8 @@ import winnow.runtime.Promise;
  * else would ever release it.
  */
 final class Comparison {
+  private record StoreTotals(long objects, long contents, long rows) {}
+
   private record IndexTotals(long rows, long edges) {}
 
   private final Panel panel;
@@ -46,9 +48,15 @@ final class Comparison {
 
     Promise<List<List<IndexTotals>>> summing =
         loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
-    List<List<Calls.StoreSums>> stores = panel.askAll(Role.STORE, this::sumStore);
+    List<List<StoreTotals>> stores =
+        panel.askAll(Role.STORE, copy -> sumStore(copy, isFavourite(copy)));
     for (int partition = 0; partition < panel.partitions(); partition++) {
       compareStores(partition, stores.get(partition));
+    }
+    if (!soundStores.stream().allMatch(this::isFavourite)) {
+      Arrays.fill(expectedEdges, 0);
+      Promise.awaitAll(
+          soundStores.stream().map(copy -> loop.fork(() -> sumStore(copy, true))).toList());
     }
     List<List<IndexTotals>> indexes = summing.await();
     panel.askAll(
@@ -88,19 +96,29 @@ final class Comparison {
     return indexMismatches;
   }
 
-  private Calls.StoreSums sumStore(Witness copy) {
-    Calls.StoreSums total = new Calls.StoreSums(0, 0, 0, 0, new long[panel.partitions()]);
-    while (total.next() != Slices.END) {
-      Calls.StoreSums slice =
-          copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), total.next()));
-      add(total.edges(), slice.edges());
+  /** A different copy for each partition, which spreads the marking over the nodes. */
+  private boolean isFavourite(Witness copy) {
+    List<Witness> copies = panel.copies(Role.STORE).get(copy.partition());
+    return copies.indexOf(copy) == copy.partition() % copies.size();
+  }
+
+  /**
+   * Keeping each copy's sums of edges would take memory for the square of the partitions. So those
+   * of the favourites go straight into the total, which is made again if one of them is unsound.
+   */
+  private StoreTotals sumStore(Witness copy, boolean withEdges) {
+    StoreTotals total = new StoreTotals(0, 0, 0);
+    for (long from = 0; from != Slices.END; ) {
+      Calls.StoreSums slice = copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), from));
+      if (withEdges) {
+        add(expectedEdges, slice.edges());
+      }
       total =
-          new Calls.StoreSums(
-              slice.next(),
+          new StoreTotals(
               total.objects() + slice.objects(),
               total.contents() + slice.contents(),
-              total.rows() + slice.rows(),
-              total.edges());
+              total.rows() + slice.rows());
+      from = slice.next();
     }
     return total;
   }
@@ -122,9 +140,9 @@ final class Comparison {
     return new IndexTotals(rows, edges);
   }
 
-  private void compareStores(int partition, List<Calls.StoreSums> sums) {
+  private void compareStores(int partition, List<StoreTotals> sums) {
     List<Witness> copies = panel.copies(Role.STORE).get(partition);
-    // Starting from a different copy for each partition spreads the marking over the nodes.
+    // Among equals the first wins, which is the favourite.
     int sound =
         IntStream.range(0, sums.size())
             .map(i -> (i + partition) % sums.size())
@@ -145,7 +163,6 @@ final class Comparison {
     soundStores.add(copies.get(sound));
     objects[partition] = sums.get(sound).objects();
     expectedRows[partition] = sums.get(sound).rows();
-    add(expectedEdges, sums.get(sound).edges());
   }
 
   private boolean compareIndex(Witness copy, IndexTotals totals) {

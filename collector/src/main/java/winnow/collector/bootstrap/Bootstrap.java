@@ -42,7 +42,7 @@ public final class Bootstrap {
   private static final long CALL_TIMEOUT_MS = 10_000;
   private static final long REPORT_MS = 2_000;
   private static final int CLAIM_ATTEMPTS = 3;
-  private static final long SLICE_TIMEOUT_MS = 180_000;
+  static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long SEED_PATIENCE_MS = 600_000;
 
   private final Loop loop;
@@ -50,6 +50,7 @@ public final class Bootstrap {
   private final Cluster cluster;
   private final Fanout fanout;
   private final HintFlood hints;
+  private final Briefings briefings;
   private final long marker;
   private final int takeovers;
   private final Optional<String> deputy;
@@ -106,6 +107,7 @@ public final class Bootstrap {
     takeovers = from.takeovers();
     hints = new HintFlood(fanout, marker, limits);
     receivers = new ArrayList<>(from.receivers());
+    briefings = new Briefings(cluster, receivers, fanout.callsAtOnce());
     next = from.next().clone();
     sums = from.sums().clone();
     version = from.version();
@@ -242,8 +244,12 @@ public final class Bootstrap {
       GraphSender.Sent sent =
           cluster.askCopy(
               Role.STORE,
-              new GraphSender.Send(partition, marker, next[partition], List.copyOf(receivers)),
+              briefings.request(partition, marker, next[partition]),
               SLICE_TIMEOUT_MS);
+      if (sent.needsBriefing()) {
+        briefings.brief(partition);
+        continue;
+      }
       if (receivers.removeAll(sent.failed())) {
         requireEveryPartition();
       }

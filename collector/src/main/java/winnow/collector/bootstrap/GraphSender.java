@@ -39,20 +39,31 @@ public final class GraphSender {
    */
   private static final long PATIENCE_MS = 20_000;
 
+  private static final long FORGET_MS = 60_000;
+
   /** An index copy that is being built. */
   record Receiver(int partition, String address, long session) {}
 
-  /** Any copy may be asked, and several at once. Each ends the slice where it sees fit. */
-  record Send(int partition, long marker, long from, List<Receiver> receivers)
+  /**
+   * Any copy may be asked, and several at once. Each ends the slice where it sees fit.
+   *
+   * @param listName the {@link #nameOf name} of the list of receivers
+   * @param receivers that list, or nothing if it is left to a {@link Brief}
+   */
+  record Send(int partition, long marker, long from, long listName, List<Receiver> receivers)
       implements Request<Sent> {}
+
+  /** The copy keeps the list for as long as slices are asked of it. */
+  record Brief(int partition, List<Receiver> receivers) implements Request<Request.Done> {}
 
   /**
    * One slice is with its receivers.
    *
    * @param sums for each index partition, the {@link IndexBuilder.Part#sum} of its share
    * @param failed may have missed this slice, and must not be finished
+   * @param needsBriefing the copy does not know the receivers, and has sent nothing
    */
-  record Sent(long next, long[] sums, List<Receiver> failed) {}
+  record Sent(long next, long[] sums, List<Receiver> failed, boolean needsBriefing) {}
 
   private record Gathered(
       List<IndexBuilder.Own> objects, LongArrayList targets, LongArrayList referrers) {
@@ -67,15 +78,19 @@ public final class GraphSender {
 
   private final Replica replica;
   private final Slices<StoreView, StoreView.Header> slices;
+  private List<Receiver> briefed = List.of();
+  private long askedAtMs;
 
   /** Serves bootstraps for as long as the copy lives. */
   public static void attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
-    replica
-        .network()
-        .serve(
-            Send.class,
-            replica.partition(),
-            new GraphSender(replica, new Slices<>(replica, view))::send);
+    GraphSender sender = new GraphSender(replica, new Slices<>(replica, view));
+    replica.network().serve(Send.class, replica.partition(), sender::send);
+    replica.network().serve(Brief.class, replica.partition(), sender::brief);
+  }
+
+  /** Sessions are random numbers, so their sum tells one list from another. */
+  static long nameOf(List<Receiver> receivers) {
+    return receivers.stream().mapToLong(Receiver::session).sum();
   }
 
   private GraphSender(Replica replica, Slices<StoreView, StoreView.Header> slices) {
@@ -83,17 +98,39 @@ public final class GraphSender {
     this.slices = slices;
   }
 
+  private Request.Done brief(Brief request) {
+    askedAtMs = replica.loop().millis();
+    if (briefed.isEmpty()) {
+      replica.loop().after(FORGET_MS, this::forgetOnceIdle);
+    }
+    briefed = request.receivers();
+    return new Request.Done();
+  }
+
+  private void forgetOnceIdle() {
+    if (replica.loop().millis() - askedAtMs >= FORGET_MS) {
+      briefed = List.of();
+    } else {
+      replica.loop().after(FORGET_MS, this::forgetOnceIdle);
+    }
+  }
+
   private Sent send(Send request) {
-    long endMs = replica.loop().millis() + PATIENCE_MS;
+    List<Receiver> receivers = request.receivers().isEmpty() ? briefed : request.receivers();
+    if (nameOf(receivers) != request.listName()) {
+      return new Sent(request.from(), new long[0], List.of(), true);
+    }
+    askedAtMs = replica.loop().millis();
+    long endMs = askedAtMs + PATIENCE_MS;
     return slices.holding(
         SLICE_BYTES,
         own ->
             replica.loop().millis() < endMs
-                ? sendSlice(request, own)
-                : new Sent(request.from(), new long[replica.partitions()], List.of()));
+                ? sendSlice(request, receivers, own)
+                : new Sent(request.from(), new long[replica.partitions()], List.of(), false));
   }
 
-  private Sent sendSlice(Send request, Slices<StoreView, StoreView.Header> own) {
+  private Sent sendSlice(Send request, List<Receiver> receivers, Slices<StoreView, StoreView.Header> own) {
     LongAdder refs = new LongAdder();
     int partitions = replica.partitions();
     Int2ObjectMap<Gathered> shares = new Int2ObjectOpenHashMap<>();
@@ -130,7 +167,7 @@ public final class GraphSender {
               }
             });
 
-    List<Receiver> wanted = new ArrayList<>(request.receivers());
+    List<Receiver> wanted = new ArrayList<>(receivers);
     wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
     // Each store starts at another place, or all would call the same few collectors at once.
     Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);
@@ -156,6 +193,6 @@ public final class GraphSender {
             failed.add(receiver);
           }
         });
-    return new Sent(next, sums, failed);
+    return new Sent(next, sums, failed, false);
   }
 }

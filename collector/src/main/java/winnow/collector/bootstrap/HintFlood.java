@@ -72,7 +72,7 @@ final class HintFlood {
         awaitServing(partition, caughtUp);
       }
       for (int partition = 0; partition < walkers.size(); partition++) {
-        var enlist = new HintSetter.Enlist(partition);
+        var enlist = new HintSetter.Enlist(partition, walkers);
         memories.add(fanout.ask(walkers.get(partition), enlist).memory());
       }
       int top = Ids.partition(Ids.ROOT, walkers.size());
@@ -149,7 +149,6 @@ final class HintFlood {
             ++steps,
             level,
             nextLevel,
-            walkers,
             own.subList(1, own.size()));
     List<HintSetter.Stepped> result = List.of();
     while (result.isEmpty()) {

@@ -34,8 +34,10 @@ public final class HintSetter {
 
   /**
    * Asks for the name of the walker's memory. One that forgot what it visited could close a cycle.
+   *
+   * @param walkers for each partition, the copy that walks it
    */
-  record Enlist(int partition) implements Request<Enlisted> {}
+  record Enlist(int partition, List<String> walkers) implements Request<Enlisted> {}
 
   record Enlisted(long memory) {}
 
@@ -45,7 +47,6 @@ public final class HintSetter {
    * @param number rises with each step
    * @param level or its complement, for the objects that were put off there
    * @param nextLevel the level of their referents
-   * @param walkers for each partition, the copy that walks it
    * @param siblings this partition's other copies
    */
   record Step(
@@ -55,7 +56,6 @@ public final class HintSetter {
       long number,
       int level,
       int nextLevel,
-      List<String> walkers,
       List<String> siblings)
       implements Request<Stepping> {}
 
@@ -89,6 +89,7 @@ public final class HintSetter {
   private final Set<String> lostSiblings = new HashSet<>();
 
   private IdSet visited = new IdSet();
+  private List<String> walkers = List.of();
   private long memory;
   private int putOffIds;
   private long batchesSent;
@@ -113,6 +114,7 @@ public final class HintSetter {
   }
 
   private Enlisted enlist(Enlist request) {
+    walkers = request.walkers();
     memory = memory != 0 ? memory : replica.loop().random().nextLong(1, Long.MAX_VALUE);
     return new Enlisted(memory);
   }
@@ -182,6 +184,7 @@ public final class HintSetter {
     if (index.era().hasStarted()) {
       levels.clear();
       memory = 0;
+      walkers = List.of();
       visited = new IdSet();
     }
   }
@@ -190,6 +193,7 @@ public final class HintSetter {
   private final class Walk {
     final IdSet reached = new IdSet();
     private final Step step;
+    private final List<String> walkers = HintSetter.this.walkers;
     private final Reading reading;
     private final Int2ObjectSortedMap<Pairs> below = new Int2ObjectAVLTreeMap<>();
     private Pairs changed = new Pairs();
@@ -253,7 +257,7 @@ public final class HintSetter {
             Pairs pairs = below.remove(partition.intValue());
             reached.add(partition);
             fanout.ask(
-                step.walkers().get(partition),
+                walkers.get(partition),
                 new Reach(
                     partition,
                     step.marker(),

@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -152,11 +154,12 @@ class AuditStoriesTest {
     assertThat(status().pauseReason()).contains("3 index mismatches");
   }
 
-  @Test
-  void aStoreCopyThatDiffersFromTheOthersIsNamed() {
+  @ParameterizedTest
+  @ValueSource(strings = {"store-1", "store-2", "store-3"})
+  void aStoreCopyThatDiffersFromTheOthersIsNamed(String name) {
     story.settle();
     story.world.runFor(10_000);
-    Node store = story.fleet.node("store-2");
+    Node store = story.fleet.node(name);
     store.machine().kill();
     store.machine().disk().tables("").forEach(path -> loseHeaders(store.machine().disk(), path));
     store.start();
@@ -165,7 +168,7 @@ class AuditStoriesTest {
     AuditCalls.Findings findings = audit();
 
     assertThat(findings.replicaMismatches()).isPositive();
-    assertThat(findings.examples()).allMatch(example -> example.contains("on store-2 differs"));
+    assertThat(findings.examples()).allMatch(example -> example.contains("on " + name + " differs"));
   }
 
   private static void loseHeaders(Disk disk, String path) {

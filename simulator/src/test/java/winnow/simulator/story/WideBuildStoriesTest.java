@@ -1,0 +1,62 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.Limits;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Layout;
+import winnow.world.Wires;
+
+/** What a build's coordinator holds may grow with the partitions, but not with their square. */
+class WideBuildStoriesTest {
+  private static final List<String> TO_EVERY_PARTITION = List.of("Send", "Brief", "Step");
+
+  @Test
+  void fourTimesThePartitionsPutNoMoreThanSixTimesTheBytesInFlight() {
+    Map<String, Long> few = mostBytesInFlight(16);
+    Map<String, Long> many = mostBytesInFlight(64);
+
+    assertThat(many).containsKeys("Send", "Step");
+    many.forEach((kind, bytes) -> assertThat(bytes).as(kind).isLessThan(6 * few.get(kind)));
+  }
+
+  /** For each kind of request, its largest size times the most that were unanswered at once. */
+  private static Map<String, Long> mostBytesInFlight(int partitions) {
+    Story story = new Story(1, new Layout(3, 0, 3, 3, 1, partitions, 2_000, Limits.STANDARD));
+    long[] kept = story.folder(4 * partitions, 0);
+    long dropped = story.child(ROOT);
+    story.order(new Order.Pause("to keep the garbage"));
+    story.unlink(ROOT, dropped);
+    Map<String, Long> unanswered = new HashMap<>();
+    Map<String, Long> most = new HashMap<>();
+    story.world.wires().watch(message -> count(message, unanswered, most));
+
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+
+    story.order(new Order.Resume());
+    story.settle();
+    assertThat(story.present(kept)).hasSameSizeAs(kept);
+    assertThat(story.present(dropped)).isEmpty();
+    return most;
+  }
+
+  private static void count(
+      Wires.Message message, Map<String, Long> unanswered, Map<String, Long> most) {
+    Class<?> type = message.request().getClass();
+    String kind = type.getSimpleName();
+    if (type.getPackageName().endsWith("bootstrap") && TO_EVERY_PARTITION.contains(kind)) {
+      if (message.reply() == null) {
+        most.merge(kind, unanswered.merge(kind, 1L, Long::sum) * message.bytes(), Math::max);
+      } else {
+        unanswered.merge(kind, -1L, Long::sum);
+      }
+    }
+  }
+}
