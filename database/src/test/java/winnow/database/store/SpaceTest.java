@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.DataFile;
 import winnow.runtime.Promise;
@@ -49,9 +48,6 @@ class SpaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/specks-keep-their-space.md",
-      withExceptions = AssertionError.class)
   void tinyScatteredBodiesGiveTheirSpaceBack() {
     stores.fill(40_000, 100);
     long before = stores.fileBytes();
@@ -60,6 +56,11 @@ class SpaceTest {
     stores.world.runFor(600_000);
 
     assertThat(before - stores.fileBytes()).isGreaterThan(800 * 100 / 2);
+    stores.assertReadsAllBelow(40_000);
+    long rewritten = stores.counter("store_rewritten_bytes");
+    assertThat(rewritten).isLessThan(before);
+    stores.world.runFor(600_000);
+    assertThat(stores.counter("store_rewritten_bytes")).isEqualTo(rewritten);
   }
 
   @Test

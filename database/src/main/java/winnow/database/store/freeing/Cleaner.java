@@ -18,6 +18,7 @@ import winnow.replica.Replica;
 /**
  * Erases dead bytes and gives their space back. One fiber makes every {@link Visit}, so no two meet
  * in a segment. It takes executed sets, everyday deaths and the preparing of open sets in turn.
+ * {@link Specks} get the time that is left.
  */
 public final class Cleaner {
   private static final long POLL_MS = 100;
@@ -36,6 +37,7 @@ public final class Cleaner {
   private final StoreTuning.Cleaning tuning;
   private final Deaths deaths;
   private final Planner planner;
+  private final Specks specks;
 
   private long deathsVisitedMs;
   private boolean keepsUp;
@@ -47,6 +49,7 @@ public final class Cleaner {
 
     tuning = contents.tuning().cleaning();
     deaths = contents.deaths();
+    specks = new Specks(replica, contents);
     deathsVisitedMs = replica.loop().millis();
     COUNTERS.forEach(replica.counters()::get);
   }
@@ -100,7 +103,7 @@ public final class Cleaner {
   private void turn() {
     boolean freedPlan = freePlan();
     boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
-    if (freedPlan || prepare() || freedDeaths || repack()) {
+    if (freedPlan || prepare() || freedDeaths || repack() || specks.returnSome()) {
       return;
     }
     if (!deaths.isEmpty() || deaths.toRepack().size() > 0) {
@@ -108,7 +111,7 @@ public final class Cleaner {
     } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
       contents.cleaner().awaitAtMost(POLL_MS);
     } else {
-      contents.cleaner().await();
+      contents.cleaner().awaitAtMost(specks.msUntilDue());
     }
   }
 

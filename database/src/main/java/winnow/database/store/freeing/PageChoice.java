@@ -10,7 +10,7 @@ import java.util.BitSet;
  *
  * <p>It weighs bytes written and punches against bytes returned. So a lone hole is punched and its
  * ragged edges are moved, a region full of small holes is written anew and goes in one punch, and
- * specks are only zeroed until more dies round them.
+ * specks are only zeroed, and left to {@link Specks}.
  */
 final class PageChoice {
   /** The most bytes that may be written for each byte that comes back. */

@@ -58,11 +58,20 @@ final class Repack {
    */
   static Repack afterDeaths(Region before, Region rest, long written) {
     Repack repack = new Repack(before, rest, Ranges.NONE);
-    BitSet emptied = repack.choose(repack.movable(written));
-    if (pagesFor(emptied, repack.liveByPage) > 0) {
-      repack.pack(emptied, rest.area());
+    return repack.withSurvivorsOf(repack.choose(repack.movable(written)));
+  }
+
+  /** Closes every gap, at any price, if that saves a page. */
+  static Repack whole(Region region, long written) {
+    Repack repack = new Repack(region, region, Ranges.NONE);
+    return repack.withSurvivorsOf(repack.ifItSavesAPage(repack.movable(written)));
+  }
+
+  private Repack withSurvivorsOf(BitSet emptied) {
+    if (pagesFor(emptied, liveByPage) > 0) {
+      pack(emptied, rest.area());
     }
-    return repack;
+    return this;
   }
 
   /**
@@ -161,9 +170,12 @@ final class Repack {
     }
   }
 
-  /** Survivors move only if that saves a page. */
   private BitSet choose(BitSet movable) {
-    BitSet emptied = PageChoice.among(movable, liveByPage);
+    return ifItSavesAPage(PageChoice.among(movable, liveByPage));
+  }
+
+  /** Survivors move only if that saves a page. */
+  private BitSet ifItSavesAPage(BitSet emptied) {
     int[] shared = emptied.stream().filter(page -> liveByPage[page] > 0).toArray();
     if (pagesFor(emptied, liveByPage) >= shared.length || !fits(emptied)) {
       IntStream.of(shared).forEach(emptied::clear);

@@ -92,6 +92,11 @@ final class Visit {
                 before, before.without(dead.apply(before.number())), segments.written()));
   }
 
+  /** Returns the space of dead bytes that are already erased, however little it is. */
+  void rewrite(long region) {
+    change(List.of(region), before -> Repack.whole(before, segments.written()));
+  }
+
   /** Sets the doomed addresses aside. Returns how many of the regions it had room and time for. */
   int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
     return change(

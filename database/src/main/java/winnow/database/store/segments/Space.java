@@ -43,6 +43,17 @@ public final class Space {
         number, isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number)));
   }
 
+  /** The lowest regions that have a map, from this number on. */
+  public List<Region> mappedFrom(long first, int most) {
+    List<Region> regions = new ArrayList<>();
+    try (KeyValueReader.Scan scan = rows.scan(key(first), Keys.after(Kinds.REGIONS))) {
+      while (regions.size() < most && scan.next()) {
+        regions.add(Region.decode(Keys.number(scan.key(), 0), scan.value()));
+      }
+    }
+    return regions;
+  }
+
   /** Those that are not deleted, ascending. */
   public LongStream segmentsBelow(long end) {
     Ranges left = Ranges.of(0, end).without(deleted);
