@@ -31,6 +31,24 @@ public record Batch(long previous, List<Entry> entries) {
     return new Position(last(), term);
   }
 
+  /**
+   * The memory that its sets of ids take. Its encoded size says little about that: a million
+   * consecutive ids take under 1 KB in the log, and 256 KB as a set.
+   */
+  public long setBytes() {
+    long bytes = 0;
+    for (Entry entry : entries) {
+      bytes +=
+          switch (entry.record()) {
+            case SweepRecord.Condemn condemn -> condemn.ids().bytes();
+            case SweepRecord.Spare spare -> spare.ids().bytes();
+            case CollectorRecord.Suspect suspect -> suspect.ids().bytes();
+            default -> 0;
+          };
+    }
+    return bytes;
+  }
+
   public byte[] encode() {
     Encoder out = new Encoder(4096).number(Codec.SCHEMA);
     CODEC.write(out, this);

@@ -12,7 +12,6 @@ import winnow.model.log.Commit;
 import winnow.model.log.Entry;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
-import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.replica.stream.StreamCalls.Piece;
 
@@ -36,7 +35,7 @@ final class SplitBatch {
     this.tids = new long[batch.entries().size()];
     this.splitter = () -> splitter.apply(batch);
     boolean urgent = false;
-    long weight = 200;
+    long weight = 200 + batch.setBytes();
     OptionalLong clock = OptionalLong.empty();
     for (int i = 0; i < tids.length; i++) {
       Entry entry = batch.entries().get(i);
@@ -109,7 +108,6 @@ final class SplitBatch {
           weight += 8L * (write.refs().length + write.undo().middle().length);
         }
       }
-      case SweepRecord.Condemn condemn -> weight += condemn.ids().bytes();
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
       case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();

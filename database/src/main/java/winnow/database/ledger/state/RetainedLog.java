@@ -184,7 +184,7 @@ final class RetainedLog implements History {
         }
         if (batch.last() > after && !batch.entries().isEmpty()) {
           batches.add(batch);
-          bytes += entry.length;
+          bytes += Math.max(entry.length, batch.setBytes());
         }
       }
     } catch (Unavailable e) {
