@@ -21,6 +21,9 @@ final class Mark {
 
   private static final long CHAIN_CHECK_MS = 100;
 
+  /** A node refuses large requests while it has many, and all its partitions are asked at once. */
+  private static final long PIECE_BYTES = 128 << 10;
+
   private static final class Partition {
     final Witness store;
     final IdSet referenced = new IdSet();
@@ -138,11 +141,18 @@ final class Mark {
     Map<Integer, IdSet> shares = ids.byPartition(partitions.size());
     return gather(
         store -> {
-          IdSet share = shares.get(store.partition());
-          return share == null
-              ? new IdSet()
-              : store.ask(new Calls.SiftUnmarked(store.partition(), marker, share)).ids();
+          IdSet unmarked = new IdSet();
+          for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet()); !rest.isEmpty(); ) {
+            IdSet piece = takePiece(rest, Integer.MAX_VALUE);
+            unmarked.addAll(store.ask(new Calls.SiftUnmarked(store.partition(), marker, piece)).ids());
+          }
+          return unmarked;
         });
+  }
+
+  private static IdSet takePiece(IdSet ids, int most) {
+    long pieces = Math.max(1, Math.ceilDiv(ids.bytes(), PIECE_BYTES));
+    return ids.take(Math.clamp(Math.ceilDiv(ids.size(), pieces), 1, most));
   }
 
   /** Asks every partition at once, and joins the answers. */
@@ -193,8 +203,8 @@ final class Mark {
                   partition.store.partition(),
                   marker,
                   partition.step++,
-                  partition.referenced.take(Integer.MAX_VALUE),
-                  partition.seeds.take(tuning.requestIds())));
+                  takePiece(partition.referenced, Integer.MAX_VALUE),
+                  takePiece(partition.seeds, tuning.requestIds())));
       marked += reply.objects();
       missing.addAll(reply.missing());
       for (Calls.Frontier frontier : reply.elsewhere()) {
