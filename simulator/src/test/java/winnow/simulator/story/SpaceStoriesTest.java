@@ -214,9 +214,7 @@ class SpaceStoriesTest {
     story.world.runFor(30_000);
 
     assertThat(collectors).allMatch(node -> node.machine().isUp());
-    collectors.forEach(node -> node.machine().disk().relent());
-    story.world.runFor(60_000);
-    assertThat(story.status().healthy()).isTrue();
+    assertHealthyOnceThereIsRoom(collectors);
     assertThat(story.present(Arrays.copyOf(ids, 32))).hasSize(30);
   }
 
@@ -226,16 +224,14 @@ class SpaceStoriesTest {
     List<Node> collectors = cramp(Role.COLLECTOR, 2 << 20);
     story.commit(0, draft -> Arrays.stream(ids).forEach(id -> draft.link(dropped, id)));
     story.world.runFor(10_000);
-    System.out.println("DBG "+story.status().blockers()+collectors.stream().map(n->n.machine().disk().freeBytes()+"/"+n.machine().disk().allocatedBytes("")).toList());
     assertThat(collectors).allMatch(node -> node.machine().isUp());
     story.restart(collectors);
+    cramp(Role.COLLECTOR, 2 << 20);
     story.world.runFor(10_000);
 
     assertThat(collectors).allMatch(node -> node.machine().isUp());
-    System.out.println("DBG "+story.status().blockers()+collectors.stream().map(n->n.machine().disk().freeBytes()+"/"+n.machine().disk().allocatedBytes("")).toList());
     assertThat(story.status().healthy()).isFalse();
-    collectors.forEach(node -> node.machine().disk().relent());
-    story.settle();
+    assertHealthyOnceThereIsRoom(collectors);
   }
 
   @Test
@@ -246,8 +242,7 @@ class SpaceStoriesTest {
     story.world.runFor(10_000);
 
     assertThat(collectors).allMatch(node -> node.machine().isUp());
-    collectors.forEach(node -> node.machine().disk().relent());
-    story.settle();
+    assertHealthyOnceThereIsRoom(collectors);
   }
 
   @Test
@@ -288,6 +283,12 @@ class SpaceStoriesTest {
     assertThat(full.machine().disk().isFull()).isTrue();
     story.tryOnce(story.transaction(100_000, draft -> draft.create(more).link(ROOT, more)));
     assertThat(story.present(more)).containsExactly(more);
+  }
+
+  private void assertHealthyOnceThereIsRoom(List<Node> nodes) {
+    nodes.forEach(node -> node.machine().disk().relent());
+    story.world.runFor(60_000);
+    assertThat(story.status().healthy()).isTrue();
   }
 
   /** Detaches 400 of 6,400 objects, chosen by their places in the order of ids. */

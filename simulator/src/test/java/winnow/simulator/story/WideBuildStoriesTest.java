@@ -28,7 +28,7 @@ class WideBuildStoriesTest {
 
   /** For each kind of request, its largest size times the most that were unanswered at once. */
   private static Map<String, Long> mostBytesInFlight(int partitions) {
-    Story story = new Story(1, new Layout(3, 0, 3, 3, 1, partitions, 2_000, Limits.STANDARD));
+    Story story = new Story(1, new Layout(3, 0, 3, 3, 1, partitions, 2_000, fourCallsAtOnce()));
     long[] kept = story.folder(4 * partitions, 0);
     long dropped = story.child(ROOT);
     story.order(new Order.Pause("to keep the garbage"));
@@ -45,6 +45,26 @@ class WideBuildStoriesTest {
     assertThat(story.present(kept)).hasSameSizeAs(kept);
     assertThat(story.present(dropped)).isEmpty();
     return most;
+  }
+
+  private static Limits fourCallsAtOnce() {
+    Limits usual = Limits.STANDARD;
+    return new Limits(
+        usual.inlineLinks(),
+        usual.chunkLinks(),
+        usual.sweepCandidates(),
+        usual.confirmRows(),
+        usual.quickRows(),
+        usual.followRows(),
+        usual.condemnIds(),
+        usual.purgeIds(),
+        usual.cacheBytes(),
+        usual.paging(),
+        usual.searching(),
+        new Limits.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8),
+        usual.early(),
+        usual.spreading(),
+        usual.storage());
   }
 
   private static void count(
