@@ -142,9 +142,11 @@ final class Mark {
     return gather(
         store -> {
           IdSet unmarked = new IdSet();
-          for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet()); !rest.isEmpty(); ) {
+          for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet());
+              !rest.isEmpty(); ) {
             IdSet piece = takePiece(rest, Integer.MAX_VALUE);
-            unmarked.addAll(store.ask(new Calls.SiftUnmarked(store.partition(), marker, piece)).ids());
+            unmarked.addAll(
+                store.ask(new Calls.SiftUnmarked(store.partition(), marker, piece)).ids());
           }
           return unmarked;
         });

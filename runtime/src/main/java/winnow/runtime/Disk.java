@@ -33,7 +33,9 @@ public interface Disk {
 
   long totalBytes();
 
-  /** What the tables hold only in their write-ahead logs. They will write it once more, as files. */
+  /**
+   * What the tables hold only in their write-ahead logs. They will write it once more, as files.
+   */
   default long unflushedBytes() {
     return 0;
   }

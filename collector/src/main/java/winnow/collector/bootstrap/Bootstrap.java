@@ -243,9 +243,7 @@ public final class Bootstrap {
     while (next[partition] != Slices.END && !written && !takenOver) {
       GraphSender.Sent sent =
           cluster.askCopy(
-              Role.STORE,
-              briefings.request(partition, marker, next[partition]),
-              SLICE_TIMEOUT_MS);
+              Role.STORE, briefings.request(partition, marker, next[partition]), SLICE_TIMEOUT_MS);
       if (sent.needsBriefing()) {
         briefings.brief(partition);
         continue;

@@ -130,7 +130,8 @@ public final class GraphSender {
                 : new Sent(request.from(), new long[replica.partitions()], List.of(), false));
   }
 
-  private Sent sendSlice(Send request, List<Receiver> receivers, Slices<StoreView, StoreView.Header> own) {
+  private Sent sendSlice(
+      Send request, List<Receiver> receivers, Slices<StoreView, StoreView.Header> own) {
     LongAdder refs = new LongAdder();
     int partitions = replica.partitions();
     Int2ObjectMap<Gathered> shares = new Int2ObjectOpenHashMap<>();

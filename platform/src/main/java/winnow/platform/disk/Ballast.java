@@ -67,7 +67,8 @@ public final class Ballast {
         Libc.allocate(file(node), bytes);
       }
     } catch (IOException _) {
-      // Something else has taken the space. The node runs without, and tries again once there is room.
+      // Something else has taken the space. The node runs without, and tries again once there is
+      // room.
     }
   }
 

@@ -63,7 +63,13 @@ public final class Lane<S> {
   private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
-  public Lane(Host host, Loop loop, Membership membership, ReplicaKind<S> kind, NodeMemory memory, IndexRoom indexRoom) {
+  public Lane(
+      Host host,
+      Loop loop,
+      Membership membership,
+      ReplicaKind<S> kind,
+      NodeMemory memory,
+      IndexRoom indexRoom) {
     this.indexRoom = indexRoom;
     this.memory = memory;
     this.host = host;

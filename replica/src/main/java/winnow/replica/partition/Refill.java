@@ -170,7 +170,8 @@ final class Refill {
   private Bookmark fill(KeyValues table, DataFile scratch) {
     Overlay rows = new Overlay(scope, table, () -> 0);
     Bookmark start = fetchReclaimed(rows, table);
-    ReplicaKind.Builder builder = lane.kind().builder(rows, new ScratchFile(scratch, lane.indexRoom()), marker);
+    ReplicaKind.Builder builder =
+        lane.kind().builder(rows, new ScratchFile(scratch, lane.indexRoom()), marker);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,

@@ -168,7 +168,8 @@ class AuditStoriesTest {
     AuditCalls.Findings findings = audit();
 
     assertThat(findings.replicaMismatches()).isPositive();
-    assertThat(findings.examples()).allMatch(example -> example.contains("on " + name + " differs"));
+    assertThat(findings.examples())
+        .allMatch(example -> example.contains("on " + name + " differs"));
   }
 
   private static void loseHeaders(Disk disk, String path) {
