@@ -1,19 +1,23 @@
-# A window can end in an outage that is not yet noticed (open)
+# A window could end in an outage that was not yet noticed
 
 **Found by** a model, from the cost of [an earlier fix](window-ran-in-an-outage.md).
 
-**How it shows.** The leader notices within 3.5 s that no re-link could commit. That time counted toward every window, at every outage: five short ones took a
-20 s window before it had had 20 s of use. No orphan goes before its window has passed in true time.
+**How it showed.** The leader notices within 3.5 s that no re-link could commit. That time counted toward every window, at every outage: five short ones took a
+20 s window before it had had 20 s of use. No orphan went before its window had passed in true time.
 
-**Fixed.** When the clock stops, `Timekeeper` takes back the last 3.5 s that it counted. Every window that is still open then has its full length.
-The cost is that windows end up to 3.5 s later after each outage. At first all that had been counted could be taken back, and an independent tester (a model) all but stopped the clock
-with a gateway that stalled for 2.6 s in every 5.2 s. Now at most half is, so an outage that comes within 7 s of the last may be given back only in part.
+**First fix, replaced.** When the clock stopped, `Timekeeper` took back the last 3.5 s. A window that had ended in them was over, since the floor never goes back.
+An independent tester (a model) all but stopped the clock with a gateway that stalled for 2.6 s in every 5.2 s, so at most half was taken back.
 
-**Still open.** A window that ends within those 3.5 s is over, since the floor never goes back. An outage that ends before it is noticed counts too.
-The first could be cured only by holding every floor back until a later probe has answered. That would delay all reclaiming by over a second, always, against a target of 2 s. We did not try it.
+**Fix.** A gateway's try reads the log's clock, asks a store of every partition, and hands the reading back. The time since the newest such reading is in doubt, and ends no window.
+An outage takes back exactly that time. Each tick says how much it is, so a new leader takes it back too. Silence now keeps objects, where it used to need noticing.
 
-**No fix is possible** for a cut between clients and gateways. To every node, a database whose clients are all cut off is the same as one whose clients are idle or stopped.
+**Tried first:** one try a second. The floor then moved in steps of a second, and five stories that time an orphan's end failed. Now the leader asks for the next try when the next commit's window ends.
+
+**Costs.** Every window ends a tick or two later. Under load the gateways make up to 500 small calls a second between them, so from 500 partitions times gateways on, a window ends up to 1.2 s later.
+Gateways that are never up for two tries in a row end no window; the status says so.
+
+**What no probe can see.** An outage that is over before a try gives up counts, like a slow commit. And to every node, a database whose clients are all cut off is the same as one whose clients are idle or stopped.
 The idle one must reclaim within ten minutes of the window's end, so the other does too. A probe from outside would need a client that must always run, and would show only its own path.
 An operator who knows of such a cut can take a hold.
 
-**Tests.** `ShortOutageStoriesTest`. `aWindowDoesNotEndInTheFirstSecondsOfAnOutage` is expected to fail.
+**Tests.** `ShortOutageStoriesTest`.

@@ -177,7 +177,7 @@ final class SmallLedger implements GateLog {
     long now = world.millis();
     floor = Math.max(0, (now - GRACE_MS) * 1_000);
     long earlyFloor = early ? Math.max(0, (now - GRACE_MS / 10) * 1_000) : floor;
-    append(new Notice.Tick(now, floor, 0, 1_000, 0, 0, false, earlyFloor));
+    append(new Notice.Tick(now, floor, 0, 1_000, 0, 0, false, earlyFloor, 0, 0));
     world.after(100, this::tick);
   }
 

@@ -1,9 +1,11 @@
 package winnow.database.gateway;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import winnow.model.Role;
-import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.routing.RoutingCalls;
@@ -16,6 +18,9 @@ import winnow.runtime.Unavailable;
 /**
  * Keeps trying the calls that a re-link through this gateway would need. Heartbeats take other
  * paths, so they do not show that these work. The result travels with them, as two counters.
+ *
+ * <p>A try reads the log's clock, asks the stores, and hands the reading back if all answered. A
+ * window ends only once a reading from after its end has come back.
  */
 public final class ReachCheck {
   /** The counter that is 1 unless the ledger's leader answered the last try. */
@@ -24,8 +29,16 @@ public final class ReachCheck {
   /** The counter of the partitions of which no store answered the last try. */
   public static final String PARTITIONS_UNREACHED = "partitions_unreached";
 
-  private static final long PAUSE_MS = 1_000;
+  /** The longest between two tries. */
+  public static final long PAUSE_MS = 1_000;
+
   private static final long TIMEOUT_MS = 2_000;
+
+  /** Tells the leader that every partition answered after its clock showed this, which may be 0. */
+  public record Report(long reachedAfterMs) implements Request<Reading> {}
+
+  /** The log's clock, and how soon the leader wants the next try. */
+  public record Reading(long clockMs, long pauseMs) {}
 
   private final Loop loop;
   private final Cluster cluster;
@@ -42,32 +55,42 @@ public final class ReachCheck {
 
   public static void start(Host host, Membership membership) {
     ReachCheck check = new ReachCheck(host, membership);
-    check.loop.execute(() -> check.loop.repeat(PAUSE_MS, check::tryAll));
+    check.loop.execute(() -> check.loop.repeat(PAUSE_MS, check::tryUntilOneFails));
   }
 
-  private void tryAll() {
+  private void tryUntilOneFails() {
+    for (Optional<Reading> ended = tryAll(); ended.isPresent(); ended = tryAll()) {
+      loop.sleep(ended.get().pauseMs());
+    }
+  }
+
+  /** Returns the leader's last answer, if all went well. */
+  private Optional<Reading> tryAll() {
     int count = cluster.topology().partitions();
-    Promise<Integer> leader =
-        failures(() -> cluster.askLedger(new LedgerCalls.GetWindows(new long[0]), TIMEOUT_MS));
-    List<Promise<Integer>> stores = IntStream.range(0, count).mapToObj(this::tryStores).toList();
-    partitions.show(Promise.awaitAll(stores).stream().mapToInt(failed -> failed).sum());
-    ledger.show(leader.await());
+    Optional<Reading> began = report(0);
+    List<Promise<Boolean>> stores = IntStream.range(0, count).mapToObj(this::tryStores).toList();
+    long unreached = Promise.awaitAll(stores).stream().filter(reached -> !reached).count();
+    Optional<Reading> ended = unreached == 0 ? began.flatMap(it -> report(it.clockMs())) : began;
+    partitions.show(unreached);
+    ledger.show(ended.isPresent() ? 0 : 1);
+    return ended.filter(_ -> unreached == 0);
   }
 
-  private Promise<Integer> tryStores(int partition) {
-    return failures(
-        () -> cluster.askCopy(Role.STORE, new RoutingCalls.Probe(partition), TIMEOUT_MS));
+  private Optional<Reading> report(long reachedAfterMs) {
+    return answer(() -> cluster.askLedger(new Report(reachedAfterMs), TIMEOUT_MS));
   }
 
-  private Promise<Integer> failures(Runnable call) {
+  private Promise<Boolean> tryStores(int partition) {
+    var probe = new RoutingCalls.Probe(partition);
     return loop.fork(
-        () -> {
-          try {
-            call.run();
-            return 0;
-          } catch (Unavailable e) {
-            return 1;
-          }
-        });
+        () -> answer(() -> cluster.askCopy(Role.STORE, probe, TIMEOUT_MS)).isPresent());
+  }
+
+  private static <R> Optional<R> answer(Supplier<R> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
   }
 }

@@ -14,6 +14,7 @@ import winnow.database.ledger.state.LedgerFolder;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.ledger.state.LedgerTable;
 import winnow.model.log.Batch;
+import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
 import winnow.replica.Peers;
@@ -39,6 +40,7 @@ public final class LedgerMember implements Consensus.Listener {
   private final Founding founding;
   private final LedgerFolder folder;
   private final StreamSink stream;
+  private final Interregnum interregnum;
   private @Nullable Leader leader;
 
   /** Whether a leader has committed since this member started. Until then all may be old copies. */
@@ -92,6 +94,7 @@ public final class LedgerMember implements Consensus.Listener {
     this.founding = founding;
     this.folder = folder;
     this.stream = stream;
+    interregnum = new Interregnum(loop);
   }
 
   /** How far this member has applied the log, for its heartbeat. */
@@ -113,6 +116,7 @@ public final class LedgerMember implements Consensus.Listener {
     Batch batch = own != null ? own.oldestInFlight() : Batch.decode(entry);
     LedgerState state = folder.table().state();
     long topology = state.topology().version();
+    Notice.Tick time = state.clock().time();
     folder.table().apply(place, batch, entry.length);
     if (state.topology().version() != topology) {
       stream.topology(state.topology());
@@ -123,6 +127,9 @@ public final class LedgerMember implements Consensus.Listener {
     if (!sawLogGrow && peers.ledgers().size() > 1 && consensus.proven()) {
       // Members that are proven without a leader move past every term that is in their logs.
       sawLogGrow = place.term() >= consensus.term();
+    }
+    if (sawLogGrow && !state.clock().time().equals(time)) {
+      interregnum.watch(place.term(), state.clock().time());
     }
     if (own != null) {
       own.committed();
@@ -142,7 +149,8 @@ public final class LedgerMember implements Consensus.Listener {
             state,
             peers,
             founding,
-            !sawLogGrow);
+            !sawLogGrow,
+            interregnum.sinceMs(state.clock().time()));
     stream.leading(true);
   }
 

@@ -293,7 +293,8 @@ class LedgerTest {
     assertThat(commit(x + 1)).isGreaterThan(tid);
     assertThat(ledger.newest().oldestSnapshot()).isLessThan(tid);
 
-    ledger.world.runFor(1_200);
+    // The floor moves one tick after the window's end, when a gateway has confirmed it.
+    ledger.world.runFor(1_200 + 100);
     assertThat(ledger.newest().oldestSnapshot()).isEqualTo(tid);
   }
 

@@ -3,6 +3,7 @@ package winnow.database.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import winnow.database.gateway.ReachCheck;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -55,6 +56,13 @@ final class LoneLedger {
         new LedgerCalls.Heartbeats(
             List.of(beat("gateway", Role.GATEWAY, List.of()), beat("store", Role.STORE, served))),
         1_000);
+    Promise<ReachCheck.Reading> now = network.call(ADDRESS, new ReachCheck.Report(0), 1_000);
+    now.whenDone(
+        () -> {
+          if (now.succeeded()) {
+            network.call(ADDRESS, new ReachCheck.Report(now.await().clockMs()), 1_000);
+          }
+        });
   }
 
   private Heartbeat beat(String name, Role role, List<Heartbeat.Progress> replicas) {

@@ -18,9 +18,12 @@ public sealed interface Notice extends LogRecord {
    * @param oldestSnapshot the last commit at or below the floor; older snapshots are refused
    * @param commitMicros how long the slowest recent batch took to commit, for pacing
    * @param stoppedMs the part of {@code clockMs} in which no re-link could commit
-   * @param lostMs the leaders' time that {@code clockMs} missed, because ticks came too late
+   * @param lostMs the time that {@code clockMs} missed, with no leader or because ticks came late
    * @param held whether a hold stops all reclaiming
    * @param earlyFloor the newest TID that is a tenth of the window old, so that sweeps may prepare
+   * @param doubtMs the newest part of the window's clock, after which no gateway is yet known to
+   *     have reached the stores. It ends no window
+   * @param wallMs the leader's time of day, or 0. Only {@code lostMs} depends on it
    */
   @Tag(11)
   record Tick(
@@ -31,18 +34,25 @@ public sealed interface Notice extends LogRecord {
       @Since(2) long stoppedMs,
       @Since(2) long lostMs,
       @Since(2) boolean held,
-      @Since(2) long earlyFloor)
+      @Since(2) long earlyFloor,
+      @Since(3) long doubtMs,
+      @Since(3) long wallMs)
       implements Notice {
     public static final Tick START = new Tick(0, 0, 0, 0);
 
     /** A tick of a clock that has never stopped, under no hold. */
     public Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) {
-      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false, floor);
+      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false, floor, 0, 0);
     }
 
     /** The time that has counted toward windows. */
     public long windowClockMs() {
       return clockMs - stoppedMs;
+    }
+
+    /** The true time since the founding, as far as the leaders could tell. */
+    public long elapsedMs() {
+      return clockMs + lostMs;
     }
   }
 

@@ -97,6 +97,8 @@ final class StatusReplies {
       verdict = "is suspended for a sweep that awaits approval";
     } else if (status.setsKeptByUse() > 0) {
       verdict = "is suspended for detached objects that commits keep using";
+    } else if (status.windowDelayMs() + lagMs >= PROMISE_MS) {
+      verdict = "is suspended: " + lateWindows(status);
     } else {
       reply.setPromiseKept(true);
       String risk = risk(status, lagMs >= WORRYING_MS ? waited : "");
@@ -114,9 +116,13 @@ final class StatusReplies {
       return "the last audit found a fault";
     }
     if (lag.isEmpty() && status.windowDelayMs() >= WORRYING_MS) {
-      return "windows end " + status.windowDelayMs() / 1000 + " s late";
+      return lateWindows(status);
     }
     return lag.isEmpty() && !status.healthy() ? "the cluster is not healthy" : lag;
+  }
+
+  private static String lateWindows(Status status) {
+    return "windows end " + status.windowDelayMs() / 1000 + " s late";
   }
 
   private static StatusReply.Node node(Status.Node node) {

@@ -66,6 +66,16 @@ class MonitoringTest {
   }
 
   @Test
+  void windowsThatEndTenMinutesLateSuspendThePromise() {
+    StatusReply late = StatusReplies.of(ScriptedDatabase.withLateWindows(600_000));
+
+    assertThat(late.getPromiseKept()).isFalse();
+    assertThat(late.getSummary()).contains("suspended: windows end 600 s late");
+    assertThat(StatusReplies.of(ScriptedDatabase.withLateWindows(90_000)).getSummary())
+        .contains("at risk: windows end 90 s late");
+  }
+
+  @Test
   void aNewIndexSuspendsThePromise() {
     StatusReply status =
         StatusReplies.of(ScriptedDatabase.status(0, true, "", true, "", List.of(), List.of()));

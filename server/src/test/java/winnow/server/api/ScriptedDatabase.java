@@ -65,8 +65,25 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     return status(lagMs, healthy, pause, false, "", holds, sweeps);
   }
 
+  static Status withLateWindows(long delayMs) {
+    return status(0, delayMs, true, "", false, "", List.of(), List.of());
+  }
+
   static Status status(
       long lagMs,
+      boolean healthy,
+      String pause,
+      boolean windowsRestarted,
+      String auditFindings,
+      List<Status.Hold> holds,
+      List<Status.Sweep> sweeps,
+      Status.Node... others) {
+    return status(lagMs, 0, healthy, pause, windowsRestarted, auditFindings, holds, sweeps, others);
+  }
+
+  private static Status status(
+      long lagMs,
+      long windowDelayMs,
       boolean healthy,
       String pause,
       boolean windowsRestarted,
@@ -91,7 +108,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         healthy,
         pause.isEmpty() ? List.of() : List.of(new Status.Pause(5, pause)),
         "",
-        0,
+        windowDelayMs,
         windowsRestarted,
         List.of(),
         3,

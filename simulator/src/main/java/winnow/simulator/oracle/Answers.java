@@ -29,7 +29,7 @@ public final class Answers {
    * @param seenGone the newest Execute that any answer had shown, or {@code known} if that is
    *     newer. It says nothing about unacknowledged commits before it
    */
-  public record Asked(long known, long seenGone, long clockMs) {}
+  public record Asked(long known, long seenGone, long clockMs, long elapsedMs) {}
 
   /** A healthy cluster's ledger members are at most this far behind, on the log's clock. */
   private static final long CAUGHT_UP_MS = 3_000;
@@ -46,7 +46,7 @@ public final class Answers {
   }
 
   public Asked ask() {
-    return new Asked(known, Math.max(known, seenGone), oracle.window().time().clockMs());
+    return new Asked(known, Math.max(known, seenGone), oracle.window().time().clockMs(), oracle.window().elapsedMs());
   }
 
   public void allocated(long first, long count) {
@@ -142,7 +142,7 @@ public final class Answers {
           "the status shows TID %d, analysed %d and %s; %s, and the log has %s"
               .formatted(status.tid(), status.analysedTid(), total, asked, oracle.reclaimed()));
     }
-    oracle.checkLag(asked.clockMs(), status.reclaimLagMs());
+    oracle.checkLag(asked.elapsedMs(), status.reclaimLagMs());
   }
 
   /**

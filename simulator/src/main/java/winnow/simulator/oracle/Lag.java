@@ -16,7 +16,7 @@ final class Lag {
     this.window = window;
   }
 
-  /** Checks an answer to a question that was put when the log's clock showed {@code askedMs}. */
+  /** Checks an answer to a question that was put at this {@link Window#elapsedMs}. */
   void check(long askedMs, long reportedMs) {
     for (Life orphan : graph.orphans()) {
       long dueMs = window.expiredAtMs(orphan.dueAt()).orElse(askedMs);

@@ -24,13 +24,15 @@ public final class Window {
   /** The true time at which each commit reached a quorum. */
   private final NavigableMap<Long, Long> committedNanos = new TreeMap<>();
 
-  /** The log's clock when the floor first stood at each TID. */
+  /** The {@link #elapsedMs} when the floor first stood at each TID. */
   private final NavigableMap<Long, Long> floorClocks = new TreeMap<>();
 
   /** The floor from each position on. */
   private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
 
   private Notice.Tick time = Notice.Tick.START;
+  private long tickedAtMs;
+  private long elapsedMs;
   private long graceMs;
   private final RangeSet<Long> heldSpans = TreeRangeSet.create();
 
@@ -40,6 +42,14 @@ public final class Window {
 
   public Notice.Tick time() {
     return time;
+  }
+
+  /**
+   * The true time up to the last tick. Where a wall clock was set back, it leaves out what the
+   * log's clock did, since a ledger that has restarted cannot know better.
+   */
+  long elapsedMs() {
+    return elapsedMs;
   }
 
   /** The commits that can still be read as snapshots, after a few that cannot. */
@@ -60,7 +70,7 @@ public final class Window {
     return Objects.requireNonNullElse(committedNanos.floorKey(tid), 0L);
   }
 
-  /** The log's clock when a TID left the window, if it has. */
+  /** The {@link #elapsedMs} when a TID left the window, if it has. */
   Optional<Long> expiredAtMs(long tid) {
     return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);
   }
@@ -83,7 +93,7 @@ public final class Window {
         .anyMatch(hold -> !hold.fromTid() && time.clockMs() < hold.untilMs());
   }
 
-  /** For how long such holds have stood since that time on the log's clock. */
+  /** For how long such holds have stood since that {@link #elapsedMs}. */
   long heldMsSince(long sinceMs) {
     return heldSpans.subRangeSet(Range.atLeast(sinceMs)).asRanges().stream()
         .mapToLong(span -> span.upperEndpoint() - span.lowerEndpoint())
@@ -104,13 +114,16 @@ public final class Window {
     if (next.clockMs() > world.millis()) {
       throw new Violation(SHORT_WINDOW, next + " is ahead of true time");
     }
+    long beforeMs = elapsedMs;
+    long trueStepMs = Math.min(world.millis() - tickedAtMs, next.wallMs() - time.wallMs());
+    elapsedMs += Math.max(next.clockMs() - time.clockMs(), trueStepMs);
+    tickedAtMs = world.millis();
     if (next.floor() > time.floor()) {
       checkStep(next);
-
-      floorClocks.put(next.floor(), next.clockMs());
+      floorClocks.put(next.floor(), elapsedMs);
     }
     if (isHeld() || time.held()) {
-      heldSpans.add(Range.closedOpen(time.clockMs(), next.clockMs()));
+      heldSpans.add(Range.closedOpen(beforeMs, elapsedMs));
     }
     time = next;
   }

@@ -354,7 +354,7 @@ final class Mutants {
               swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
           new Mutant(
               "silent_lag",
-              swap("database/ledger/leader/Lags", "fresh ? reportedAtMs", "true ? reportedAtMs")));
+              swap("database/ledger/leader/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, RANKS, OTHERS).flatMap(List::stream).toList();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -136,22 +135,6 @@ class HealthStoriesTest {
 
     assertThat(after.purgeLagMs()).isGreaterThanOrEqualTo(before.purgeLagMs());
     assertThat(after.erasureLagMs()).isGreaterThanOrEqualTo(before.erasureLagMs());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lag-leaves-out-time-with-no-leader.md",
-      withExceptions = AssertionError.class)
-  void theReclaimLagCountsTheTimeWithNoLeader() {
-    long orphan = story.child(Story.ROOT);
-    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().pause());
-    story.runUntilFloorPasses(story.unlink(Story.ROOT, orphan));
-    story.fleet.nodes(Role.LEDGER).forEach(node -> node.machine().crash());
-    story.world.runFor(60_000);
-    story.restart(story.fleet.nodes(Role.LEDGER));
-    story.world.runFor(10_000);
-
-    assertThat(story.status().reclaimLagMs()).isGreaterThan(65_000);
   }
 
   @Test

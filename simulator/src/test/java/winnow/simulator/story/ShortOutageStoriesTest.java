@@ -5,7 +5,6 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
@@ -45,14 +44,23 @@ class ShortOutageStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/window-ends-in-an-unnoticed-outage.md",
-      withExceptions = AssertionError.class)
   void aWindowDoesNotEndInTheFirstSecondsOfAnOutage() {
     long x = orphanFor(20_000);
     story.world.runFor(19_000);
 
     cutOffTheStoresFor(6_000);
+
+    assertThat(story.present(x)).containsExactly(x);
+  }
+
+  @Test
+  void norWhenTheLeaderChangesBeforeItHasNoticed() {
+    long x = orphanFor(20_000);
+    story.world.runFor(19_000);
+    story.world.after(2_000, () -> story.fleet.quorum().depose(0));
+
+    cutOffTheStoresFor(8_000);
+    story.world.runFor(700);
 
     assertThat(story.present(x)).containsExactly(x);
   }

@@ -86,9 +86,10 @@ final class Backups {
       return new Status.Backup(0, 0, founded);
     }
     boolean current = last.tid() >= state.newest().lastCommit();
+    long savedMs = state.clockMs() - state.history().ageMs(last.position(), state.clockMs());
     return new Status.Backup(
         last.tid(),
-        current ? 0 : Math.max(1, state.history().ageMs(last.position(), state.clockMs())),
+        current ? 0 : Math.max(1, state.clock().sinceMs(savedMs)),
         founded);
   }
 

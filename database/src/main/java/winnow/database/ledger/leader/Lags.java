@@ -10,10 +10,10 @@ import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat.Progress;
 
-/** How far each stage of collecting is behind. What is not known to be done counts as lagging. */
+/** How far each stage of collecting is behind, in true time. What is not known to be done counts as lagging. */
 final class Lags {
   /** Reports are this old even when all is well. */
-  static final long REPORT_AGE_MS = 1_500;
+  private static final long REPORT_AGE_MS = 1_500;
 
   /** A new leader has heard by then from every store that is up. */
   private static final long FIRST_REPORTS_MS = 3_000;
@@ -35,7 +35,7 @@ final class Lags {
   Lags(LedgerState state, Roster roster) {
     this.state = state;
     this.roster = roster;
-    stores = new StoreErasure(roster);
+    stores = new StoreErasure(roster, this::broughtForwardMs);
     beganMs = state.clockMs();
     inherited = state.analysed();
     purgedMs.defaultReturnValue(orTermsStart(inherited.purgedMs()));
@@ -44,23 +44,25 @@ final class Lags {
   long analysisMs() {
     LedgerRecord.Analysed analysed = state.analysed();
     boolean done = analysed.position() >= state.newest().lastCommit();
-    return done ? 0 : state.clockMs() - analysed.clockMs();
+    return done ? 0 : sinceMs(analysed.clockMs());
   }
 
   /** Time under a hold that stops all reclaiming does not count. */
   long reclaimMs() {
-    long dueMs = state.clock().waitingSinceMs(state.analysed().settledMs());
-    return lag(state.analysed().clockMs(), dueMs);
+    LedgerRecord.Analysed analysed = state.analysed();
+    long reportAgeMs = sinceMs(analysed.clockMs());
+    boolean fresh = reportAgeMs <= REPORT_AGE_MS;
+    return Math.max(0, state.clock().waitedMs(analysed.settledMs()) - (fresh ? reportAgeMs : 0));
   }
 
   /** The log's clock up to which the running stores have erased. */
   long erasedMs() {
-    return stores.observe(state.clockMs(), unheardMs(inherited.erasedMs()));
+    return stores.observe(unheardMs(inherited.erasedMs()));
   }
 
   /** How long a body that should be gone has been left in a file of a running node. */
   long erasureMs() {
-    return Math.max(logErasureMs(), state.clockMs() - erasedMs());
+    return Math.max(logErasureMs(), sinceMs(erasedMs()));
   }
 
   /**
@@ -70,7 +72,8 @@ final class Lags {
     long cut = state.cut().stores();
     long ageMs =
         state.newest().lastCommit() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
-    return Math.max(0, Math.max(ageMs, slowestMemberMs()) - state.clock().graceMs());
+    long writtenMs = state.clockMs() - Math.max(ageMs, slowestMemberMs());
+    return Math.max(0, sinceMs(writtenMs + state.clock().graceMs()));
   }
 
   /** A member cuts its files only as far as it has applied the log. */
@@ -87,21 +90,25 @@ final class Lags {
   /** The stores whose erasure is more than this far behind, each with its reason. */
   Stream<String> storesErasingLaterThan(long lagMs) {
     erasedMs();
-    return stores.behind(state.clockMs() - lagMs);
+    return stores.behind(erasedMs -> sinceMs(erasedMs) > lagMs);
   }
 
-  /** A copy counts from when it is open, whether it serves yet or not. */
   long purgeMs() {
+    return sinceMs(purgedMs());
+  }
+
+  /** The log's clock up to which space is freed. A copy counts once open, serving or not. */
+  long purgedMs() {
     Topology topology = state.topology();
-    long worst = state.clockMs() - unheardMs(inherited.purgedMs());
+    long worst = unheardMs(inherited.purgedMs());
     for (int partition = 0; partition < topology.partitions(); partition++) {
-      long lag =
+      long slowest =
           open(topology.copies(Role.STORE, partition), partition)
-              .mapToLong(progress -> lag(progress.clockMs(), progress.settledMs()))
-              .max()
-              .orElse(state.clockMs() - purgedMs.get(partition));
-      purgedMs.put(partition, state.clockMs() - lag);
-      worst = Math.max(worst, lag);
+              .mapToLong(progress -> broughtForwardMs(progress.clockMs(), progress.settledMs()))
+              .min()
+              .orElse(purgedMs.get(partition));
+      purgedMs.put(partition, slowest);
+      worst = Math.min(worst, slowest);
     }
     return worst;
   }
@@ -125,8 +132,14 @@ final class Lags {
         .filter(progress -> progress.clockMs() > 0);
   }
 
-  private long lag(long reportedAtMs, long settledMs) {
-    boolean fresh = state.clockMs() - reportedAtMs <= REPORT_AGE_MS;
-    return Math.max(0, (fresh ? reportedAtMs : state.clockMs()) - settledMs);
+  /** Takes a fresh report for one of this moment, unless that would skip time that was lost. */
+  private long broughtForwardMs(long reportedAtMs, long doneMs) {
+    long forwardMs = Math.min(state.clockMs(), doneMs + state.clockMs() - reportedAtMs);
+    boolean isRecent = state.clockMs() - reportedAtMs <= REPORT_AGE_MS;
+    return isRecent && sinceMs(doneMs) - sinceMs(forwardMs) <= REPORT_AGE_MS ? forwardMs : doneMs;
+  }
+
+  private long sinceMs(long clockMs) {
+    return state.clock().sinceMs(clockMs);
   }
 }

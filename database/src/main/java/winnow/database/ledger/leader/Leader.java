@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import winnow.database.gateway.ReachCheck;
 import winnow.database.ledger.BackupCalls;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.ledger.Founding;
@@ -57,6 +58,7 @@ public final class Leader {
   private final Steward steward;
   private final Lags lags;
   private final RelinkWatch relinks;
+  private final Timekeeper timekeeper;
   private final WrongIndexWatch wrongIndex;
   private final AwaitedApprovals approvals;
   private final SetsInUse setsInUse;
@@ -78,6 +80,7 @@ public final class Leader {
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, Leader::windows);
+    router.serve(ReachCheck.Report.class, (it, report) -> it.relinks.hear(report));
     router.serve(LedgerCalls.GetAge.class, Leader::age);
     router.serve(LedgerCalls.GetMoment.class, Leader::moment);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
@@ -116,7 +119,7 @@ public final class Leader {
     }
   }
 
-  /** {@code mayBeRestored} unless this member has seen the log grow since it started. */
+  /** {@code mayBeRestored} unless this member has seen the log grow since it started. {@code unledMs} is the time since the last tick. */
   public Leader(
       Host host,
       Loop loop,
@@ -124,7 +127,8 @@ public final class Leader {
       LedgerState state,
       Peers peers,
       Founding founding,
-      boolean mayBeRestored) {
+      boolean mayBeRestored,
+      long unledMs) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -168,8 +172,7 @@ public final class Leader {
     wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);
-    Timekeeper timekeeper =
-        new Timekeeper(loop, sequencer, state, () -> relinks.obstacle().isEmpty());
+    timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
     admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
     Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
@@ -344,6 +347,7 @@ public final class Leader {
   }
 
   private Status status(List<String> unconfirmed) {
+    timekeeper.logLostTime();
     steward.recordAnalysis();
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();

@@ -16,14 +16,45 @@ import winnow.model.message.Heartbeat;
  * stands still meanwhile. A node that a new leader has not heard from counts as down.
  */
 final class RelinkWatch {
+  /** Longer than two of a gateway's tries, with every call at its timeout. */
+  private static final long LONGEST_UNCONFIRMED_MS = 15_000;
+
+  /** To try more often than once a second, all gateways together may make 500 calls in one. */
+  private static final long MS_A_PROBE = 2;
+
   private final LedgerState state;
   private final Roster roster;
   private final Backpressure backpressure;
+
+  /** The newest reading of the log's clock after which a gateway has reached every partition. */
+  private long confirmedMs;
 
   RelinkWatch(LedgerState state, Roster roster, Backpressure backpressure) {
     this.state = state;
     this.roster = roster;
     this.backpressure = backpressure;
+    confirmedMs = state.clockMs();
+  }
+
+  ReachCheck.Reading hear(ReachCheck.Report report) {
+    if (report.reachedAfterMs() <= state.clockMs()) {
+      confirmedMs = Math.max(confirmedMs, report.reachedAfterMs());
+    }
+    return new ReachCheck.Reading(state.clockMs(), pauseMs());
+  }
+
+  /** The next try is due when a window ends, unless tries would then cost too much. */
+  private long pauseMs() {
+    Topology topology = state.topology();
+    long probes = (long) topology.partitions() * topology.nodes(Role.GATEWAY).size();
+    long endMs = state.clock().untilNextEndMs(unconfirmedMs(), ReachCheck.PAUSE_MS);
+    return Math.clamp(
+        Math.max(endMs, probes * MS_A_PROBE), Timekeeper.TICK_MS / 2, ReachCheck.PAUSE_MS);
+  }
+
+  /** How much of the log's clock has passed since a re-link is last known to have been possible. */
+  long unconfirmedMs() {
+    return state.clockMs() - confirmedMs;
   }
 
   /** What would stop a re-link now. */
@@ -48,7 +79,7 @@ final class RelinkWatch {
     if (withLedger.isEmpty()) {
       return Optional.of("no gateway reaches the ledger's leader");
     }
-    if (withLedger.stream().allMatch(it -> it.counter(ReachCheck.PARTITIONS_UNREACHED) > 0)) {
+    if (withLedger.stream().allMatch(it -> it.counter(ReachCheck.PARTITIONS_UNREACHED) > 0) || unconfirmedMs() > LONGEST_UNCONFIRMED_MS) {
       return Optional.of("no gateway reaches a store of every partition");
     }
     return backpressure.refusesAll()

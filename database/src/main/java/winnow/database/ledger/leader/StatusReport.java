@@ -240,9 +240,7 @@ final class StatusReport {
             partition ->
                 roster.serving(topology, Role.COLLECTOR, partition).stream()
                         .mapToLong(
-                            progress ->
-                                state.clockMs()
-                                    - state.clock().waitingSinceMs(progress.settledMs()))
+progress -> state.clock().waitedMs(progress.settledMs()))
                         .min()
                         .orElse(0)
                     > NOTEWORTHY_LAG_MS));

@@ -79,7 +79,7 @@ final class Steward {
             roster.slowest(topology, Role.COLLECTOR, Progress::position),
             roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
             roster.slowest(topology, Role.COLLECTOR, this::settledMs),
-            state.clockMs() - lags.purgeMs(),
+            lags.purgedMs(),
             lags.erasedMs());
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);

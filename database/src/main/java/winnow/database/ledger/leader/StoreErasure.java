@@ -2,6 +2,8 @@ package winnow.database.ledger.leader;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import winnow.database.placement.Roster;
 import winnow.model.Role;
@@ -21,9 +23,12 @@ final class StoreErasure {
   private record Erased(long throughMs, String obstacle) {}
 
   private final Roster roster;
+  private final LongBinaryOperator broughtForward;
   private Map<Copy, Erased> copies = Map.of();
 
-  StoreErasure(Roster roster) {
+  /** {@code broughtForward} tells where a copy is now, from when it reported and where it was. */
+  StoreErasure(Roster roster, LongBinaryOperator broughtForward) {
+    this.broughtForward = broughtForward;
     this.roster = roster;
   }
 
@@ -32,7 +37,7 @@ final class StoreErasure {
    *
    * @param unheardMs where a copy may be that has not said
    */
-  long observe(long clockMs, long unheardMs) {
+  long observe(long unheardMs) {
     Map<Copy, Erased> heard = new HashMap<>();
     for (Heartbeat node : roster.up()) {
       if (node.member().role() != Role.STORE) {
@@ -41,7 +46,7 @@ final class StoreErasure {
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
         heard.put(
-            copy, new Erased(erasedMs(copy, progress, clockMs, unheardMs), obstacle(progress)));
+            copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(progress)));
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {
@@ -56,22 +61,21 @@ final class StoreErasure {
     return heard.values().stream().mapToLong(Erased::throughMs).reduce(unheardMs, Math::min);
   }
 
-  /** Each store that has not erased all that died before this time, with the reason. */
-  Stream<String> behind(long clockMs) {
+  /** Each store whose place on the log's clock is late, with the reason. */
+  Stream<String> behind(LongPredicate isLate) {
     return copies.entrySet().stream()
-        .filter(copy -> copy.getValue().throughMs() < clockMs)
+        .filter(copy -> isLate.test(copy.getValue().throughMs()))
         .map(copy -> copy.getKey().node() + " " + copy.getValue().obstacle())
         .distinct()
         .sorted();
   }
 
-  private long erasedMs(Copy copy, Heartbeat.Progress progress, long clockMs, long unheardMs) {
+  private long erasedMs(Copy copy, Heartbeat.Progress progress, long unheardMs) {
     long erasedMs = progress.upkeep().erasedMs();
     if (erasedMs == Upkeep.UNKNOWN) {
       return lastKnownMs(copy, unheardMs);
     }
-    long reportAgeMs = clockMs - progress.clockMs();
-    return reportAgeMs <= Lags.REPORT_AGE_MS ? erasedMs + reportAgeMs : erasedMs;
+    return broughtForward.applyAsLong(progress.clockMs(), erasedMs);
   }
 
   private long lastKnownMs(Copy copy, long unheardMs) {

@@ -1,6 +1,5 @@
 package winnow.database.ledger.leader;
 
-import java.util.function.BooleanSupplier;
 import winnow.database.ledger.state.GraceClock;
 import winnow.database.ledger.state.LedgerState;
 import winnow.runtime.Loop;
@@ -13,23 +12,21 @@ final class Timekeeper {
   /** The most that one tick adds, however long the leader was frozen or cut off. */
   private static final long MAX_STEP_MS = 500;
 
-  /** The longest that an outage goes unnoticed: a gateway's pause, its try, and two heartbeats. */
-  private static final long UNNOTICED_MS = 3_500;
-
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
-  private final BooleanSupplier windowRuns;
+  private final RelinkWatch relinks;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
   private boolean ranAtLastTick;
 
-  /** What an outage takes back. It is at most half of what was counted, so windows always end. */
-  private long inDoubtMs;
+  /** The time with no leader before this term, until a tick has logged it. */
+  private long unledMs;
 
-  /** Time counts toward windows only while {@code windowRuns}. */
-  Timekeeper(Loop loop, Sequencer sequencer, LedgerState state, BooleanSupplier windowRuns) {
-    this.windowRuns = windowRuns;
+  /** Time counts toward windows only while a re-link could commit. */
+  Timekeeper(Loop loop, Sequencer sequencer, LedgerState state, RelinkWatch relinks, long unledMs) {
+    this.relinks = relinks;
+    this.unledMs = unledMs;
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -41,19 +38,37 @@ final class Timekeeper {
     return state.clockMs() + Math.min(loop.millis() + 1 - lastTickMs, MAX_STEP_MS);
   }
 
-  /** In a fiber. */
+  /**
+   * In a fiber. Time is in doubt until a gateway has reached the stores after it. An outage, or a
+   * new term, takes back what is still in doubt.
+   */
   void tick() {
     awaitTurn();
     long now = loop.millis();
     long step = Math.min(now - lastTickMs, MAX_STEP_MS);
-    boolean runs = windowRuns.getAsBoolean();
-    long counted = runs && ranAtLastTick ? step : -inDoubtMs;
-    inDoubtMs = counted < 0 ? 0 : Math.min(inDoubtMs + counted / 2, UNNOTICED_MS);
-    var passed = new GraceClock.Step(step, now - lastTickMs - step, counted);
+    boolean runs = relinks.obstacle().isEmpty();
+    boolean counts = runs && ranAtLastTick;
+    long doubtMs = state.clock().time().doubtMs();
+    var passed =
+        new GraceClock.Step(
+            step,
+            unledMs + now - lastTickMs - step,
+            counts ? step : -doubtMs,
+            counts ? Math.min(doubtMs, relinks.unconfirmedMs()) + step : 0,
+            loop.wallMicros() / 1_000);
+    unledMs = 0;
     lastTickMs = now;
     ranAtLastTick = runs;
     endTurn(
         sequencer.append(state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros())));
+  }
+
+  /** In a fiber: has the state show the time that the log's clock has missed until now. */
+  void logLostTime() {
+    awaitTurn();
+    if (unledMs > 0 || loop.millis() - lastTickMs > MAX_STEP_MS) {
+      tick();
+    }
   }
 
   /** In a fiber: waits until the state has every earlier tick and order applied. */

@@ -43,20 +43,25 @@ public final class GraceClock {
    *
    * @param lostMs what passed beyond {@code ms}, and is left out of every clock
    * @param countedMs what counts toward windows. It is negative to take time back
+   * @param doubtMs as in the tick
+   * @param wallMs as in the tick
    */
-  public record Step(long ms, long lostMs, long countedMs) {}
+  public record Step(long ms, long lostMs, long countedMs, long doubtMs, long wallMs) {}
 
+  /** {@code excusedUntilMs} is a {@link Tick#elapsedMs}. */
   record Saved(
       long graceMs,
       Tick time,
       long tickTid,
       long commitBeforeTick,
       List<Mark> marks,
-      @Since(2) long excusedUntilMs) {
-    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0);
+      @Since(2) long excusedUntilMs,
+      @Since(3) List<LostTime.Gap> gaps) {
+    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of());
   }
 
   private final ArrayDeque<Mark> marks;
+  private final LostTime lost;
   private long graceMs;
   private Tick time;
   private long tickTid;
@@ -65,6 +70,7 @@ public final class GraceClock {
 
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
+    lost = new LostTime(saved.gaps());
     graceMs = saved.graceMs();
     time = saved.time();
     tickTid = saved.tickTid();
@@ -95,6 +101,23 @@ public final class GraceClock {
         .toArray();
   }
 
+  /**
+   * How long until the next commit's window ends, of those that had not ended {@code agoMs} ago.
+   * It is at most {@code mostMs}, and may be negative.
+   */
+  public long untilNextEndMs(long agoMs, long mostMs) {
+    long endedCommit = time.oldestSnapshot();
+    for (Mark mark : marks) {
+      long leftMs = mark.clockMs() + graceMs - time.windowClockMs();
+      if (leftMs <= -agoMs) {
+        endedCommit = Math.max(endedCommit, mark.lastCommit());
+      } else if (leftMs >= mostMs || mark.lastCommit() > endedCommit) {
+        return Math.min(leftMs, mostMs);
+      }
+    }
+    return mostMs;
+  }
+
   /** Counted from the first mark that covers the TID. */
   private long ageMs(long tid, List<Mark> inOrder) {
     int found = Collections.binarySearch(Lists.transform(inOrder, Mark::tid), tid);
@@ -102,12 +125,17 @@ public final class GraceClock {
     return covering == inOrder.size() ? 0 : time.windowClockMs() - inOrder.get(covering).clockMs();
   }
 
+  /** The true time since the log's clock showed this. */
+  public long sinceMs(long clockMs) {
+    return time.elapsedMs() - lost.elapsedAtMs(clockMs, time);
+  }
+
   /**
-   * When the wait of work that fell due at {@code dueMs} began, had no hold stopped all reclaiming
-   * since. A hold takes its own length off a wait, and does not start the wait again.
+   * The same for work that fell due at {@code dueMs}, less the time under holds that stop all
+   * reclaiming. A hold takes its own length off a wait, and does not start the wait again.
    */
-  public long waitingSinceMs(long dueMs) {
-    return Math.max(dueMs, excusedUntilMs);
+  public long waitedMs(long dueMs) {
+    return Math.min(sinceMs(dueMs), time.elapsedMs() - excusedUntilMs);
   }
 
   /** How much time has been left out of the windows that end next. */
@@ -138,7 +166,7 @@ public final class GraceClock {
     long stoppedMs = time.stoppedMs() + step.ms() - step.countedMs();
     Floor floor = floor();
     for (Mark mark : marks) {
-      if (!expired(mark, clockMs - stoppedMs)) {
+      if (!expired(mark, clockMs - stoppedMs - step.doubtMs())) {
         break;
       }
       floor = new Floor(mark.tid(), mark.lastCommit());
@@ -159,7 +187,9 @@ public final class GraceClock {
         stoppedMs,
         time.lostMs() + step.lostMs(),
         holds.stream().anyMatch(hold -> !hold.fromTid()),
-        earlyFloor(clockMs - stoppedMs));
+        earlyFloor(clockMs - stoppedMs),
+        step.doubtMs(),
+        step.wallMs());
   }
 
   private long earlyFloor(long nowMs) {
@@ -182,9 +212,9 @@ public final class GraceClock {
       marks.add(new Mark(now, tickTid, commitBeforeTick, tick.stoppedMs() + tick.lostMs()));
     }
     if (time.held() || tick.held()) {
-      excusedUntilMs =
-          Math.min(tick.clockMs(), waitingSinceMs(settledMs) + tick.clockMs() - time.clockMs());
+      excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedMs(settledMs));
     }
+    lost.tick(time, tick);
     time = tick;
     tickTid = tid;
     commitBeforeTick = lastCommit;
@@ -211,7 +241,7 @@ public final class GraceClock {
   }
 
   Saved save() {
-    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs);
+    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs, lost.save());
   }
 
   private boolean expired(Mark mark, long now) {

@@ -12,7 +12,7 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), List.of(), 0), tid - 1, 0);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);
@@ -26,14 +26,14 @@ class GraceClockTest {
     clock.setGrace(1_000);
     var hold = List.of(new LedgerRecord.Hold("job", 0, Long.MAX_VALUE, 0, true));
     for (long tid = 10; tid <= 100_000; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), hold, 0), tid - 1, 0);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), hold, 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isZero();
     assertThat(clock.floorKeeping(99_005).tid()).isBetween(98_990L, 99_005L);
     assertThat(clock.floorKeeping(80_000).tid()).isBetween(79_900L, 80_000L);
     assertThat(clock.save().marks()).hasSizeLessThan(2_100);
-    assertThat(clock.next(new GraceClock.Step(100, 0, 100), List.of(), 0).floor())
+    assertThat(clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0).floor())
         .isEqualTo(99_900);
   }
 
@@ -44,9 +44,25 @@ class GraceClockTest {
     var hold = List.of(new LedgerRecord.Hold("backup", 0, Long.MAX_VALUE, 0, false));
     for (long tid = 1; tid <= 100; tid++) {
       List<LedgerRecord.Hold> holds = tid % 20 == 10 ? hold : List.of();
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100), holds, 0), 0, 300);
+      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), holds, 0), 0, 300);
     }
 
-    assertThat(clock.waitingSinceMs(300)).as("five holds, each across two ticks").isEqualTo(1_300);
+    assertThat(clock.waitedMs(300)).as("five holds, each across two ticks").isEqualTo(8_700);
+  }
+
+  @Test
+  void aWaitCountsEveryStallSinceWithLittleMemory() {
+    GraceClock clock = new GraceClock(GraceClock.Saved.START);
+    clock.setGrace(1_000);
+    for (long tid = 1; tid <= 100_000; tid++) {
+      clock.apply(tid, clock.next(new GraceClock.Step(500, 1_500, 500, 0, 0), List.of(), 0), 0, 0);
+    }
+    GraceClock reopened = new GraceClock(clock.save());
+
+    for (long ticks = 1; ticks < 100_000; ticks *= 3) {
+      assertThat(reopened.sinceMs(clock.time().clockMs() - 500 * ticks))
+          .isBetween(2_000 * ticks, 2_000 * ticks * 17 / 16);
+    }
+    assertThat(clock.save().gaps()).hasSizeLessThan(300);
   }
 }

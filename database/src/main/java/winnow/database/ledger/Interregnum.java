@@ -1,0 +1,46 @@
+package winnow.database.ledger;
+
+import winnow.model.log.Notice.Tick;
+import winnow.runtime.Loop;
+
+/**
+ * Tells a new leader how long ago the last tick was made. Only the status depends on the answer.
+ *
+ * <p>A member that has watched the log grow goes by its own monotonic clock. One that has not, as
+ * after a restart of the whole ledger, has only the time of day.
+ */
+final class Interregnum {
+  /** Two machines' monotonic clocks differ by less than one part in so many. */
+  private static final long DRIFT = 1_000;
+
+  private final Loop loop;
+  private boolean watched;
+  private long term;
+  private Tick last = Tick.START;
+
+  /** When the last tick was made, on this member's clock, going by the tick that came soonest. */
+  private long madeAtMs;
+
+  Interregnum(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Takes note of a tick that a leader has committed since this member started. */
+  void watch(long tickTerm, Tick tick) {
+    long stepMs = tick.elapsedMs() - last.elapsedMs();
+    madeAtMs =
+        watched && tickTerm == term
+            ? Math.min(loop.millis(), madeAtMs + stepMs + Math.ceilDiv(stepMs, DRIFT))
+            : loop.millis();
+    watched = true;
+    term = tickTerm;
+    last = tick;
+  }
+
+  long sinceMs(Tick newest) {
+    if (watched && newest.equals(last)) {
+      return loop.millis() - madeAtMs;
+    }
+    return newest.wallMs() == 0 ? 0 : Math.max(0, loop.wallMicros() / 1_000 - newest.wallMs());
+  }
+}
