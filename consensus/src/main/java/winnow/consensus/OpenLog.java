@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ final class OpenLog implements Closeable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Pruner pruner;
   private final SegmentRoller roller = new SegmentRoller();
+  private volatile long firstHeld;
 
   /** Blocks. */
   OpenLog(
@@ -146,6 +148,18 @@ final class OpenLog implements Closeable {
     return entryEndingAt(index);
   }
 
+  /** Blocks. The log's very first entry, committed or not, unless that has been cut. */
+  Optional<byte[]> firstEntry() {
+    long end = division.getRaftLog().getStartIndex() == 0 ? last().index() : -1;
+    for (long index = 0; index <= end; index++) {
+      byte[] entry = entryEndingAt(index);
+      if (entry != null) {
+        return Optional.of(entry);
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Blocks. The newest entry after the saved state, committed or not; empty if there is none. */
   byte[] newestEntry() {
     for (long index = last().index(); index > delivery.saved().index(); index--) {
@@ -223,6 +237,12 @@ final class OpenLog implements Closeable {
     roller.rollIfOld(division.getRaftLog(), nowMs);
     Eviction.catchUp(division.getRaftLog());
     pruner.stepToward(limit, this::purge);
+    firstHeld = division.getRaftLog().getStartIndex();
+  }
+
+  /** Where the files began after the last {@link #release}. */
+  long firstHeld() {
+    return firstHeld;
   }
 
   private CompletableFuture<Long> purge(long limit) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -101,6 +102,7 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   private volatile @Nullable OpenLog log;
   private volatile boolean closed;
+  private volatile ToLongFunction<byte[]> databaseOf = _ -> 0;
   private @Nullable Dispatch dispatch;
   private Place saved = Place.START;
   private long cut = Place.START.index();
@@ -115,13 +117,14 @@ public final class RatisConsensus implements Consensus, Closeable {
     this.settings = settings;
     member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
-    Participant participant = new RatisParticipant(loop, this::log, member, addressing);
+    Participant participant = new RatisParticipant(loop, this::log, member, addressing, entry -> databaseOf.applyAsLong(entry));
     rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
   }
 
   @Override
   public void start(Place from, Listener listener) {
     saved = from;
+    databaseOf = listener::databaseOf;
     rule.start();
     network.serve(MemberCalls.GetNewestEntry.class, _ -> loop.offload(log()::newestEntry).await());
     loop.spawn(
@@ -266,6 +269,12 @@ public final class RatisConsensus implements Consensus, Closeable {
       cut = upTo;
       firstNeeded = upTo + 1;
     }
+  }
+
+  @Override
+  public long firstHeld() {
+    OpenLog open = log;
+    return open == null ? 0 : open.firstHeld();
   }
 
   @Override

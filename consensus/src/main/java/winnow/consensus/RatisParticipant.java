@@ -1,6 +1,7 @@
 package winnow.consensus;
 
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.Standing;
@@ -11,7 +12,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The open log and the member's file, as the restart rule sees them. */
-record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member, Addressing addressing)
+record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member, Addressing addressing, ToLongFunction<byte[]> databaseOf)
     implements Participant {
   private static final long COMMIT_TIMEOUT_MS = 3000;
 
@@ -23,9 +24,11 @@ record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member, Add
         loop,
         () -> {
           long term = open.term();
+          long database = addressing.database();
           return new Standing(
               member.seat(),
-              addressing.database(),
+              database,
+              database != 0 ? database : open.firstEntry().map(databaseOf::applyAsLong).orElse(0L),
               term,
               open.last(),
               member.condition(),

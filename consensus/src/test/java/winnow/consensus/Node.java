@@ -114,6 +114,11 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   @Override
+  public long databaseOf(byte[] firstEntry) {
+    return 1;
+  }
+
+  @Override
   public void leading(long term) {
     assertThat(leadingTerm).isZero();
     leadingTerm = term;

@@ -47,6 +47,21 @@ class WrongListTest {
     }
   }
 
+  /** As after a power cut in a new database's first second. */
+  @Test
+  void aMemberThatHasSavedNothingShowsItsDatabaseByItsLog() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.node(0).saveAndCut(-1);
+      members.stopAll();
+      members.wipe(2);
+
+      members.startAll();
+
+      members.commit("second");
+      members.awaitAgreement();
+    }
+  }
+
   @Test
   void anEmptyMemberIsNotAdmittedOnTheWordOfAnotherDatabasesLeader(@TempDir Path elsewhere)
       throws IOException {

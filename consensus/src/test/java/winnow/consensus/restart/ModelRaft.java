@@ -215,6 +215,7 @@ final class ModelRaft implements Participant {
     return new Standing(
         Seat.of(self, history.members),
         1,
+        1,
         disk.term(),
         durable(),
         disk.condition(),

@@ -49,7 +49,7 @@ class SlowMemberTest {
     Loop loop = host.newLoop("ledger");
     Network network = host.network(loop);
     Condition condition = last.equals(Place.START) ? Condition.EMPTY : Condition.WHOLE;
-    var standing = new Standing(Seat.of(name, MEMBERS), 0, 1, last, condition, false, false, 0);
+    var standing = new Standing(Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0);
     network.serve(MemberCalls.Ask.class, _ -> after(loop, delayMs, standing));
     network.serve(MemberCalls.Fence.class, _ -> after(loop, delayMs, standing));
     network.serve(

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.ledger.Consensus.Place;
 
 /** An empty member hears a leader, which may be another database's. */
 class SurveyTest {
   private static final Standing EMPTY =
-      new Standing(new Seat(1, 3), 0, 0, Place.START, Condition.EMPTY, false, false, 0);
+      new Standing(new Seat(1, 3), 0, 0, 0, Place.START, Condition.EMPTY, false, false, 0);
 
   @Test
   void aLeaderThatKnowsNoDatabaseYetIsNotTrusted() {
@@ -26,17 +25,26 @@ class SurveyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/empty-member-trusted-an-unknown-leader.md",
-      withExceptions = AssertionError.class)
   void aLogThatNamesNoDatabaseIsNoEvidenceForAnEmptyMember() {
     var answers = Map.of("a", EMPTY, "b", member(2, 7, false), "c", member(3, 0, false));
 
     assertThat(new Survey(3, answers).isConclusive()).isFalse();
   }
 
+  @Test
+  void aLogThatIsNotYetAppliedIsEvidenceOnlyForTheDatabaseThatItBeginsWith() {
+    Standing b = member(2, 7, false);
+
+    assertThat(new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 7, false))).isConclusive()).isTrue();
+    assertThat(new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 8, false))).isConclusive()).isFalse();
+  }
+
   private static Standing member(int place, long database, boolean leading) {
+    return member(place, database, database, leading);
+  }
+
+  private static Standing member(int place, long database, long claimed, boolean leading) {
     return new Standing(
-        new Seat(place, 3), database, 1, new Place(1, 1), Condition.WHOLE, true, leading, 0);
+        new Seat(place, 3), database, claimed, 1, new Place(1, 1), Condition.WHOLE, true, leading, 0);
   }
 }

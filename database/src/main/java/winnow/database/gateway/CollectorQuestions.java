@@ -69,8 +69,11 @@ final class CollectorQuestions {
     // The first copy is busy with the partition's sweeps.
     ExplainCalls.Pending pending =
         network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+    // A TID that a lost history gave may be above what was detached after it.
+    boolean mayBeLost =
+        since > before.position() || (since > 0 && since < cluster.topology().ambiguousBelow());
     // A new index has queued no old orphan until its build has ended.
-    return before.rebuilding() || newestPosition.ask().rebuilding()
+    return mayBeLost || before.rebuilding() || newestPosition.ask().rebuilding()
         ? new ExplainCalls.Pending(pending.subtrees(), false)
         : pending;
   }

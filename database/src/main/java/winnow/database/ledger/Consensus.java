@@ -30,6 +30,9 @@ public interface Consensus {
      * member at {@code address}, and answers with its place; delivery goes on after that.
      */
     Promise<Place> copyState(String address);
+
+    /** The database that a log with this first entry would found, or 0. Any thread may ask. */
+    long databaseOf(byte[] firstEntry);
   }
 
   /** Starts to take part, and to deliver the entries after {@code saved}. */
@@ -52,6 +55,9 @@ public interface Consensus {
    * The listener's state is durable through {@code saved}, and entries up to {@code cut} may go.
    */
   void release(Place saved, long cut);
+
+  /** No file of this member's log holds an entry below this index. */
+  long firstHeld();
 
   /** In a fiber: ends this member's term, and leaves the next to another if one can win it. */
   void handOver();

@@ -14,6 +14,7 @@ import winnow.database.ledger.state.LedgerFolder;
 import winnow.database.ledger.state.LedgerState;
 import winnow.database.ledger.state.LedgerTable;
 import winnow.model.log.Batch;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
@@ -97,7 +98,7 @@ public final class LedgerMember implements Consensus.Listener {
     interregnum = new Interregnum(loop);
   }
 
-  /** How far this member has applied the log, for its heartbeat. */
+  /** How far this member has applied the log, for its heartbeat. Its unfinished work is the oldest commit in its files. */
   public Heartbeat.Progress progress() {
     LedgerState state = folder.table().state();
     return new Heartbeat.Progress(
@@ -106,7 +107,7 @@ public final class LedgerMember implements Consensus.Listener {
         state.position(),
         state.position(),
         state.clockMs(),
-        state.clockMs());
+        folder.table().oldestHeldMs());
   }
 
   @Override
@@ -173,6 +174,14 @@ public final class LedgerMember implements Consensus.Listener {
           restartStream();
           return folder.table().place();
         });
+  }
+
+  @Override
+  public long databaseOf(byte[] firstEntry) {
+    return Batch.decode(firstEntry).entries().stream()
+        .mapToLong(it -> it.record() instanceof LedgerRecord.Placement first ? first.topology().founded() : 0)
+        .max()
+        .orElse(0);
   }
 
   /** Only the leader answers, since a follower that is cut off would report no news for ever. */

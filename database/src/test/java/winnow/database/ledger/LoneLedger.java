@@ -134,6 +134,7 @@ final class LoneLedger {
     private final Loop own;
     private final long ownTerm;
     private Listener listener;
+    private long released = -1;
 
     ListLog(Loop own, long ownTerm) {
       this.own = own;
@@ -162,7 +163,14 @@ final class LoneLedger {
     }
 
     @Override
-    public void release(Place saved, long cut) {}
+    public void release(Place saved, long cut) {
+      released = cut;
+    }
+
+    @Override
+    public long firstHeld() {
+      return released + 1;
+    }
 
     @Override
     public void handOver() {

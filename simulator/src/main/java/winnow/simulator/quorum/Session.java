@@ -54,6 +54,11 @@ final class Session implements Consensus {
   }
 
   @Override
+  public long firstHeld() {
+    return seat.first;
+  }
+
+  @Override
   public void handOver() {
     quorum.handOver(this);
   }

@@ -199,6 +199,22 @@ class HealthStoriesTest {
   }
 
   @Test
+  void theErasureLagCountsFilesThatAMemberHasYetToDelete() {
+    String leader = story.status().leader();
+    Node follower =
+        story.fleet.nodes(Role.LEDGER).stream()
+            .filter(node -> !node.name().equals(leader))
+            .findFirst()
+            .orElseThrow();
+    follower.machine().setSlowestOffload(86_400_000);
+    story.unlink(Story.ROOT, story.child(Story.ROOT));
+
+    story.world.runFor(90_000);
+
+    assertThat(story.status().erasureLagMs()).isBetween(80_000L, 95_000L);
+  }
+
+  @Test
   void aLedgerMemberThatIsUpButBehindIsNotHealthy() {
     story.world.runFor(3_000);
     assertThat(story.status().healthy()).isTrue();

@@ -67,6 +67,25 @@ class HistoryStoriesTest {
     assertThat(blockers()).anyMatch(line -> line.endsWith("them: store-1, store-2, store-3"));
   }
 
+  @Test
+  void aPreviewSinceATidOfTheLostHistoryDoesNotClaimToBeComplete() {
+    begin(1, 0);
+    rewind.putTidsADayAhead();
+    rewind.copyLedger("store-3");
+    long lost = rewriteOften();
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    long own = rewind.ask(this::increment);
+    story.world.runFor(60_000);
+
+    assertThat(rewind.ask(gateway -> gateway.preview(lost, 100)).complete()).isFalse();
+    assertThat(rewind.ask(gateway -> gateway.preview(own + 86_400_000_000L, 100)).complete())
+        .isFalse();
+    long later = rewind.ask(this::increment);
+    assertThat(rewind.ask(gateway -> gateway.preview(later, 100)).complete()).isTrue();
+    assertThat(rewind.ask(gateway -> gateway.preview(0, 100)).complete()).isTrue();
+  }
+
   /** The seed picks the way back, whether TIDs repeat, and whether there is a relay. */
   @ParameterizedTest
   @MethodSource("seeds")

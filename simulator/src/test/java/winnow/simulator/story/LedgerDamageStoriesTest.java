@@ -57,6 +57,20 @@ class LedgerDamageStoriesTest {
   }
 
   @Test
+  void damageThatIsMetWhileAPeerCopiesTheStateHasTheTableReplacedAfterwards() {
+    Node emptied = others().getFirst();
+    story.world.runFor(20_000);
+    emptied.wipe();
+    disk.damageRows(table, FEED_PAGES);
+
+    emptied.start();
+    story.rest.await("the damaged member to stop", () -> !leader.machine().isUp());
+
+    story.child(Story.ROOT);
+    assertReplacedAtTheNextStart();
+  }
+
+  @Test
   void aTableThatDoesNotOpenStaysUntilTheMemberIsProvenWithoutIt() {
     story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
     disk.damage(table);

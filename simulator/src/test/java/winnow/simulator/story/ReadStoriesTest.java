@@ -1,12 +1,15 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
+import winnow.model.message.LimitCalls;
+import winnow.runtime.Unavailable;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.StoreCalls.State;
 import winnow.simulator.cluster.Node;
@@ -28,6 +31,17 @@ class ReadStoriesTest {
   @Test
   void manyObjectsThatReadAsReclaimedStaySoWhileTheLeaderLags() {
     readFromACopyThatIsAheadAndThenFromOneThatIsBehind(story.folder(100, 16));
+  }
+
+  /** A sweep settles candidates uncounted on the word that the limit cannot bind. */
+  @Test
+  void aDeposedLeaderDoesNotTellTheSweepLimit() {
+    String deposed = story.fleet.quorum().leader().orElseThrow();
+    wires.partition(List.of(deposed), names(Role.LEDGER).stream().filter(it -> !it.equals(deposed)).toList());
+    story.fleet.quorum().depose(60_000);
+
+    assertThatThrownBy(() -> story.forge(deposed, new LimitCalls.GetTerms(0)))
+        .isInstanceOf(Unavailable.class);
   }
 
   private void readFromACopyThatIsAheadAndThenFromOneThatIsBehind(long... doomed) {

@@ -76,13 +76,13 @@ final class Lags {
     return Math.max(0, sinceMs(writtenMs + state.clock().graceMs()));
   }
 
-  /** A member cuts its files only as far as it has applied the log. */
+  /** A member deletes its files some time after the cut, and only as far as it has applied. */
   private long slowestMemberMs() {
     return roster.up().stream()
         .filter(node -> node.member().role() == Role.LEDGER)
         .flatMap(node -> node.replicas().stream())
         .filter(progress -> progress.position() > 0)
-        .mapToLong(progress -> state.clockMs() - progress.clockMs())
+        .mapToLong(progress -> state.clockMs() - progress.settledMs())
         .max()
         .orElse(0);
   }

@@ -181,7 +181,7 @@ public final class Leader {
     steward = new Steward(sequencer, state, roster, lags, founding);
     histories = new Histories(sequencer, state, steward, sweeps, term);
 
-    approvals = new AwaitedApprovals(sequencer, state, sweeps);
+    approvals = new AwaitedApprovals(sequencer, state, sweeps, mandate);
     setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, steward);
 

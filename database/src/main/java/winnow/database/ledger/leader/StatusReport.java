@@ -81,7 +81,7 @@ final class StatusReport {
     note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
     if (lags.logErasureMs() > LATE_ERASURE_MS) {
       blockers.add(
-          "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying");
+          "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
     }
     long lostBodies = findLostBodies();
 

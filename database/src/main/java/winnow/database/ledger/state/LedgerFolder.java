@@ -62,7 +62,7 @@ public final class LedgerFolder implements History {
     this.disk = disk;
     this.consensus = consensus;
     table = openNewest();
-    copies = new StateCopy(loop, network, this::table);
+    copies = new StateCopy(loop, network, consensus, this::table);
     loop.repeat(SAVE_EVERY_MS, this::save);
   }
 

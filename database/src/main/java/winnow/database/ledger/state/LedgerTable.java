@@ -1,5 +1,6 @@
 package winnow.database.ledger.state;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.database.feed.ChangeHistory;
@@ -8,6 +9,7 @@ import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
 import winnow.gate.OpenSets;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
@@ -22,7 +24,8 @@ public final class LedgerTable {
 
   static final byte[] HEAD_KEY = Keys.of('h');
 
-  record Head(Place place, LedgerState.Saved state, RetainedLog.Saved log) {
+  /** The log's files hold nothing up to the TID {@code heldAfter}. It is 0 if not known. */
+  record Head(Place place, LedgerState.Saved state, RetainedLog.Saved log, @Since(3) long heldAfter) {
     static final Head START = at(Place.START, LedgerState.Saved.START, 0, 0);
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */
@@ -33,7 +36,8 @@ public final class LedgerTable {
           new RetainedLog.Saved(
               List.of(new RetainedLog.Mark(state.position(), place.index() + 1)),
               archivedAfter,
-              bodiesThrough));
+              bodiesThrough),
+          state.position());
     }
 
     static Head decode(byte[] row) {
@@ -52,12 +56,18 @@ public final class LedgerTable {
   private final LedgerState state;
   private final RetainedLog log;
   private final ChangeHistory changes;
+
+  /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
+  private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
+
+  private long heldAfter;
   private Place place;
 
   LedgerTable(Consensus consensus, KeyValues table, Head head, FeedTuning feedTuning) {
     this.consensus = consensus;
     this.table = table;
     place = head.place();
+    heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
     state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
     changes = new ChangeHistory(table, head.state().lastCommit(), feedTuning);
     log = new RetainedLog(consensus, table, head.log());
@@ -76,6 +86,14 @@ public final class LedgerTable {
     changes.apply(batch);
     place = at;
     log.applied(state.position(), at.index(), bytes);
+  }
+
+  /** The log's clock at the oldest commit that its files may hold, or else the present. */
+  public long oldestHeldMs() {
+    long nowMs = state.clockMs();
+    return state.newest().lastCommit() <= heldAfter
+        ? nowMs
+        : nowMs - state.history().ageMs(heldAfter, nowMs);
   }
 
   public ChangeHistory changes() {
@@ -98,7 +116,10 @@ public final class LedgerTable {
    * In a fiber: saves the state, and only then lets consensus drop what the state no longer uses.
    */
   void save(Loop loop) {
-    Head head = new Head(place, state.save(), log.save());
+    while (!released.isEmpty() && released.getFirst().index() <= consensus.firstHeld()) {
+      heldAfter = released.remove().tid();
+    }
+    Head head = new Head(place, state.save(), log.save(), heldAfter);
     List<KeyValues.Change> rows = new ArrayList<>();
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
@@ -111,6 +132,10 @@ public final class LedgerTable {
           rows.add(head.toRow());
           table.write(rows);
         });
-    consensus.release(head.place(), head.log().marks().getFirst().index() - 1);
+    RetainedLog.Mark first = head.log().marks().getFirst();
+    consensus.release(head.place(), first.index() - 1);
+    if (!first.equals(released.peekLast())) {
+      released.add(first);
+    }
   }
 }

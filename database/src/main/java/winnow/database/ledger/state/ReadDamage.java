@@ -21,12 +21,17 @@ public final class ReadDamage {
     try {
       return read.get();
     } catch (Damaged e) {
-      if (first == null) {
-        first = e;
-        LOG.error("this member's table is damaged; it is replaced once all others are sound", e);
-      }
-      throw new Unavailable("this ledger member's table is damaged; ask again");
+      throw note(e);
     }
+  }
+
+  /** Returns what the request fails with. */
+  Unavailable note(Damaged damage) {
+    if (first == null) {
+      first = damage;
+      LOG.error("this member's table is damaged; it is replaced once all others are sound", damage);
+    }
+    return new Unavailable("this ledger member's table is damaged; ask again");
   }
 
   Optional<Damaged> first() {

@@ -5,10 +5,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import winnow.database.ledger.Consensus;
 import winnow.database.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
+import winnow.runtime.Damaged;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -34,12 +36,14 @@ final class StateCopy {
 
   private final Loop loop;
   private final Network network;
+  private final Consensus consensus;
   private final Supplier<LedgerTable> current;
   private final Map<Long, Frozen> copies = new TreeMap<>();
 
-  StateCopy(Loop loop, Network network, Supplier<LedgerTable> current) {
+  StateCopy(Loop loop, Network network, Consensus consensus, Supplier<LedgerTable> current) {
     this.loop = loop;
     this.network = network;
+    this.consensus = consensus;
     this.current = current;
     network.serve(GetRows.class, this::rows);
     network.serve(GetLog.class, this::log);
@@ -90,13 +94,15 @@ final class StateCopy {
       LedgerTable source = current.get();
       copies.put(request.copy(), new Frozen(source, source.rows().snapshot(), 0));
     }
-    KeyValueReader frozen = renew(request.copy()).rows();
-    return loop.offload(() -> RowPage.read(frozen, request.from(), RetainedLog.PAGE_BYTES)).await();
+    Frozen frozen = renew(request.copy());
+    KeyValueReader rows = frozen.rows();
+    return read(frozen, () -> RowPage.read(rows, request.from(), RetainedLog.PAGE_BYTES));
   }
 
   private RetainedLog.Page log(GetLog request) {
-    RetainedLog log = renew(request.copy()).source().log();
-    return loop.offload(
+    Frozen frozen = renew(request.copy());
+    RetainedLog log = frozen.source().log();
+    return read(frozen,
             () -> {
               List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
               if (batches == null || batches.isEmpty()) {
@@ -104,8 +110,18 @@ final class StateCopy {
                     "the log after " + request.after() + " was cut during the copy");
               }
               return new RetainedLog.Page(true, batches);
-            })
-        .await();
+            });
+  }
+
+  /** Members copy from the leader, so one that meets damage must let another lead. */
+  private <R> R read(Frozen frozen, Supplier<R> page) {
+    try {
+      return loop.offload(page).await();
+    } catch (Damaged e) {
+      Unavailable refusal = frozen.source().damage().note(e);
+      consensus.handOver();
+      throw refusal;
+    }
   }
 
   private Frozen renew(long copy) {
