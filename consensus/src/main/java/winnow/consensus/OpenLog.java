@@ -160,15 +160,18 @@ final class OpenLog implements Closeable {
     return Optional.empty();
   }
 
-  /** Blocks. The newest entry after the saved state, committed or not; empty if there is none. */
-  byte[] newestEntry() {
+  /**
+   * Blocks. What {@code find} gives for the newest entry after the saved state, committed or not,
+   * for which it gives anything.
+   */
+  <T> Optional<T> newest(Function<byte[], Optional<T>> find) {
     for (long index = last().index(); index > delivery.saved().index(); index--) {
-      byte[] entry = entryEndingAt(index);
-      if (entry != null) {
-        return entry;
+      Optional<T> found = Optional.ofNullable(entryEndingAt(index)).flatMap(find);
+      if (found.isPresent()) {
+        return found;
       }
     }
-    return new byte[0];
+    return Optional.empty();
   }
 
   private byte @Nullable [] entryEndingAt(long index) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.disk.SlowLeaderWatch;
+import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
 import winnow.database.ledger.Consensus;
 import winnow.database.ledger.Consensus.Place;
+import winnow.model.log.LedgerRecord;
 import winnow.runtime.Addressing;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -117,7 +120,9 @@ public final class RatisConsensus implements Consensus, Closeable {
     this.settings = settings;
     member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
-    Participant participant = new RatisParticipant(loop, this::log, member, addressing, entry -> databaseOf.applyAsLong(entry));
+    Participant participant =
+        new RatisParticipant(
+            loop, this::log, member, addressing, entry -> databaseOf.applyAsLong(entry));
     rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
   }
 
@@ -126,7 +131,10 @@ public final class RatisConsensus implements Consensus, Closeable {
     saved = from;
     databaseOf = listener::databaseOf;
     rule.start();
-    network.serve(MemberCalls.GetNewestEntry.class, _ -> loop.offload(log()::newestEntry).await());
+    network.serve(MemberCalls.GetNewestEntry.class, _ -> newest(Optional::of).orElse(new byte[0]));
+    network.serve(
+        MemberCalls.GetNewestCut.class,
+        _ -> newest(Losses::cutIn).orElse(new LedgerRecord.Cut(0, 0)));
     loop.spawn(
         () -> {
           long delivered = from.index();
@@ -138,6 +146,12 @@ public final class RatisConsensus implements Consensus, Closeable {
             Blocking.await(loop, this::closeLog);
           }
         });
+  }
+
+  /** In a fiber. */
+  private <T> Optional<T> newest(Function<byte[], Optional<T>> find) {
+    OpenLog open = log();
+    return loop.offload(() -> open.newest(find)).await();
   }
 
   private void runLog(Dispatch run) {

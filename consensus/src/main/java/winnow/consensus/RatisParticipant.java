@@ -12,7 +12,12 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The open log and the member's file, as the restart rule sees them. */
-record RatisParticipant(Loop loop, Supplier<OpenLog> log, MemberFile member, Addressing addressing, ToLongFunction<byte[]> databaseOf)
+record RatisParticipant(
+    Loop loop,
+    Supplier<OpenLog> log,
+    MemberFile member,
+    Addressing addressing,
+    ToLongFunction<byte[]> databaseOf)
     implements Participant {
   private static final long COMMIT_TIMEOUT_MS = 3000;
 

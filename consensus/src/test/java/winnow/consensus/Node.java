@@ -21,6 +21,7 @@ import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
 import winnow.platform.security.Secret;
 import winnow.runtime.Loop;
+import winnow.runtime.Network;
 import winnow.runtime.Promise;
 
 /** One run of a member: real Ratis under a ledger that only lists what it is told. */
@@ -32,6 +33,7 @@ final class Node implements Consensus.Listener, Closeable {
 
   final RatisConsensus consensus;
   final Loop loop;
+  final Network network;
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final RealHost host;
   private final Function<String, State> peers;
@@ -49,15 +51,16 @@ final class Node implements Consensus.Listener, Closeable {
     this.peers = peers;
     entries = new ArrayList<>(saved.entries());
     place = saved.place();
-    var network =
+    var transport =
         new Transport.Settings(
             Address.parse(settings.self()), secret, Optional.empty(), Transport.TICK_MS);
     Path unused = settings.folder().resolveSibling("host-" + settings.folder().getFileName());
     host =
         new RealHost(
-            new RealHost.Settings(unused, network, 1, 1 << 20, (_, e) -> failure.complete(e)));
+            new RealHost.Settings(unused, transport, 1, 1 << 20, (_, e) -> failure.complete(e)));
     loop = host.newLoop("ledger");
-    consensus = new RatisConsensus(loop, host.network(loop), host.addressing(), settings);
+    network = host.network(loop);
+    consensus = new RatisConsensus(loop, network, host.addressing(), settings);
     if (!entries.isEmpty()) {
       join(1);
     }

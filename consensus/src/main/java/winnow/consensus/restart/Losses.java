@@ -2,10 +2,13 @@ package winnow.consensus.restart;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Network;
@@ -37,13 +40,24 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
             ? Batch.decode(entry).last()
             : network.call(source, new StreamCalls.GetHead(), TIMEOUT_MS).await().position().tid();
     Topology topology = network.call(source, new RoutingCalls.AwaitTopology(0), TIMEOUT_MS).await();
-    Copies stores = probe(network, source, topology, Role.STORE, kept);
-    Copies index = probe(network, source, topology, Role.COLLECTOR, kept);
+    // The source still serves what lies below a cut that it will apply as soon as it leads.
+    LedgerRecord.Cut cut = network.call(source, new MemberCalls.GetNewestCut(), TIMEOUT_MS).await();
+    Copies stores = probe(network, source, topology, Role.STORE, cut.stores(), kept);
+    Copies index = probe(network, source, topology, Role.COLLECTOR, cut.index(), kept);
     return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
   }
 
+  /** The last cut in an entry of the log. */
+  public static Optional<LedgerRecord.Cut> cutIn(byte[] entry) {
+    return Batch.decode(entry).entries().reversed().stream()
+        .map(Entry::record)
+        .filter(LedgerRecord.Cut.class::isInstance)
+        .map(LedgerRecord.Cut.class::cast)
+        .findFirst();
+  }
+
   private static Copies probe(
-      Network network, String source, Topology topology, Role role, long kept) {
+      Network network, String source, Topology topology, Role role, long cut, long kept) {
     List<List<Promise<RoutingCalls.Location>>> probes = new ArrayList<>();
     for (int partition = 0; partition < topology.placement(role).size(); partition++) {
       RoutingCalls.Locate probe = new RoutingCalls.Locate(partition);
@@ -73,7 +87,7 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
       }
       // A copy that does not answer may be ahead as well, so it is no reason to go on.
       if (!probes.get(partition).isEmpty()
-          && (best == null || !canFeed(network, source, role, best, kept))) {
+          && (best == null || best.tid() < cut || !canFeed(network, source, role, best, kept))) {
         stranded.add(partition);
       }
     }

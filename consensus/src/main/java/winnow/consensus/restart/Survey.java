@@ -69,7 +69,8 @@ record Survey(int members, Map<String, Standing> answers) {
   /**
    * Whether the newest of these logs must hold every committed entry: a majority is left after
    * setting aside one disk that may be silently old, or all that are visibly incomplete. Once a
-   * member has a database, a log that does not show the same is as good as empty: it may be a stranger's.
+   * member has a database, a log that does not show the same is as good as empty: it may be a
+   * stranger's.
    */
   boolean isConclusive() {
     long database = databases().findAny().orElse(0);

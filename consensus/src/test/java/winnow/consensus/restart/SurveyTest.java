@@ -35,8 +35,12 @@ class SurveyTest {
   void aLogThatIsNotYetAppliedIsEvidenceOnlyForTheDatabaseThatItBeginsWith() {
     Standing b = member(2, 7, false);
 
-    assertThat(new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 7, false))).isConclusive()).isTrue();
-    assertThat(new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 8, false))).isConclusive()).isFalse();
+    assertThat(
+            new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 7, false))).isConclusive())
+        .isTrue();
+    assertThat(
+            new Survey(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 8, false))).isConclusive())
+        .isFalse();
   }
 
   private static Standing member(int place, long database, boolean leading) {
@@ -45,6 +49,14 @@ class SurveyTest {
 
   private static Standing member(int place, long database, long claimed, boolean leading) {
     return new Standing(
-        new Seat(place, 3), database, claimed, 1, new Place(1, 1), Condition.WHOLE, true, leading, 0);
+        new Seat(place, 3),
+        database,
+        claimed,
+        1,
+        new Place(1, 1),
+        Condition.WHOLE,
+        true,
+        leading,
+        0);
   }
 }

@@ -98,7 +98,10 @@ public final class LedgerMember implements Consensus.Listener {
     interregnum = new Interregnum(loop);
   }
 
-  /** How far this member has applied the log, for its heartbeat. Its unfinished work is the oldest commit in its files. */
+  /**
+   * How far this member has applied the log, for its heartbeat. Its unfinished work is the oldest
+   * commit in its files.
+   */
   public Heartbeat.Progress progress() {
     LedgerState state = folder.table().state();
     return new Heartbeat.Progress(
@@ -179,7 +182,11 @@ public final class LedgerMember implements Consensus.Listener {
   @Override
   public long databaseOf(byte[] firstEntry) {
     return Batch.decode(firstEntry).entries().stream()
-        .mapToLong(it -> it.record() instanceof LedgerRecord.Placement first ? first.topology().founded() : 0)
+        .mapToLong(
+            it ->
+                it.record() instanceof LedgerRecord.Placement first
+                    ? first.topology().founded()
+                    : 0)
         .max()
         .orElse(0);
   }

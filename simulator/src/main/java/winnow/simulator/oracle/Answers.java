@@ -46,7 +46,11 @@ public final class Answers {
   }
 
   public Asked ask() {
-    return new Asked(known, Math.max(known, seenGone), oracle.window().time().clockMs(), oracle.window().elapsedMs());
+    return new Asked(
+        known,
+        Math.max(known, seenGone),
+        oracle.window().time().clockMs(),
+        oracle.window().elapsedMs());
   }
 
   public void allocated(long first, long count) {

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
-import winnow.model.message.LimitCalls;
-import winnow.runtime.Unavailable;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.StoreCalls.State;
+import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
 
@@ -37,7 +37,8 @@ class ReadStoriesTest {
   @Test
   void aDeposedLeaderDoesNotTellTheSweepLimit() {
     String deposed = story.fleet.quorum().leader().orElseThrow();
-    wires.partition(List.of(deposed), names(Role.LEDGER).stream().filter(it -> !it.equals(deposed)).toList());
+    wires.partition(
+        List.of(deposed), names(Role.LEDGER).stream().filter(it -> !it.equals(deposed)).toList());
     story.fleet.quorum().depose(60_000);
 
     assertThatThrownBy(() -> story.forge(deposed, new LimitCalls.GetTerms(0)))

@@ -7,7 +7,8 @@ import winnow.model.message.Request;
 import winnow.model.message.Status;
 
 /** The leader's part in the questions that the sweep limit puts to the operator. */
-record AwaitedApprovals(Sequencer sequencer, LedgerState state, OpenSweeps sweeps, Mandate mandate) {
+record AwaitedApprovals(
+    Sequencer sequencer, LedgerState state, OpenSweeps sweeps, Mandate mandate) {
   /** In a fiber. Sweeps act on the answer unchecked, so a deposed leader must give none. */
   LimitCalls.Terms terms(LimitCalls.GetTerms request) {
     mandate.confirm();

@@ -88,9 +88,7 @@ final class Backups {
     boolean current = last.tid() >= state.newest().lastCommit();
     long savedMs = state.clockMs() - state.history().ageMs(last.position(), state.clockMs());
     return new Status.Backup(
-        last.tid(),
-        current ? 0 : Math.max(1, state.clock().sinceMs(savedMs)),
-        founded);
+        last.tid(), current ? 0 : Math.max(1, state.clock().sinceMs(savedMs)), founded);
   }
 
   private boolean isInHistory(long position) {

@@ -10,7 +10,10 @@ import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat.Progress;
 
-/** How far each stage of collecting is behind, in true time. What is not known to be done counts as lagging. */
+/**
+ * How far each stage of collecting is behind, in true time. What is not known to be done counts as
+ * lagging.
+ */
 final class Lags {
   /** Reports are this old even when all is well. */
   private static final long REPORT_AGE_MS = 1_500;

@@ -119,7 +119,10 @@ public final class Leader {
     }
   }
 
-  /** {@code mayBeRestored} unless this member has seen the log grow since it started. {@code unledMs} is the time since the last tick. */
+  /**
+   * {@code mayBeRestored} unless this member has seen the log grow since it started. {@code
+   * unledMs} is the time since the last tick.
+   */
   public Leader(
       Host host,
       Loop loop,

@@ -79,7 +79,8 @@ final class RelinkWatch {
     if (withLedger.isEmpty()) {
       return Optional.of("no gateway reaches the ledger's leader");
     }
-    if (withLedger.stream().allMatch(it -> it.counter(ReachCheck.PARTITIONS_UNREACHED) > 0) || unconfirmedMs() > LONGEST_UNCONFIRMED_MS) {
+    if (withLedger.stream().allMatch(it -> it.counter(ReachCheck.PARTITIONS_UNREACHED) > 0)
+        || unconfirmedMs() > LONGEST_UNCONFIRMED_MS) {
       return Optional.of("no gateway reaches a store of every partition");
     }
     return backpressure.refusesAll()

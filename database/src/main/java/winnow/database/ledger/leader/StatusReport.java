@@ -239,8 +239,7 @@ final class StatusReport {
         partitions(
             partition ->
                 roster.serving(topology, Role.COLLECTOR, partition).stream()
-                        .mapToLong(
-progress -> state.clock().waitedMs(progress.settledMs()))
+                        .mapToLong(progress -> state.clock().waitedMs(progress.settledMs()))
                         .min()
                         .orElse(0)
                     > NOTEWORTHY_LAG_MS));

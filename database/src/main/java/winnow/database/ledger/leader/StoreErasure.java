@@ -45,8 +45,7 @@ final class StoreErasure {
       }
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
-        heard.put(
-            copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(progress)));
+        heard.put(copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(progress)));
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {

@@ -102,8 +102,8 @@ public final class GraceClock {
   }
 
   /**
-   * How long until the next commit's window ends, of those that had not ended {@code agoMs} ago.
-   * It is at most {@code mostMs}, and may be negative.
+   * How long until the next commit's window ends, of those that had not ended {@code agoMs} ago. It
+   * is at most {@code mostMs}, and may be negative.
    */
   public long untilNextEndMs(long agoMs, long mostMs) {
     long endedCommit = time.oldestSnapshot();
@@ -241,7 +241,8 @@ public final class GraceClock {
   }
 
   Saved save() {
-    return new Saved(graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs, lost.save());
+    return new Saved(
+        graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs, lost.save());
   }
 
   private boolean expired(Mark mark, long now) {

@@ -25,7 +25,8 @@ public final class LedgerTable {
   static final byte[] HEAD_KEY = Keys.of('h');
 
   /** The log's files hold nothing up to the TID {@code heldAfter}. It is 0 if not known. */
-  record Head(Place place, LedgerState.Saved state, RetainedLog.Saved log, @Since(3) long heldAfter) {
+  record Head(
+      Place place, LedgerState.Saved state, RetainedLog.Saved log, @Since(3) long heldAfter) {
     static final Head START = at(Place.START, LedgerState.Saved.START, 0, 0);
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */

@@ -102,15 +102,15 @@ final class StateCopy {
   private RetainedLog.Page log(GetLog request) {
     Frozen frozen = renew(request.copy());
     RetainedLog log = frozen.source().log();
-    return read(frozen,
-            () -> {
-              List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
-              if (batches == null || batches.isEmpty()) {
-                throw new Unavailable(
-                    "the log after " + request.after() + " was cut during the copy");
-              }
-              return new RetainedLog.Page(true, batches);
-            });
+    return read(
+        frozen,
+        () -> {
+          List<Batch> batches = log.after(request.after(), true, RetainedLog.PAGE_BYTES);
+          if (batches == null || batches.isEmpty()) {
+            throw new Unavailable("the log after " + request.after() + " was cut during the copy");
+          }
+          return new RetainedLog.Page(true, batches);
+        });
   }
 
   /** Members copy from the leader, so one that meets damage must let another lead. */

@@ -12,7 +12,8 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0), tid - 1, 0);
+      clock.apply(
+          tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0), tid - 1, 0);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);
