@@ -23,4 +23,4 @@ candidate that was cut off no earlier than its top, and gives that a row of its 
 
 **Cost.** A preview asks each partition twice, and the ledger for the status. A closed set of up to 500,000 objects is walked, where it used to be listed at once. Not timed.
 
-**Left.** A preview takes no snapshot. If a top is reclaimed between the reading of the queues and the walk, what survives below it is missed by that preview. Under a pause that cannot happen.
+A preview takes no snapshot, so it [reads the queues again](bugs/preview-miscounted-moves.md) for what has moved or been released meanwhile.

@@ -8,7 +8,7 @@ A live object gets a support from that search, and so stops coming back in every
 | question | chosen | why |
 | --- | --- | --- |
 | Who counts the two windows? | The ledger's leader, which logs the oldest sets | When uses wander, the queued object moves from one partition to another |
-| What names a set from one report to the next? | [Its cuts](bugs/set-in-use-was-never-named.md), its lowest id or the used object, unless one of its objects was cut off again | By its lowest id alone, a document that is detached and restored again and again would be named |
+| What names a set from one report to the next? | [Its cuts](bugs/set-in-use-was-never-named.md), its lowest ids or the used object. [Each has its own age](bugs/short-detaches-named-as-in-use.md) | By its lowest id alone, a document that is detached and restored again and again would be named |
 | Why not take that commit's age, and need one report only? | A row keeps only its last drop | Moves inside the set overwrite it |
 | What bounds the cost? | Short searches are free to run. The leader allows long ones after a window of asking, two in a window | A budget for each partition does not bound a set whose queued object keeps moving |
 

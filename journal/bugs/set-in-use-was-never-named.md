@@ -14,5 +14,5 @@
 - **The threshold.** It had been lowered from 2 to 1.5 windows between reports, since the first report comes a window after the detach. That no longer holds when a fresh detach may be reported.
   So it is 2 again, and a set gets half a window's start only if all its known cuts have left the window.
 - **What it costs.** A short search for each due candidate without a support that has lost a reference again, and that record.
-- **Left, by reading.** A folder is not named while one and the same document, with a parent pointer, keeps being moved in and out.
+- **Since.** This fix [named short detaches too](short-detaches-named-as-in-use.md), and ages now belong to objects.
 - **Tests.** In `InUseStoriesTest`: `aDetachedFolderIntoWhichDocumentsAreMovedIsNamed`, `aDetachedSetThatOnlyMovesUseIsNamed` and `aNewLeaderKnowsHowLongASetHasBeenInUse`. Each failed before, the second only in one of its two cases.

@@ -87,8 +87,9 @@ class ExplainTest {
         .matches(entry -> entry.record() instanceof SweepRecord.Execute);
   }
 
-  @Test
-  void aDocumentThatIsMovedIntoADetachedFolderDidNotDetachTheFolder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDocumentThatIsMovedIntoADetachedFolderDidNotDetachTheFolder(boolean inTwoCommits) {
     long inbox = scene.farId();
     long folder = scene.farId();
     long[] documents = {scene.farId(), scene.farId()};
@@ -96,14 +97,37 @@ class ExplainTest {
     Arrays.stream(documents).forEach(id -> edit.link(inbox, id).link(id));
     edit.commit();
     long detach = detach(folder);
+    long lastMove = 0;
     for (long id : documents) {
-      scene.edit().unlink(inbox, id).link(folder, id).link(id, folder).commit();
+      Scene.Edit cut = scene.edit().unlink(inbox, id);
+      if (inTwoCommits) {
+        cut.commit();
+        lastMove = scene.ledger.position();
+        scene.edit().link(folder, id).link(id, folder).commit();
+      } else {
+        cut.link(folder, id).link(id, folder).commit();
+        lastMove = scene.ledger.position();
+      }
     }
-    long lastMove = scene.ledger.position();
 
     assertThat(explain(folder).detachedBy()).isEqualTo(detach);
     assertThat(explain(folder).detachment().parent()).isEqualTo(ROOT);
     assertThat(explain(documents[1]).detachedBy()).isEqualTo(lastMove);
+  }
+
+  @Test
+  void aMoveBeforeTheDetachIsNotBlamedThoughTheFolderIsLinkedToLater() {
+    long folder = scene.farId();
+    long early = scene.farId();
+    long late = scene.farId();
+    scene.edit().link(ROOT, folder, early, late).link(folder).link(early).link(late).commit();
+    scene.edit().unlink(ROOT, early).commit();
+    scene.edit().link(folder, early).commit();
+    long detach = detach(folder);
+    scene.edit().unlink(ROOT, late).commit();
+    scene.edit().link(folder, late).link(late, folder).commit();
+
+    assertThat(explain(early).detachedBy()).isEqualTo(detach);
   }
 
   @Test

@@ -65,6 +65,11 @@ final class Ascent {
     return fate;
   }
 
+  /** For a walk that moves may have misled. */
+  void doubt() {
+    fate = Fate.UNDECIDED;
+  }
+
   /** Where the walk succeeded, or else the top of the {@link #detachment}. */
   long top() {
     return detachment.top();
@@ -76,6 +81,14 @@ final class Ascent {
 
   long lastUse() {
     return lastUse;
+  }
+
+  /**
+   * Rows are read at different moments, so a move during the walk can hide a path. None was hidden
+   * if all rows were read at or after this TID.
+   */
+  long steadySince() {
+    return drops.lastFromOutside(id -> below.containsKey(id) || detached.contains(id));
   }
 
   /** How many objects were read. */

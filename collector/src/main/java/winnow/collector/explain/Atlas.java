@@ -24,9 +24,9 @@ final class Atlas {
 
   private final Replica replica;
   private final Limits.Paging paging;
-  private final long need;
   private final long deadlineMs;
   private final Long2ObjectOpenHashMap<Facts> prefetched = new Long2ObjectOpenHashMap<>();
+  private long need;
 
   Atlas(Replica replica, Limits.Paging paging, long need, long deadlineMs) {
     this.paging = paging;
@@ -39,6 +39,18 @@ final class Atlas {
   Atlas briefly() {
     long soonMs = replica.loop().millis() + Explainer.PATIENCE_MS;
     return new Atlas(replica, paging, need, Math.min(deadlineMs, soonMs));
+  }
+
+  /** No row that it gives is older. */
+  long position() {
+    return need;
+  }
+
+  void advanceTo(long position) {
+    if (position > need) {
+      need = position;
+      forgetPrefetched();
+    }
   }
 
   long floor() {

@@ -22,9 +22,13 @@ final class Drops {
   private final List<Detachment> seen = new ArrayList<>();
   private final IdSet movedIn = new IdSet();
   private long forgottenThrough;
+  private long forgottenInRows;
 
-  /** The next object on the way by which the start hung from the root, or negative at its end. */
+  /** The next object on the way up from the start, by first hints. */
   private long holder;
+
+  /** The newest reference on that way so far. An earlier drop above it did not cut the start off. */
+  private long hungSince;
 
   Drops(long start) {
     holder = start;
@@ -33,11 +37,16 @@ final class Drops {
   /** Called for each ancestor, nearest first. */
   void add(long id, LastDrop drop, long lead) {
     if (id == holder) {
-      holder = drop.commit() != 0 && drop.hintedAt() > drop.commit() ? -1 : lead;
-    } else if (drop.hintedAt() == drop.commit()) {
+      if (drop.regained() && drop.commit() <= hungSince) {
+        movedIn.add(id);
+      }
+      holder = lead;
+      hungSince = Math.max(hungSince, drop.hintedAt());
+    } else if (drop.regained()) {
       movedIn.add(id);
     }
     forget(drop.forgottenThrough());
+    forgottenInRows = Math.max(forgottenInRows, drop.forgottenThrough());
     if (drop.commit() != 0) {
       Cause cause = drop.parent() == LastDrop.NO_PARENT ? Cause.NEVER_LINKED : Cause.DROPPED;
       seen.add(new Detachment(cause, id, drop.parent(), drop.commit()));
@@ -47,6 +56,14 @@ final class Drops {
   /** Something above may have been detached at any time until this TID. */
   void forget(long throughTid) {
     forgottenThrough = Math.max(forgottenThrough, throughTid);
+  }
+
+  /** No ancestor has lost a reference from outside since this TID. */
+  long lastFromOutside(LongPredicate isInside) {
+    return seen.stream()
+        .filter(each -> each.cause() == Cause.DROPPED && !isInside.test(each.parent()))
+        .mapToLong(Detachment::commit)
+        .reduce(forgottenInRows, Math::max);
   }
 
   /** A new unlinked object may refer to a detached one, so creations count only if no drop does. */

@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
@@ -22,12 +24,15 @@ import winnow.replica.Replica;
  * A dry run over the queued candidates, due or not. Each is found reachable, or is counted under
  * the top that was last cut off above it, or makes the preview incomplete.
  *
- * <p>It takes no snapshot, so an object that moves meanwhile may be miscounted. One that several
- * subtrees share counts for one of them.
+ * <p>It takes no snapshot. A walk up that a move may have misled is made again, and what is moved
+ * or released behind a walk down is found in the queues afterwards. An object that several subtrees
+ * share counts for one of them.
  */
 final class Previewer {
   private static final int CANDIDATES_AT_ONCE = 512;
   private static final int ROWS_AT_ONCE = 8_192;
+  private static final int MOST_ROUNDS = 6;
+  private static final int MOST_WALKS = 3;
 
   /**
    * Where a subtree begins.
@@ -38,9 +43,12 @@ final class Previewer {
 
   private final Replica replica;
   private final Atlas atlas;
+  private final long beganAt;
   private final IdSet candidates = new IdSet();
-  private final IdSet reachable = IdSet.of(Ids.ROOT);
   private final IdSet detached = new IdSet();
+
+  /** As found in this round, whose candidates may have cut off what the last one found. */
+  private IdSet reachable = IdSet.of(Ids.ROOT);
 
   /** A walk from each of these gave up. Another is tried only when more is known. */
   private final IdSet doubtful = new IdSet();
@@ -52,11 +60,19 @@ final class Previewer {
   private final IdSet unfinished = new IdSet();
 
   private final List<Subtree> subtrees = new ArrayList<>();
+  private final Set<Long> countedSweeps = new HashSet<>();
   private boolean complete = true;
+
+  /** The candidates that were queued through this position have been taken. */
+  private long gatheredAt;
+
+  /** Whether an object that was counted in this round may have lost a referent since then. */
+  private boolean stirred;
 
   private Previewer(Replica replica, Atlas atlas) {
     this.replica = replica;
     this.atlas = atlas;
+    beganAt = atlas.position();
   }
 
   static ExplainCalls.Pending preview(
@@ -65,28 +81,44 @@ final class Previewer {
         new Atlas(
             replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
     Previewer previewer = new Previewer(replica, atlas);
-    previewer.gather(question);
-    for (IdSet rest = previewer.candidates.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
-      previewer.examine(rest.take(CANDIDATES_AT_ONCE).without(previewer.listed));
-    }
-    previewer.candidates.without(previewer.reachable).forEach(previewer::reconsider);
+    previewer.runRounds(question);
     previewer.subtrees.removeIf(
         subtree -> subtree.detachedBy() != 0 && subtree.detachedBy() <= question.since());
     previewer.checkParentsOfTheLargest();
     return new ExplainCalls.Pending(previewer.subtrees, previewer.complete && !atlas.isOutOfTime());
   }
 
+  /** Each round takes the candidates that were queued during the one before. */
+  private void runRounds(ExplainCalls.Preview question) {
+    for (int round = 1; round <= MOST_ROUNDS && !atlas.isOutOfTime(); round++) {
+      stirred = false;
+      IdSet fresh = gather(question, round == 1);
+      reachable = IdSet.of(Ids.ROOT);
+      for (IdSet rest = fresh.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
+        examine(rest.take(CANDIDATES_AT_ONCE).without(listed));
+      }
+      fresh.without(reachable).forEach(this::reconsider);
+      if (!complete || (round > 1 && !stirred)) {
+        return;
+      }
+    }
+    complete = false;
+  }
+
   /** The queues are read last, and late enough to hold whatever has been released meanwhile. */
-  private void gather(ExplainCalls.Preview question) {
+  private IdSet gather(ExplainCalls.Preview question, boolean isFirst) {
     int limit = Math.ceilDiv(question.limit(), replica.partitions());
-    long since = question.since();
+    long since = Math.max(question.since(), gatheredAt);
     List<Questions.Referents> unreleased =
-        atlas.askAll(at -> new Questions.Unreleased(at, question.need(), since, limit));
+        atlas.askAll(at -> new Questions.Unreleased(at, atlas.position(), question.since(), limit));
     long need = unreleased.stream().mapToLong(Questions.Referents::position).max().orElseThrow();
     List<Questions.Candidates> queued =
         atlas.askAll(at -> new Questions.Queued(at, need, since, limit, question.sets()));
-    unreleased.forEach(share -> take(share.ids(), share.all()));
-    queued.forEach(share -> take(share.ids(), share.all()));
+    gatheredAt = need;
+    atlas.advanceTo(need);
+    IdSet fresh = new IdSet();
+    unreleased.forEach(share -> take(share.ids().without(candidates), share.all(), fresh));
+    queued.forEach(share -> take(share.ids(), share.all(), fresh));
     for (int at = 0; at < question.sets().size(); at++) {
       ExplainCalls.CountedSet set = question.sets().get(at);
       // A walk is exact. A sweep's count ages, and leaves out some of what sets share.
@@ -95,17 +127,24 @@ final class Previewer {
         for (Questions.Candidates share : queued) {
           members.addAll(share.inSets().get(at));
         }
-        CountedSets.asSubtree(set, members, atlas)
-            .ifPresent(
-                subtree -> {
-                  subtrees.add(subtree);
-                  listed.addAll(members);
-                });
+        if (isFirst) {
+          CountedSets.asSubtree(set, members, atlas)
+              .ifPresent(
+                  subtree -> {
+                    subtrees.add(subtree);
+                    countedSweeps.add(set.sweep());
+                  });
+        }
+        if (countedSweeps.contains(set.sweep())) {
+          listed.addAll(members);
+        }
       }
     }
+    return fresh;
   }
 
-  private void take(IdSet ids, boolean all) {
+  private void take(IdSet ids, boolean all, IdSet fresh) {
+    fresh.addAll(ids);
     candidates.addAll(ids);
     complete &= all;
   }
@@ -255,6 +294,7 @@ final class Previewer {
       listed.add(row.id());
       members.add(row.id());
       bytes += row.size();
+      stirred |= row.used() > gatheredAt;
       for (long[] page = row.referents();
           page.length > 0;
           page = atlas.pageAfter(row.id(), false, page)) {
@@ -289,7 +329,7 @@ final class Previewer {
     IdSet shared = new IdSet();
     for (Facts row : rows) {
       boolean whole = !atlas.mayGoOn(row.referrers());
-      if (whole && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
+      if (whole && row.drop().commit() <= beganAt && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
         detached.add(row.id());
       } else if (!detached.contains(row.id()) && !doubtful.contains(row.id())) {
         shared.add(row.id());
@@ -303,6 +343,31 @@ final class Previewer {
   private Ascent classify(long id, IdSet notToEnter) {
     replica.loop().giveWay();
     Ascent ascent = Ascent.from(id, atlas, reachable, notToEnter);
+    long readAt = notToEnter.isEmpty() ? atlas.position() : beganAt;
+    if (ascent.fate() == Fate.DETACHED && ascent.steadySince() > readAt) {
+      Ascent again = walkUntilSteady(id, ascent);
+      note(id, again);
+      return again.fate() == Fate.DETACHED && !notToEnter.isEmpty() ? ascent : again;
+    }
+    note(id, ascent);
+    return ascent;
+  }
+
+  /** It trusts no earlier verdict of detached, since that object may have been linked since. */
+  private Ascent walkUntilSteady(long id, Ascent first) {
+    Ascent ascent = first;
+    for (int walks = 1; walks < MOST_WALKS; walks++) {
+      atlas.advanceTo(ascent.steadySince());
+      ascent = Ascent.from(id, atlas, reachable, new IdSet());
+      if (ascent.fate() != Fate.DETACHED || ascent.steadySince() <= atlas.position()) {
+        return ascent;
+      }
+    }
+    ascent.doubt();
+    return ascent;
+  }
+
+  private void note(long id, Ascent ascent) {
     if (ascent.fate() == Fate.REACHABLE) {
       Arrays.stream(ascent.path()).forEach(reachable::add);
     } else if (ascent.fate() == Fate.DETACHED) {
@@ -310,6 +375,5 @@ final class Previewer {
     } else {
       doubtful.add(id);
     }
-    return ascent;
   }
 }

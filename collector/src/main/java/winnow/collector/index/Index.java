@@ -223,7 +223,8 @@ public final class Index {
         queued.add(use.id());
         row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
       }
-      rows.put(row);
+      boolean isLinkedFromOlder = !use.creates() && use.via() != use.id() && !use.viaIsNewborn();
+      rows.put(isLinkedFromOlder ? row.withDrop(row.drop().asRegained()) : row);
     }
     queue.add(tid, tid, queued);
   }

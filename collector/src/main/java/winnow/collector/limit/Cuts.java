@@ -1,7 +1,9 @@
 package winnow.collector.limit;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import winnow.collector.index.LastDrop;
 import winnow.collector.search.Scout;
@@ -31,6 +33,11 @@ public final class Cuts {
         .toList();
   }
 
+  /** In a fiber: those that a short walk finds reachable or reclaimed. */
+  public static IdSet mendedAmong(IdSet ids, Scout scout) {
+    return ids.without(new Cuts(scout).detachedAmong(ids, new IdSet(), ids));
+  }
+
   private List<Cut> find(Search search) {
     List<Neighbours.Above> rows =
         neighbours.above(search.queuedMembers().take(neighbours.batchSize())).stream()
@@ -41,24 +48,35 @@ public final class Cuts {
         .map(row -> row.drop().parent())
         .filter(parent -> parent != LastDrop.NO_PARENT)
         .forEach(parents::add);
-    IdSet inside = detachedAmong(parents, search.members());
+    IdSet inside = detachedAmong(parents, search.members(), search.members());
+    Map<Long, LastDrop> holders = new HashMap<>();
+    new Neighbours(scout, _ -> {})
+        .above(parents.without(inside))
+        .forEach(row -> holders.put(row.id(), row.drop()));
     return rows.stream()
         .filter(
             row ->
                 row.drop().parent() == LastDrop.NO_PARENT || !inside.contains(row.drop().parent()))
-        .map(row -> new Cut(row.id(), row.drop().commit()))
+        .map(row -> new Cut(row.id(), row.drop().commit(), isByAMove(row, holders)))
         .sorted(Comparator.comparingLong(Cut::commit))
         .toList();
   }
 
-  /** If that takes long, only the members are known to be. */
-  private IdSet detachedAmong(IdSet ids, IdSet members) {
+  /** An object that moves out of a folder takes its parent pointer with it. */
+  private static boolean isByAMove(Neighbours.Above row, Map<Long, LastDrop> holders) {
+    LastDrop holder = holders.getOrDefault(row.drop().parent(), LastDrop.NONE);
+    return row.drop().regained()
+        || (holder.regained() && holder.commit() == row.drop().commit() && holder.parent() == row.id());
+  }
+
+  /** If that takes long, it returns {@code otherwise}. */
+  private IdSet detachedAmong(IdSet ids, IdSet members, IdSet otherwise) {
     Reachability graph = new Reachability(neighbours, Long.MAX_VALUE, new LongPaths());
     graph.assumeDetached(members);
     try {
       return graph.detachedAmong(ids);
     } catch (OrphanCount.Unfinished e) {
-      return members;
+      return otherwise;
     }
   }
 

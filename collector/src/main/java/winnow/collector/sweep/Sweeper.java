@@ -78,7 +78,8 @@ public final class Sweeper {
 
     queue = index.queue();
     era = index.era();
-    UseInspector inspector = new UseInspector(replica, index.limits());
+    SightedSets sighted = new SightedSets(replica);
+    UseInspector inspector = new UseInspector(replica, index.limits(), sighted);
     scouts = new Scouts(replica, index, copies, inspector::note);
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, scouts, waste, this::scheduleEarly);
@@ -92,6 +93,7 @@ public final class Sweeper {
     review = new QuestionReview(replica, era, approvals, () -> scouts.ignoringUses(true));
     review.start();
     replica.loop().repeat(2 * gatherMs, () -> inspector.run(scouts));
+    replica.loop().repeat(2 * gatherMs, () -> sighted.lookAgain(scouts));
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 

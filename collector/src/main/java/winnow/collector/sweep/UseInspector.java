@@ -17,12 +17,15 @@ import winnow.replica.Replica;
  */
 final class UseInspector {
   private static final int MOST_SETS_A_RUN = 8;
+  private static final int LOWEST_IDS = 8;
 
   private final Replica replica;
   private final Limits limits;
+  private final SightedSets sighted;
   private IdSet waiting = new IdSet();
 
-  UseInspector(Replica replica, Limits limits) {
+  UseInspector(Replica replica, Limits limits, SightedSets sighted) {
+    this.sighted = sighted;
     this.replica = replica;
     this.limits = limits;
   }
@@ -74,17 +77,18 @@ final class UseInspector {
       return List.of();
     }
     List<InUseCalls.Cut> cuts = Cuts.into(search, scout);
-    long lowestId = search.members().next(0);
+    IdSet lowest = search.members().slice(0, LOWEST_IDS, LOWEST_IDS).take(LOWEST_IDS);
     search.extend(limits.early().objects());
-    return List.of(new InUseCalls.Sighting(one.next(0), cuts, lowestId, search.members().size()));
+    return List.of(new InUseCalls.Sighting(one.next(0), cuts, lowest, search.members().size()));
   }
 
   /** Returns whether a long search may follow. */
   private boolean report(List<InUseCalls.Sighting> sightings, boolean wantsLongSearch) {
+    sightings.forEach(sighting -> sighted.add(sighting.sample()));
     return (wantsLongSearch || !sightings.isEmpty())
         && replica
             .cluster()
-            .askLedger(new InUseCalls.Report(sightings, wantsLongSearch))
+            .askLedger(new InUseCalls.Report(sightings, new IdSet(), wantsLongSearch))
             .maySearchLong();
   }
 }

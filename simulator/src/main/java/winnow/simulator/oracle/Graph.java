@@ -88,6 +88,7 @@ public final class Graph {
     lastOrphaned.addAll(created);
     reachable = reach(List.of(Ids.ROOT));
     lastOrphaned.removeAll(reachable);
+    lastOrphaned.forEach(id -> get(id).orphanedAt = tid);
     needed.addAll(reachable);
     needed.forEach(id -> get(id).neededAt = tid);
     used.forEach(id -> get(id).usedAt = tid);

@@ -28,6 +28,9 @@ public final class Life {
   /** The TID of the Execute that reclaimed it, or 0. */
   long reclaimedAt;
 
+  /** The last commit that cut it off from the root, or created it unreachable. */
+  long orphanedAt;
+
   /** Once it is reclaimed: the survivors that it still refers to in the index. */
   final Set<Long> unreleased = new TreeSet<>();
 

@@ -3,6 +3,9 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.simulator.oracle.Life;
 import winnow.simulator.cluster.Layout;
 
 /** A detached set that commits keep using is named in the status, and nothing else is. */
@@ -126,6 +131,48 @@ class InUseStoriesTest {
           }
           assertThat(story.status().setsKeptByUse()).isZero();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortDeletionsOfOverlappingFoldersAreNotNamed(boolean movesDeleted) {
+    int stepsAWindow = 50;
+    story.order(new Order.SetGrace(stepsAWindow * BusyTree.STEP_MS));
+    BusyTree tree = new BusyTree(story, 200, 1, movesDeleted);
+    Map<Long, Integer> stepsDetached = new HashMap<>();
+    int mayBeNamedUntil = 0; // Deletions above one another can add up to a long detach.
+
+    for (int step = 0; step < 10 * stepsAWindow; step++) {
+      tree.step();
+      List<Long> orphans = story.oracle.graph().orphans().stream().map(Life::id).toList();
+      stepsDetached.keySet().retainAll(orphans);
+      orphans.forEach(id -> stepsDetached.merge(id, 1, Integer::sum));
+      if (stepsDetached.values().stream().anyMatch(steps -> steps > 3 * stepsAWindow / 2)) {
+        mayBeNamedUntil = step + stepsAWindow / 2;
+      }
+      if (step % 10 == 0 && step > mayBeNamedUntil) {
+        assertThat(story.status().setsKeptByUse()).as("sets at step %d", step).isZero();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_100, 1_900, 2_300})
+  void aDetachedFolderIsNamedWhileOneDocumentMovesInAndOut(int msBetweenMoves) {
+    long inbox = story.child(ROOT);
+    long folder = story.child(ROOT);
+    long document = story.child(inbox);
+    story.link(document, inbox);
+    story.unlink(ROOT, folder);
+    long[] homes = {inbox, folder};
+
+    for (int moves = 0; moves < 5 * WINDOW_MS / msBetweenMoves; moves++) {
+      int from = moves % 2;
+      story.commit(draft -> BusyTree.move(draft, document, homes[from], homes[1 - from]));
+      story.world.runFor(msBetweenMoves);
+    }
+
+    assertThat(story.status().setsKeptByUse()).isOne();
   }
 
   @Test

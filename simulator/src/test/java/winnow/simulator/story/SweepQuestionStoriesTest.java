@@ -40,6 +40,20 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/relink-before-the-count.md",
+      withExceptions = AssertionError.class)
+  void aRelinkBeforeTheFirstCountLetsNothingGo() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = folders(3, 4);
+    long dropped = drop(ROOT, tops);
+
+    story.link(ROOT, tops[0]);
+
+    assertWaiting(dropped, 10);
+  }
+
+  @Test
   void anApprovalAfterARelinkTakesOnlyTheRest() {
     story.order(new Order.SetSweepLimit(10));
     long[] tops = folders(3, 4);

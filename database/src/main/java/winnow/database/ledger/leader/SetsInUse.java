@@ -1,20 +1,24 @@
 package winnow.database.ledger.leader;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.log.LedgerRecord;
+import winnow.model.IdSet;
 import winnow.model.message.InUseCalls;
+import winnow.model.message.InUseCalls.Age;
 import winnow.model.message.InUseCalls.Seen;
 import winnow.model.message.InUseCalls.Sighting;
 
 /**
  * The detached sets that uses keep alive, as collectors have lately reported them. The object that
  * keeps a set may move from one partition to another, so only the leader can tell for how long. It
- * keeps the oldest in the log.
+ * keeps the oldest in the log. Ages belong to objects, so sets that overlap inherit none from each
+ * other but those of the objects that they share.
  */
 final class SetsInUse {
   private static final int MOST_SETS = 4_096;
@@ -40,8 +44,19 @@ final class SetsInUse {
   }
 
   InUseCalls.Answer hear(InUseCalls.Report report) {
+    forgetAges(report.back());
     report.sightings().forEach(this::note);
     return new InUseCalls.Answer(report.wantsLongSearch() && grantLongSearch(state.clockMs()));
+  }
+
+  private void forgetAges(IdSet back) {
+    sets.replaceAll(
+        seen ->
+            new Seen(
+                seen.last(),
+                seen.ages().stream().filter(age -> !back.contains(age.id())).toList(),
+                seen.lastMs()));
+    sets.removeIf(seen -> seen.ages().isEmpty());
   }
 
   /** Must run often, since the leader does not remember for long what was reclaimed. */
@@ -72,28 +87,30 @@ final class SetsInUse {
     boolean isAWindowOld =
         !sighting.cuts().isEmpty()
             && sighting.cuts().getLast().commit() <= state.clock().time().floor();
-    long sinceMs = isAWindowOld ? now - windowMs() / 2 : now;
-    for (Seen seen : sets) {
-      if (overlap(seen.last(), sighting) && !wasCutAgain(seen.last(), sighting)) {
-        sinceMs = Math.min(sinceMs, seen.sinceMs());
-      }
-    }
-    sets.removeIf(seen -> overlap(seen.last(), sighting));
+    IdSet sample = sighting.sample();
+    Map<Long, Long> sinceMs = new TreeMap<>();
+    sample.forEach(id -> sinceMs.put(id, isAWindowOld ? now - windowMs() / 2 : now));
+    List<Seen> earlier =
+        sets.stream()
+            .filter(seen -> seen.ages().stream().anyMatch(age -> sample.contains(age.id())))
+            .toList();
+    earlier.stream()
+        .filter(seen -> !wasCutAgain(seen.last(), sighting))
+        .flatMap(seen -> seen.ages().stream())
+        .filter(age -> sample.contains(age.id()))
+        .forEach(age -> sinceMs.merge(age.id(), age.sinceMs(), Math::min));
+    sets.removeAll(earlier);
     if (sets.size() < MOST_SETS) {
-      sets.add(new Seen(sighting, sinceMs, now));
+      List<Age> ages =
+          sinceMs.entrySet().stream().map(it -> new Age(it.getKey(), it.getValue())).toList();
+      sets.add(new Seen(sighting, ages, now));
     }
   }
 
-  /** A set gains cuts when objects are moved into it, and forgets them when they move inside. */
-  private static boolean overlap(Sighting before, Sighting now) {
-    return before.lowestId() == now.lowestId()
-        || before.used() == now.used()
-        || !Collections.disjoint(before.cuts(), now.cuts());
-  }
-
-  /** A set that is linked and cut off again is a new one. */
+  /** A set that is linked and cut off again is a new one, even if nobody saw it reachable. */
   private static boolean wasCutAgain(Sighting before, Sighting now) {
     return now.cuts().stream()
+        .filter(cut -> !cut.byAMove())
         .anyMatch(
             cut ->
                 before.cuts().stream()
