@@ -27,7 +27,9 @@ final class Drops {
   /** The next object on the way up from the start, by first hints. */
   private long holder;
 
-  /** The newest reference on that way so far. An earlier drop above it did not cut the start off. */
+  /**
+   * The newest reference on that way so far. An earlier drop above it did not cut the start off.
+   */
   private long hungSince;
 
   Drops(long start) {

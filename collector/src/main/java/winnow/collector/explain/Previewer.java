@@ -329,7 +329,9 @@ final class Previewer {
     IdSet shared = new IdSet();
     for (Facts row : rows) {
       boolean whole = !atlas.mayGoOn(row.referrers());
-      if (whole && row.drop().commit() <= beganAt && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
+      if (whole
+          && row.drop().commit() <= beganAt
+          && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
         detached.add(row.id());
       } else if (!detached.contains(row.id()) && !doubtful.contains(row.id())) {
         shared.add(row.id());

@@ -15,7 +15,12 @@ import winnow.model.codec.Encoder;
  * @param regained whether that commit or a later one has linked it from an older object
  */
 public record LastDrop(
-    long commit, long parent, long forgottenThrough, long releasedDue, long hintedAt, boolean regained) {
+    long commit,
+    long parent,
+    long forgottenThrough,
+    long releasedDue,
+    long hintedAt,
+    boolean regained) {
   public static final long NO_PARENT = -1;
   public static final LastDrop NONE = new LastDrop(0, NO_PARENT, 0);
 
@@ -33,7 +38,12 @@ public record LastDrop(
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
   LastDrop releasedAt(long floor, long due) {
     return new LastDrop(
-        commit, parent, Math.max(floor, forgottenThrough), Math.max(due, releasedDue), hintedAt, regained);
+        commit,
+        parent,
+        Math.max(floor, forgottenThrough),
+        Math.max(due, releasedDue),
+        hintedAt,
+        regained);
   }
 
   LastDrop withHintAt(long tid) {

@@ -66,7 +66,9 @@ public final class Cuts {
   private static boolean isByAMove(Neighbours.Above row, Map<Long, LastDrop> holders) {
     LastDrop holder = holders.getOrDefault(row.drop().parent(), LastDrop.NONE);
     return row.drop().regained()
-        || (holder.regained() && holder.commit() == row.drop().commit() && holder.parent() == row.id());
+        || (holder.regained()
+            && holder.commit() == row.drop().commit()
+            && holder.parent() == row.id());
   }
 
   /** If that takes long, it returns {@code otherwise}. */

@@ -156,7 +156,7 @@ final class Mutants {
                   """
                   try (var scan = stored.scan(Keys.of(WAITING), Keys.after(WAITING))) {
                     while (scan.next()) {
-                      if (Keys.number(scan.key(), 1) <= position) { settled.add(scan.key()); }
+                      if (Keys.number(scan.key(), 1) <= through) { settled.add(scan.key()); }
                     }
                   }
                   settled.forEach(stored::delete);

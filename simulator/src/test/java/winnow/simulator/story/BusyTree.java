@@ -41,7 +41,8 @@ final class BusyTree {
     }
     long id = ids[1 + random.nextInt(ids.length - 1)];
     long target = ids[random.nextInt(ids.length)];
-    if (deleted.stream().noneMatch(each -> each.id() == id) && (movesDeleted || isLive(id, target))) {
+    if (deleted.stream().noneMatch(each -> each.id() == id)
+        && (movesDeleted || isLive(id, target))) {
       if (random.nextInt(3) == 0) {
         story.unlink(parents.get(id), id);
         deleted.add(new Deleted(id, steps + 25));

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.message.Order;
-import winnow.simulator.oracle.Life;
 import winnow.simulator.cluster.Layout;
+import winnow.simulator.oracle.Life;
 
 /** A detached set that commits keep using is named in the status, and nothing else is. */
 class InUseStoriesTest {
