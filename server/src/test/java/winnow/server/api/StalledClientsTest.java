@@ -190,7 +190,7 @@ class StalledClientsTest {
   }
 
   /** It asks for no reply, so HTTP/2's flow control holds them back. */
-  private static <Q, R> ClientCall<Q, R> open(
+  private <Q, R> ClientCall<Q, R> open(
       ManagedChannel channel, MethodDescriptor<Q, R> method) {
     Metadata headers = new Metadata();
     headers.put(
@@ -201,6 +201,8 @@ class StalledClientsTest {
             method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
             CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, headers);
+    // gRPC never frees the replies of an ended call that nobody has asked for.
+    opened.add(() -> call.request(Integer.MAX_VALUE));
     return call;
   }
 
