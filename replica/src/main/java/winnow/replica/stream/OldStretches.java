@@ -23,10 +23,12 @@ import winnow.runtime.Promise;
  *
  * <p>After a build, every copy of the index wants the same minutes of log, each in its own time. So
  * stretches without bodies are kept for longer, and read in turn, which leaves cores for commits.
+ * They are charged only for their pieces, so that those minutes fit.
  */
 final class OldStretches {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final int STRETCHES_KEPT = 256;
+  private static final int STRETCHES_KEPT_WITHOUT_BODIES = 2_048;
   private static final long KEEP_MS = 5_000;
   private static final long KEEP_WITHOUT_BODIES_MS = 60_000;
 
@@ -89,7 +91,7 @@ final class OldStretches {
                 heavy || heap.isSmall() || !bodies ? readInTurn(position) : readAndSplit(position));
     stretches.put(position, stretch);
     loop.after(bodies ? KEEP_MS : KEEP_WITHOUT_BODIES_MS, () -> stretches.remove(position));
-    if (stretches.size() > STRETCHES_KEPT) {
+    if (stretches.size() > (bodies ? STRETCHES_KEPT : STRETCHES_KEPT_WITHOUT_BODIES)) {
       stretches.remove(stretches.keySet().iterator().next());
     }
     return stretch;
@@ -112,7 +114,7 @@ final class OldStretches {
     Optional<List<SplitBatch>> batches =
         loop.offload(() -> read(position)).await().map(this::splitAll);
     long bytes = weigh(batches.orElse(List.of()));
-    heavy = bytes > heap.part(64);
+    heavy = batches.orElse(List.of()).stream().mapToLong(SplitBatch::bytes).sum() > heap.part(64);
     for (Promise<Optional<List<SplitBatch>>> stretch : List.copyOf(stretches.values()).reversed()) {
       bytes += weigh(batchesOf(stretch));
       if (bytes > heap.part(16) && stretch.isDone()) {
@@ -126,8 +128,8 @@ final class OldStretches {
     return stretch.succeeded() ? stretch.await().orElse(List.of()) : List.of();
   }
 
-  private static long weigh(List<SplitBatch> batches) {
-    return batches.stream().mapToLong(SplitBatch::bytes).sum();
+  private long weigh(List<SplitBatch> batches) {
+    return batches.stream().mapToLong(it -> bodies ? it.bytes() : it.splitBytes()).sum();
   }
 
   private Optional<List<Batch>> read(long position) {

@@ -20,6 +20,8 @@ import winnow.replica.stream.StreamCalls.Piece;
  * nobody pulls from does no work.
  */
 final class SplitBatch {
+  private static final int PIECE_OVERHEAD_BYTES = 64;
+
   private final long previous;
   private final long[] tids;
   private final boolean wakesAll;
@@ -28,6 +30,7 @@ final class SplitBatch {
   private @Nullable Supplier<List<Piece>> splitter;
   private List<Piece> pieces = List.of();
   private int[] partitions = {};
+  private long splitBytes;
 
   /** The splitter gives pieces by ascending partition. */
   SplitBatch(Batch batch, Function<Batch, List<Piece>> splitter) {
@@ -70,6 +73,12 @@ final class SplitBatch {
     return bytes;
   }
 
+  /** What it holds once it is split. The index's pieces have no bodies, and are far smaller. */
+  long splitBytes() {
+    split();
+    return splitBytes;
+  }
+
   /** Whether a position inside the batch's range is one that this log really passed through. */
   boolean passesThrough(long position) {
     return position == previous || Arrays.binarySearch(tids, position) >= 0;
@@ -95,6 +104,8 @@ final class SplitBatch {
     if (splitter != null) {
       pieces = splitter.get();
       partitions = pieces.stream().mapToInt(Piece::partition).toArray();
+      splitBytes = 200 + 8L * tids.length;
+      pieces.forEach(piece -> splitBytes += PIECE_OVERHEAD_BYTES + piece.bytes().length);
       splitter = null;
     }
   }

@@ -190,8 +190,7 @@ class StalledClientsTest {
   }
 
   /** It asks for no reply, so HTTP/2's flow control holds them back. */
-  private <Q, R> ClientCall<Q, R> open(
-      ManagedChannel channel, MethodDescriptor<Q, R> method) {
+  private <Q, R> ClientCall<Q, R> open(ManagedChannel channel, MethodDescriptor<Q, R> method) {
     Metadata headers = new Metadata();
     headers.put(
         Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
