@@ -79,7 +79,7 @@ final class Commits {
         request =
             fresh == null ? new CommitCalls.Recall(key) : lastWord(transaction, key, e, fresh);
       }
-      switch (cluster.askLedger(request)) {
+      switch (verdict(request, key)) {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
           noteWritten(transaction.writes(), committed.tid(), term);
@@ -105,6 +105,14 @@ final class Commits {
       }
     }
     throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
+  private CommitCalls.Verdict verdict(Request<CommitCalls.Verdict> request, RequestKey key) {
+    CommitCalls.Verdict verdict = cluster.askLedger(request);
+    return verdict instanceof CommitCalls.IdReused
+        ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0))
+        : verdict;
   }
 
   /**

@@ -48,7 +48,7 @@ public final class Refusal extends RuntimeException {
   static Refusal repeated(CommitCalls.Ground ground) {
     return new Refusal(
         switch (ground) {
-          case ID_NOT_GIVEN -> Code.INVALID;
+          case ID_NOT_GIVEN, ID_REUSED -> Code.INVALID;
           case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
           case FUTURE_VERSION -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;

@@ -66,7 +66,8 @@ public final class CommitCalls {
     ID_NOT_GIVEN,
     DANGLING_REFERENCE,
     FUTURE_VERSION,
-    TOO_LARGE
+    TOO_LARGE,
+    ID_REUSED
   }
 
   /** The ledger's answer about a request. */

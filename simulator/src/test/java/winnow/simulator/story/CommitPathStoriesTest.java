@@ -46,6 +46,24 @@ class CommitPathStoriesTest {
     assertThat(asked).isNotEmpty().allMatch(ids -> ids <= 65_536 / Story.PARTITIONS);
   }
 
+  /** The oracle knows one content for each request id, so the story judges for itself. */
+  @Test
+  void aRefusalForAReusedRequestIdOutlastsTheCommitThatHadTheId() {
+    Api.Transaction first = story.transaction(16, draft -> draft.write(Story.ROOT));
+    story.tryOnce(first);
+    var put = new Api.Put(story.newId(), 0, new long[0], new byte[0]);
+    var second = new Api.Transaction(first.requestId(), List.of(put), List.of());
+    story.fleet.dismissOracle();
+    Rewind direct = new Rewind(story);
+
+    for (long waitMs : new long[] {595_000, 30_000}) {
+      story.world.runFor(waitMs);
+      assertThatThrownBy(() -> direct.ask(gateway -> gateway.commit(second)))
+          .isInstanceOfSatisfying(
+              Refusal.class, it -> assertThat(it.code()).isEqualTo(Refusal.Code.INVALID));
+    }
+  }
+
   @Test
   void aLeaderThatNoGatewayReachesGivesUpTheLead() {
     String leader = story.fleet.quorum().leader().orElseThrow();

@@ -142,7 +142,11 @@ final class Admission {
       return new CommitCalls.Overloaded(delay);
     }
     RequestKey key = request.request();
-    if (request.term() == state.topology().term()) {
+    if (request.ground() == Ground.ID_REUSED) {
+      // It rests on no store's word, so it holds in any term.
+      logRefusal(key, Ground.ID_REUSED);
+      sequencer.confirm();
+    } else if (request.term() == state.topology().term()) {
       logRefusal(key, request.ground());
     }
     return recall(key);
