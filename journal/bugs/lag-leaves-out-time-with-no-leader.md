@@ -10,7 +10,8 @@
 
 | option | why not |
 | --- | --- |
-| Always measure the gap by the time of day | An election between skewed members would show a broken promise, or hide one. It is used only by a member that has seen no tick made since it started |
+| Always measure the gap by the time of day | An election between skewed members would show a broken promise, or hide one. A member that has seen ticks made since it started checks it against its monotonic clock |
+| Use only that monotonic clock where there is one | It is short by as much as the ticks came late. In seed 1181, of a storm of elections, that hid a second |
 | Take the time of day from the last TID | TIDs stay ahead once a clock has been, so ticks carry it |
 | Add the gap to the log's clock | Holds would expire, and orders and request ids be forgotten, on the word of a wall clock |
 

@@ -6,12 +6,15 @@ import winnow.runtime.Loop;
 /**
  * Tells a new leader how long ago the last tick was made. Only the status depends on the answer.
  *
- * <p>A member that has watched the log grow goes by its own monotonic clock. One that has not, as
- * after a restart of the whole ledger, has only the time of day.
+ * <p>It goes by the time of day. A member that has watched the log grow checks that against its own
+ * monotonic clock, which is short by as much as the ticks came late.
  */
 final class Interregnum {
   /** Two machines' monotonic clocks differ by less than one part in so many. */
   private static final long DRIFT = 1_000;
+
+  /** If the time of day shows more than this beyond the member's own count, it is wrong. */
+  private static final long LATEST_MS = 10_000;
 
   private final Loop loop;
   private boolean watched;
@@ -38,9 +41,12 @@ final class Interregnum {
   }
 
   long sinceMs(Tick newest) {
-    if (watched && newest.equals(last)) {
-      return loop.millis() - madeAtMs;
+    long byWallMs =
+        newest.wallMs() == 0 ? 0 : Math.max(0, loop.wallMicros() / 1_000 - newest.wallMs());
+    if (!watched || !newest.equals(last)) {
+      return byWallMs;
     }
-    return newest.wallMs() == 0 ? 0 : Math.max(0, loop.wallMicros() / 1_000 - newest.wallMs());
+    long leastMs = loop.millis() - madeAtMs;
+    return byWallMs - leastMs <= LATEST_MS ? Math.max(leastMs, byWallMs) : leastMs;
   }
 }
