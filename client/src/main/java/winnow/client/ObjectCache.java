@@ -42,7 +42,7 @@ public final class ObjectCache implements AutoCloseable {
   private record Cursor(long starts, long tid) {}
 
   /** A question for the newest TID. A cache that has reached the answer was fresh when it asked. */
-  private record Probe(long askedNanos, CompletableFuture<ReadReply> newest) {}
+  private record Probe(long askedNanos, long cachedTid, CompletableFuture<ReadReply> newest) {}
 
   private final WinnowClient client;
   private final long maxBytes;
@@ -120,7 +120,8 @@ public final class ObjectCache implements AutoCloseable {
         var request = ChangesRequest.newBuilder().setAfter(from.tid()).setLimit(SYNC_LIMIT);
         ChangesReply reply = client.changes(request.build());
         // With no news short of the newest commit, that commit has been lost.
-        if (!apply(starts, reply) || (reply.getCommitsCount() == 0 && from.tid() < newest)) {
+        if (!apply(starts, from.tid(), reply)
+            || (reply.getCommitsCount() == 0 && from.tid() < newest)) {
           return false;
         }
         from = cursor();
@@ -157,8 +158,15 @@ public final class ObjectCache implements AutoCloseable {
     while (!Thread.currentThread().isInterrupted() && !client.isClosed()) {
       Cursor from = cursor();
       try (Subscription subscription = client.subscribe(from.tid())) {
-        // Until the cache starts afresh, and so needs the feed from another TID.
-        for (Probe probe = probe(); apply(from.starts(), subscription.next()); ) {
+        Probe probe = probe();
+        long after = from.tid();
+        // Until the cache needs the feed from another TID.
+        for (ChangesReply reply = subscription.next();
+            apply(from.starts(), after, reply);
+            reply = subscription.next()) {
+          for (ChangesReply.Commit commit : reply.getCommitsList()) {
+            after = commit.getTid();
+          }
           probe = checkFreshness(probe);
         }
       } catch (WinnowException e) {
@@ -171,7 +179,7 @@ public final class ObjectCache implements AutoCloseable {
   }
 
   private Probe probe() {
-    return new Probe(System.nanoTime(), client.readAsync(ReadRequest.getDefaultInstance()));
+    return new Probe(System.nanoTime(), tid(), client.readAsync(ReadRequest.getDefaultInstance()));
   }
 
   /**
@@ -183,10 +191,14 @@ public final class ObjectCache implements AutoCloseable {
       return probe;
     }
     if (!probe.newest().isCompletedExceptionally()) {
-      if (tid() < probe.newest().join().getTid()) {
+      long newest = probe.newest().join().getTid();
+      if (tid() < newest) {
         return probe;
       }
-      markFresh(probe.askedNanos());
+      // Otherwise the database has lost what the cache had.
+      if (newest >= probe.cachedTid()) {
+        markFresh(probe.askedNanos());
+      }
     }
     return System.nanoTime() - probe.askedNanos() < PROBE_EVERY_NANOS ? probe : probe();
   }
@@ -221,18 +233,25 @@ public final class ObjectCache implements AutoCloseable {
   }
 
   /**
-   * The reply must follow a TID that this cache has reached. It is ignored, and the result is
-   * false, if the cache has started afresh since it was asked for.
+   * The reply follows {@code after}, a commit that this cache has reached. It is ignored, and the
+   * result is false, if the cache has started afresh since it was asked for. So too if it passes
+   * the cache's TID without having that commit, which the database must then have lost.
    */
-  private synchronized boolean apply(long starts, ChangesReply reply) {
+  private synchronized boolean apply(long starts, long after, ChangesReply reply) {
     if (starts != cursor.starts()) {
       return false;
     }
+    long previous = after;
     for (ChangesReply.Commit commit : reply.getCommitsList()) {
       if (commit.getTid() > cursor.tid()) {
+        if (previous != cursor.tid()) {
+          markStale();
+          return false;
+        }
         commit.getWrittenList().forEach(this::drop);
         cursor = new Cursor(starts, commit.getTid());
       }
+      previous = commit.getTid();
     }
     return true;
   }

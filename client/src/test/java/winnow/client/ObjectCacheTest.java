@@ -104,6 +104,23 @@ class ObjectCacheTest {
     assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 1_000);
   }
 
+  @Test
+  void aSubscriptionThatWasBehindALostCommitDoesNotCarryTheCachePastIt() throws Exception {
+    StreamObserver<ChangesReply> behind = gateway.streams.take();
+    gateway.newest = LOST + 1;
+    cache.sync();
+    assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 1);
+
+    gateway.lost = LOST + 1;
+    gateway.newest = LOST + 2;
+    behind.onNext(change(LOST + 2, 2));
+    // The reply has been dealt with once the cache subscribes again, for whatever reason.
+    gateway.streams.take();
+    cache.sync();
+
+    assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 2);
+  }
+
   private static ChangesReply change(long tid, long written) {
     return ChangesReply.newBuilder()
         .setTid(tid)
@@ -115,6 +132,7 @@ class ObjectCacheTest {
   private static final class StandIn extends WinnowGrpc.WinnowImplBase {
     final BlockingQueue<StreamObserver<ChangesReply>> streams = new LinkedBlockingQueue<>();
     volatile long newest = LOST;
+    volatile long lost = -1;
 
     @Override
     public void read(ReadRequest request, StreamObserver<ReadReply> caller) {
@@ -139,7 +157,7 @@ class ObjectCacheTest {
     }
 
     private <R> void answer(long tid, R reply, StreamObserver<R> caller) {
-      if (tid > newest) {
+      if (tid > newest || tid == lost) {
         Metadata trailers = new Metadata();
         trailers.put(
             WinnowException.TRAILER,

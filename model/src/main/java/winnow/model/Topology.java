@@ -16,7 +16,8 @@ import winnow.model.codec.Since;
  * @param collectors the same for the index. The first copy that is up runs the partition's sweeps
  * @param gaps oldest first: every forced recovery, and the latest long times without a leader
  * @param lineage the log's latest terms, up to {@code version}
- * @param ambiguousBelow a TID below this may have been given by a lost history too; usually 0
+ * @param ambiguousBelow a TID below this may have been given by a lost history, or by the database
+ *     that this one was restored from; usually 0
  * @param unheardDrains of nodes that are no longer in {@code nodes}
  */
 public record Topology(
@@ -170,7 +171,7 @@ public record Topology(
 
   /** Whether a TID that comes with no term, as a client's does, may be of a lost history. */
   public boolean doubts(long tid) {
-    return skipped(tid) || tid < ambiguousBelow;
+    return skipped(tid) || tid < ambiguousBelow || (0 < tid && tid < founded);
   }
 
   /** Whether this log is known never to have held the TID. */

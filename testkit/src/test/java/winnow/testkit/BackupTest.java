@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
+import winnow.model.IdSet;
 import winnow.server.backup.Export;
+import winnow.server.backup.Import;
 import winnow.server.backup.ImportFile;
 import winnow.server.backup.Progress;
 import winnow.server.backup.Salvage;
@@ -80,6 +82,27 @@ class BackupTest {
       assertThat(second.client.read(9).getState().name()).isEqualTo("RECLAIMED");
       assertThat(second.client.newId()).isGreaterThan(afterTheExport);
       assertThat(second.client.status().getPauseReason()).contains("restored");
+    }
+  }
+
+  @Test
+  void aProgramCannotImportWhatNoExportCouldBringBack() {
+    try (LocalRun run = new LocalRun(folder.resolve("cluster"))) {
+      Import load = Import.begin(run.visit, 1, 0);
+      Import.Writer writer = load.writer();
+      long[] none = {};
+      byte[] empty = {};
+
+      assertThatThrownBy(() -> writer.add(7, new long[1_000_001], empty))
+          .hasMessageContaining("too large");
+      assertThatThrownBy(() -> writer.add(-7, none, empty)).hasMessageContaining("out of range");
+      assertThatThrownBy(() -> writer.add(7, new long[] {1L << 62}, empty))
+          .hasMessageContaining("out of range");
+      writer.add(0, none, empty);
+      writer.flush();
+      assertThatThrownBy(() -> load.finish(1, Long.MAX_VALUE, new IdSet()))
+          .hasMessageContaining("out of range");
+      load.finish(1, 1L << 62, new IdSet());
     }
   }
 

@@ -110,6 +110,10 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
       if (closed) {
         throw new Unavailable("a scan of " + source.handle.path() + " is closed");
       }
+      if (row == null && from.length > 0) {
+        // A seek reads the block where such rows would be, even if there are none.
+        source.table.checkRow(from);
+      }
       Treap next = row == null ? Treap.seek(rows, from, true) : Treap.seek(rows, row.key(), false);
       if (next == null || Arrays.compareUnsigned(next.key(), to) >= 0) {
         return false;

@@ -2,8 +2,10 @@ package winnow.database.backup;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -41,6 +43,7 @@ public final class Remains {
 
   private final Consumer<Damaged> onDamage;
   private final IdSet lost = new IdSet();
+  private final Set<Disk> hidingEarlierBodies = new HashSet<>();
 
   /** For each partition, the copies that hold the snapshot, newest first. */
   private final List<List<SavedCopy>> copies;
@@ -123,6 +126,14 @@ public final class Remains {
     return lost;
   }
 
+  /**
+   * The stores that alone have a {@link #lost} version, while another has an earlier one whole. To
+   * go back to that would lose other commits, so the choice is the operator's.
+   */
+  public Set<Disk> hidingEarlierBodies() {
+    return hidingEarlierBodies;
+  }
+
   public long tid() {
     return tid;
   }
@@ -196,6 +207,9 @@ public final class Remains {
             fromAny(
                 partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
         bytes += items.getLast().bytes();
+        if (lost.contains(id) && bodies.stream().anyMatch(it -> it.hasEarlierBody(id, tid))) {
+          copies.get(partition).forEach(copy -> hidingEarlierBodies.add(copy.disk()));
+        }
       }
       receiver.accept(items);
     } finally {

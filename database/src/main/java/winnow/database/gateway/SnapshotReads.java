@@ -144,6 +144,9 @@ final class SnapshotReads {
             if (result instanceof StoreCalls.TooOld old) {
               throw tooOld(at, old.oldestSnapshot());
             }
+            if (result instanceof StoreCalls.Lost lost) {
+              throw new Unavailable(lost.problem());
+            }
             return ((StoreCalls.Found) result).objects();
           });
     } finally {
@@ -154,7 +157,7 @@ final class SnapshotReads {
   private static long sizeOf(StoreCalls.ReadResult result) {
     return switch (result) {
       case StoreCalls.Found found -> Pieces.bytesIn(found);
-      case StoreCalls.TooOld _ -> 0;
+      case StoreCalls.TooOld _, StoreCalls.Lost _ -> 0;
       case StoreCalls.TooLarge _ -> Allowance.EXCEEDED;
     };
   }

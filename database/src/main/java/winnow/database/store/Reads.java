@@ -12,6 +12,7 @@ import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
@@ -54,7 +55,7 @@ final class Reads {
     return new Job<>(bytes, () -> build(request, headers));
   }
 
-  private StoreCalls.Found build(StoreCalls.Read request, @Nullable Header[] headers) {
+  private StoreCalls.ReadResult build(StoreCalls.Read request, @Nullable Header[] headers) {
     List<StoreCalls.Stored> objects = new ArrayList<>(headers.length);
     List<Header> present = new ArrayList<>(headers.length);
     for (int i = 0; i < headers.length; i++) {
@@ -69,7 +70,15 @@ final class Reads {
       }
     }
     if (request.whole()) {
-      Iterator<byte[]> bytes = Arrays.asList(bodies.read(present)).iterator();
+      Iterator<byte[]> bytes;
+      try {
+        bytes = Arrays.asList(bodies.read(present)).iterator();
+      } catch (Unavailable e) {
+        if (present.stream().anyMatch(bodies::isLost)) {
+          return new StoreCalls.Lost(e.getMessage());
+        }
+        throw e;
+      }
       objects.replaceAll(
           o ->
               o.state() == State.PRESENT

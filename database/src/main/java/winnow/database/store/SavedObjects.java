@@ -48,6 +48,16 @@ public final class SavedObjects implements AutoCloseable {
     return new BulkCalls.Item(id, refs, new byte[0]);
   }
 
+  /** Whether the copy stopped before the snapshot, and had the object's body whole then. */
+  public boolean hasEarlierBody(long id, long snapshot) {
+    try {
+      Header header = copy.position() < snapshot ? headerAt(id, copy.position()) : null;
+      return header != null && soundBody(id, header.version()) != null;
+    } catch (Damaged e) {
+      return false;
+    }
+  }
+
   /** Those of the bodies that the copy has whole. */
   static List<RescueCalls.Found> soundBodies(SavedCopy copy, List<RescueCalls.Wanted> wanted) {
     List<RescueCalls.Found> found = new ArrayList<>();

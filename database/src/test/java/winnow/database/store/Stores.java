@@ -24,6 +24,7 @@ import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 import winnow.world.MemoryDisk;
 import winnow.world.World;
 
@@ -125,6 +126,9 @@ final class Stores {
     if (result instanceof StoreCalls.TooOld) {
       assertThat(at).isLessThan(log.oldestSnapshot());
       return;
+    }
+    if (result instanceof StoreCalls.Lost lost) {
+      throw new Unavailable(lost.problem());
     }
     List<StoreCalls.Stored> objects = ((StoreCalls.Found) result).objects();
     Codec<StoreCalls.Stored> codec = Codec.of(StoreCalls.Stored.class);

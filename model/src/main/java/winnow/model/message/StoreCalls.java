@@ -59,6 +59,10 @@ public final class StoreCalls {
   @Tag(2)
   public record TooLarge() implements ReadResult {}
 
+  /** One of the bodies is damaged in every copy, so it is no use to ask another. */
+  @Tag(3)
+  public record Lost(String problem) implements ReadResult {}
+
   /**
    * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
    * references, and only if they have the {@code versions} that the commit expects.

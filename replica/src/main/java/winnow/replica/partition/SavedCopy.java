@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import winnow.model.Lineage;
 import winnow.model.Position;
 import winnow.replica.Reclaimed;
@@ -30,8 +31,17 @@ public record SavedCopy(
   public static List<SavedCopy> openAll(Disk disk, Consumer<Damaged> onDamage) {
     return Folder.partitions(disk).stream()
         .flatMap(partition -> Folder.openNewestWhole(disk, partition, onDamage).stream())
-        .map(SavedCopy::of)
+        .flatMap(opened -> unlessDamaged(opened, onDamage))
         .toList();
+  }
+
+  private static Stream<SavedCopy> unlessDamaged(Folder.Opened opened, Consumer<Damaged> onDamage) {
+    try {
+      return Stream.of(of(opened));
+    } catch (Damaged damage) {
+      onDamage.accept(damage);
+      return Stream.empty();
+    }
   }
 
   /** Whether the log that this copy followed passed through the other's position. */

@@ -4,11 +4,13 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
+import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdLine;
 import winnow.model.IdSet;
@@ -37,10 +39,12 @@ public final class Import {
   private final Visit cluster;
   private final Loading loading;
   private final int partitions;
+  private final boolean checks;
   private final SendWindow window = new SendWindow();
   private long highestMissing = -1;
 
-  private Import(Visit cluster, Loading loading) {
+  private Import(Visit cluster, Loading loading, boolean checks) {
+    this.checks = checks;
     this.cluster = cluster;
     this.loading = loading;
     this.partitions = cluster.call(Courier::partitions);
@@ -53,7 +57,20 @@ public final class Import {
    * @param aboveTid the database's TIDs will be higher
    */
   public static Import begin(Visit cluster, long load, long aboveTid) {
-    return new Import(cluster, cluster.call(courier -> Loading.begin(courier, load, aboveTid)));
+    if (aboveTid >= ImportLimits.PLAIN) {
+      throw new TransferFailure("the TID must be below " + ImportLimits.PLAIN);
+    }
+    return begin(cluster, load, aboveTid, true);
+  }
+
+  /** The same for a file that has been checked, or a backup. Their ids may be higher. */
+  public static Import beginUnchecked(Visit cluster, long load, long aboveTid) {
+    return begin(cluster, load, aboveTid, false);
+  }
+
+  private static Import begin(Visit cluster, long load, long aboveTid, boolean checks) {
+    Loading loading = cluster.call(courier -> Loading.begin(courier, load, aboveTid));
+    return new Import(cluster, loading, checks);
   }
 
   /** The version of every imported object. */
@@ -95,11 +112,23 @@ public final class Import {
   /** The same, with the reason that the status gives for the pause. */
   public synchronized void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
     long aboveAll = Math.max(nextId, highestMissing + 1);
+    checkId(Math.max(Ids.ROOT, Math.max(aboveAll - 1, reclaimed.last())));
     cluster.call(
         courier -> {
           loading.finish(courier, objects, aboveAll, reclaimed, pauseReason);
           return true;
         });
+  }
+
+  private void checkId(long id) {
+    refuse(ImportLimits.toId(id, ImportLimits.PLAIN));
+  }
+
+  /** No export of the database could be imported again otherwise. */
+  private void refuse(Optional<String> objection) {
+    if (checks && objection.isPresent()) {
+      throw new TransferFailure(objection.get());
+    }
   }
 
   /** For one thread. Objects that are added one after another lie together on disk. */
@@ -115,6 +144,11 @@ public final class Import {
       int partition = Ids.partition(id, partitions);
       Batch batch = batches.get(partition);
       BulkCalls.Item item = new BulkCalls.Item(id, refs, body);
+      refuse(ImportLimits.toSize(item));
+      checkId(id);
+      for (long ref : refs) {
+        checkId(ref);
+      }
       batch.items.add(item);
       batch.bytes += item.bytes();
       heldBytes += item.bytes();

@@ -103,7 +103,7 @@ public final class ImportFile {
   /** Loads it, or finishes a load of the same file that was interrupted. Reclaiming is paused. */
   public void loadInto(Visit cluster) {
     long hash = readers.stream().mapToLong(ImportReader::hash).reduce(0, (a, b) -> 31 * a + b);
-    Import load = Import.begin(cluster, hash, inventory.tid());
+    Import load = Import.beginUnchecked(cluster, hash, inventory.tid());
     Import.Writer writer = load.writer();
     try {
       read(

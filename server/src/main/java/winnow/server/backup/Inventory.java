@@ -2,24 +2,17 @@ package winnow.server.backup;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import winnow.database.gateway.Api;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.log.Write;
 
 /** What a file holds, gathered in file order, and the rules that it must keep as a whole. */
 final class Inventory {
-  // A database goes on above the ids and the TID that it was given. So the limit for its exports
-  // lies far above that for any file that can be made by hand.
-  private static final long PLAIN_LIMIT = 4L << 60;
-  private static final long LIMIT_WITHOUT_DIGEST = 5L << 60;
-  private static final long EXPORT_LIMIT = 6L << 60;
-
   private static final long MAX_RUN = 1 << 20;
 
   final IdSet reclaimed = new IdSet();
@@ -60,8 +53,8 @@ final class Inventory {
       case Part.End end -> {
         end(end.objects());
         require(
-            Math.max(nextId, tid()) <= LIMIT_WITHOUT_DIGEST,
-            "without a digest, ids and the TID must be below " + LIMIT_WITHOUT_DIGEST);
+            Math.max(nextId, tid()) <= ImportLimits.WITHOUT_DIGEST,
+            "without a digest, ids and the TID must be below " + ImportLimits.WITHOUT_DIGEST);
       }
       case Part.EndWithDigest end -> {
         end(end.objects());
@@ -114,8 +107,8 @@ final class Inventory {
   }
 
   private void moveTo(long givenTid, long givenNextId) {
-    require(givenTid >= tid && givenTid < EXPORT_LIMIT, "the TID is out of range");
-    require(givenNextId >= 0 && givenNextId <= EXPORT_LIMIT, "nextId is out of range");
+    require(givenTid >= tid && givenTid < ImportLimits.EXPORT, "the TID is out of range");
+    require(givenNextId >= 0 && givenNextId <= ImportLimits.EXPORT, "nextId is out of range");
     tid = givenTid;
     nextId = Math.max(nextId, givenNextId);
   }
@@ -166,12 +159,7 @@ final class Inventory {
 
   private void add(BulkCalls.Item item) {
     long id = checked(item.id());
-    if (item.refs().length > Api.MAX_REFS
-        || Write.bytes(item.refs(), item.body().length) > Api.MAX_COMMIT_BYTES) {
-      throw flaw(
-          "object %d is too large: the limits are %d references, and %d bytes counting 8 for a reference"
-              .formatted(id, Api.MAX_REFS, Api.MAX_COMMIT_BYTES));
-    }
+    refuse(ImportLimits.toSize(item));
     if (reclaimed.contains(id) || !newestObjects().add(id)) {
       throw repeated(id);
     }
@@ -202,14 +190,14 @@ final class Inventory {
   }
 
   private long checked(long id) {
-    long limit = restores() ? EXPORT_LIMIT : PLAIN_LIMIT;
-    if (id < 0 || id >= limit) {
-      throw flaw(
-          "id %s is out of range: imported ids are below %d"
-              .formatted(Long.toUnsignedString(id), limit));
-    }
-
+    refuse(ImportLimits.toId(id, restores() ? ImportLimits.EXPORT : ImportLimits.PLAIN));
     return id;
+  }
+
+  private void refuse(Optional<String> objection) {
+    if (objection.isPresent()) {
+      throw flaw(objection.get());
+    }
   }
 
   private Format.Flaw repeated(long id) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import winnow.database.backup.Remains;
 import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
@@ -22,8 +23,9 @@ public final class Salvage {
    * Commits after {@code tid} are left out; some store had reached {@code newestTid}.
    *
    * @param lost objects whose body is damaged in every copy, and is marked as lost
+   * @param hiding the stores without which some of those would come back as they were earlier
    */
-  public record Result(long tid, long newestTid, long objects, IdSet lost) {}
+  public record Result(long tid, long newestTid, long objects, IdSet lost, List<Path> hiding) {}
 
   private Salvage() {}
 
@@ -45,18 +47,20 @@ public final class Salvage {
               throw new TransferFailure(
                   "salvage must begin again without that copy, which a pipe does not allow; write to a file");
             }
-            return ExportFile.write(path, binary, progress, file -> fill(file, attempt));
+            Function<Disk, Path> folderOf = disk -> stores.get(disks.indexOf(disk));
+            return ExportFile.write(path, binary, progress, file -> fill(file, attempt, folderOf));
           });
     } catch (IOException e) {
       throw new TransferFailure("cannot close a store's folder: " + e);
     }
   }
 
-  private static Result fill(ExportFile file, Remains remains) {
+  private static Result fill(ExportFile file, Remains remains, Function<Disk, Path> folderOf) {
     file.start(remains.tid(), 0);
     remains.readObjects(items -> file.addObjects(items, remains.lost()));
     remains.readReclaimed(file::addReclaimed);
     file.later(remains.tid(), remains.idOnTheLine(file.highestId()));
-    return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost());
+    List<Path> hiding = remains.hidingEarlierBodies().stream().map(folderOf).sorted().toList();
+    return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost(), hiding);
   }
 }

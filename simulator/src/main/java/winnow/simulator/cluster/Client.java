@@ -166,6 +166,9 @@ public final class Client {
         && at < fleet.oracle().window().time().oldestSnapshot()) {
       throw new Unavailable("a late commit replaced the snapshot");
     }
+    if (result instanceof StoreCalls.Lost lost) {
+      throw new Unavailable(lost.problem());
+    }
     answers.read(asked, ids, 0, new Api.Snapshot(at, ((StoreCalls.Found) result).objects()));
   }
 

@@ -90,6 +90,27 @@ class SalvageStoriesTest {
   }
 
   @Test
+  void aDamagedStoreIsNamedIfOnlyItHasALostVersionAndAnotherHasTheOneBefore() {
+    story.order(new Order.SetGrace(600_000));
+    presentOnceSaved();
+    MemoryDisk early = stop("store-2");
+    story.commit(3_000, draft -> draft.write(folder[1]));
+    presentOnceSaved();
+    MemoryDisk damaged = stop("store-1");
+    for (String file : damaged.files("partitions")) {
+      for (long at = 0; at < damaged.size(file); at += 1_000) {
+        damaged.damage(file, at);
+      }
+    }
+    Remains remains = remains(damaged, early);
+
+    objects(remains);
+
+    assertThat(remains.lost()).isEqualTo(IdSet.of(folder[1]));
+    assertThat(remains.hidingEarlierBodies()).containsExactly(damaged);
+  }
+
+  @Test
   void aDamagedTableCostsOnlyWhatNoOtherCopyHadSaved() {
     story.order(new Order.SetGrace(600_000));
     Map<Long, String> before = presentOnceSaved();
@@ -103,6 +124,19 @@ class SalvageStoriesTest {
 
     assertThat(remains.read(SalvageStoriesTest::objects)).isEqualTo(before);
     assertThat(passedOver).isNotEmpty();
+  }
+
+  @Test
+  void aCopyWhoseOpenSetsAreDamagedIsPassedOver() {
+    Map<Long, String> present = presentOnceSaved();
+    MemoryDisk damaged = stop("store-1");
+    damaged.damageRows("partitions/2/1/rows", 'S');
+    List<Damaged> passedOver = new ArrayList<>();
+
+    Remains remains = new Remains(List.of(damaged, stop("store-2")), passedOver::add);
+
+    assertThat(objects(remains)).isEqualTo(present);
+    assertThat(passedOver).hasSize(1);
   }
 
   @Test

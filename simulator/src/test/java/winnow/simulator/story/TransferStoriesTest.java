@@ -211,6 +211,65 @@ class TransferStoriesTest {
   }
 
   @Test
+  void aReadOfALostBodyNamesItWithoutWaitingForAnotherCopy() {
+    long lost = importWithLostBodies(1)[0];
+    long beganMs = story.world.millis();
+
+    assertThatThrownBy(
+            () ->
+                story.world.run(story.client.loop(), () -> story.client.read(new long[] {lost}, 0)))
+        .hasMessageContaining("the body of object " + lost + " (version ");
+    assertThat(story.world.millis() - beganMs).isLessThan(1_000);
+  }
+
+  @Test
+  void theStatusCountsTheLostBodiesThatItDoesNotName() {
+    importWithLostBodies(100);
+
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.endsWith("every copy: 1, 2, 3, 4, 5, 6, 7, 8 and 92 more"));
+  }
+
+  @Test
+  void aTidOfTheDatabaseThatWasRestoredIsRefused() {
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+
+    assertOfAnotherHistory(FAR_TID);
+    assertThat(new Rewind(story).ask(gateway -> gateway.read(ids(), loading.tid())).objects())
+        .hasSize(40);
+  }
+
+  @Test
+  void soIsOneFromBeforeTheFounding() {
+    assertOfAnotherHistory(call(() -> courier.cluster().topology().founded()) - 1);
+  }
+
+  private void assertOfAnotherHistory(long tid) {
+    Rewind unjudged = new Rewind(story);
+    assertThatThrownBy(() -> unjudged.ask(gateway -> gateway.read(ids(), tid)))
+        .hasMessageContaining("of a history that this database does not have");
+    assertThatThrownBy(() -> unjudged.ask(gateway -> gateway.changes(tid, 10, 0)))
+        .hasMessageContaining("of a history that this database does not have");
+  }
+
+  /** They are in one partition. */
+  private long[] importWithLostBodies(int count) {
+    List<Item> sound = List.copyOf(items);
+    long[] ids = LongStream.rangeClosed(1, count).toArray();
+    List<Item> lost =
+        LongStream.of(ids).mapToObj(id -> new Item(id, new long[0], new byte[0])).toList();
+    items.addAll(lost);
+    Loading loading = begin();
+    send(loading, sound);
+    run(() -> loading.send(courier, partitionOf(lost.getFirst()), lost, IdSet.of(ids)));
+    run(() -> loading.finish(courier, items.size(), NEXT_ID, new IdSet(), "restored"));
+    story.world.runFor(60_000);
+    return ids;
+  }
+
+  @Test
   void aBodyThatIsImportedAsLostStaysLostThroughRestartsAndNewCopies() {
     Item lost = new Item(items.removeLast().id(), new long[0], new byte[0]);
     items.add(lost);

@@ -5,6 +5,7 @@ import winnow.database.ledger.ImportCalls;
 import winnow.database.ledger.ImportCalls.Answer;
 import winnow.database.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 
@@ -15,12 +16,19 @@ final class Imports {
   private final LedgerState state;
   private final Admission admission;
   private final OpenSweeps sweeps;
+  private final Steward steward;
 
   // As they will be once all that is appended has committed.
   private LedgerState.Import current;
   private long reclaimed;
 
-  Imports(Sequencer sequencer, LedgerState state, Admission admission, OpenSweeps sweeps) {
+  Imports(
+      Sequencer sequencer,
+      LedgerState state,
+      Admission admission,
+      OpenSweeps sweeps,
+      Steward steward) {
+    this.steward = steward;
     this.sequencer = sequencer;
     this.state = state;
     this.admission = admission;
@@ -68,10 +76,15 @@ final class Imports {
   }
 
   Answer finish(ImportCalls.Finish request) {
+    steward.awaitPlaced();
     if (request.tid() != current.tid()) {
       return refuse("no import began at " + request.tid());
     }
     if (current.open()) {
+      // Clients may bring TIDs of the database that this one is restored from.
+      Topology topology = state.topology();
+      steward.append(
+          topology.withAmbiguityBelow(Math.max(topology.ambiguousBelow(), current.tid())));
       sweeps.pause(new Notice.Pause(request.pauseReason()));
       admission.reopen(sequencer.append(request.base()).tid(), request.base().nextId());
       current = new LedgerState.Import(current.load(), current.tid(), false);

@@ -179,9 +179,9 @@ public final class Leader {
     admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
     Mandate mandate = new Mandate(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, mandate);
-    imports = new Imports(sequencer, state, admission, sweeps);
     lags = new Lags(state, roster);
     steward = new Steward(sequencer, state, roster, lags, founding);
+    imports = new Imports(sequencer, state, admission, sweeps, steward);
     histories = new Histories(sequencer, state, steward, sweeps, term);
 
     approvals = new AwaitedApprovals(sequencer, state, sweeps, mandate);

@@ -187,13 +187,16 @@ final class StatusReport {
                         .max(Comparator.comparingLong(Upkeep::lostBodies))
                         .orElse(Upkeep.NONE))
             .toList();
+    long count = worst.stream().mapToLong(Upkeep::lostBodies).sum();
     note(
         "objects to write again, since their body is damaged in every copy",
         worst.stream()
             .flatMapToLong(copy -> LongStream.of(copy.lostIds()))
             .sorted()
-            .mapToObj(String::valueOf));
-    return worst.stream().mapToLong(Upkeep::lostBodies).sum();
+            .mapToObj(String::valueOf)
+            .toList(),
+        count);
+    return count;
   }
 
   private void findWhatHoldsBackReclaiming() {
@@ -290,16 +293,15 @@ final class StatusReport {
 
   private void note(String what, Stream<String> which) {
     List<String> names = which.toList();
-    if (names.size() > MAX_NAMED) {
+    note(what, names, names.size());
+  }
+
+  private void note(String what, List<String> some, long inAll) {
+    List<String> named = some.subList(0, Math.min(some.size(), MAX_NAMED));
+    long more = inAll - named.size();
+    if (!named.isEmpty()) {
       blockers.add(
-          what
-              + ": "
-              + String.join(", ", names.subList(0, MAX_NAMED))
-              + " and "
-              + (names.size() - MAX_NAMED)
-              + " more");
-    } else if (!names.isEmpty()) {
-      blockers.add(what + ": " + String.join(", ", names));
+          what + ": " + String.join(", ", named) + (more > 0 ? " and " + more + " more" : ""));
     }
   }
 

@@ -113,7 +113,7 @@ public final class Restore {
   /** The same, and each of the {@link #dangling} ids becomes an object whose body is lost. */
   public void loadWithMissingAsLost(Visit cluster) {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
-    Import load = Import.begin(cluster, loadName(), newest.place().position());
+    Import load = Import.beginUnchecked(cluster, loadName(), newest.place().position());
     try {
       send(load);
       load.addMissing(dangling);
