@@ -17,7 +17,7 @@
 | The spread search's chain jumps | They scan the whole index first |
 | Remember paths that use references dropped after the horizon, as the short walk does | On a list with steady deletions, such a path is valid for hardly any later commit |
 
-- **What it costs.** Only where the limit can bind. In each window, a partition with a candidate deep in a live list walks that list, at a round trip a link, in up to four slots at once. Those
+- **What it cost**, until [a survey shortened the walk](count-walked-a-live-list.md). Only where the limit can bind. In each window, a partition with a candidate deep in a live list walks that list, at a round trip a link, in up to four slots at once. Those
   candidates wait for it, and so may other thorough sweeps of that partition; the lag shows it. In the story, 40 deletions from a list of 4,000 on four partitions read 84,000 rows in all. Nothing was timed.
   A walk holds about 10 to 20 bytes a link, and a partition remembers at most 131,072 ids.
 - **Tests.** In `SweepQuestionStoriesTest`: `whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted` and `aDetachOfNothingButLongRingsInUseIsCounted`, which failed before, and

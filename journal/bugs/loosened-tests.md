@@ -24,5 +24,4 @@
 - `SlowStoreStoriesTest` still does not guard the disk's hurry; `PacerTest` does. We put its disk back at 640 ms and added a mutant, since one run had a lag of 115 s with the rule and 128 s without, against the bound of 125 s.
   That was luck. It failed at 128 s a few commits later, and starting the story 0 to 1.9 s later gave 115 to 131 s before those commits, and 124 to 134 s after. So the story is as it was released, at 600 ms, where it gave 114 s before and 117 to 123 s after.
   A disk of 800 ms may tell the two apart (162 s against 202 s, one run each), with a bound that is taken from several starts.
-- `RankStoriesTest` has no list that is older than the ranks.
 - The fleet test kills a store and a collector, but not surely the two of one machine.

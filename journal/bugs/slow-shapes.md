@@ -19,8 +19,22 @@ The survey's walks went toward where the flood comes from, and a link that holds
 **The chain with shared links** was decided one link at a time, by a descent and then a `Confirm`. **In the history**, each branch had a sweep of its own, which stopped at the first commit that another branch held.
 Both are now decided at once, by a [sift](../sifts.md).
 
-**What is left.** A sift gives up after four million rows that are not on a chain, so a much larger history still goes in many small sweeps. That was not run, nor was a history under a sweep limit.
-The walk that lowers a long live list, and the sweep limit's walk to the root, still take a round trip or two a link.
+**Under a sweep limit** that can bind, none of the history had gone after 283 s. Each partition's sweep counts the whole commit. We read in the code that one whose sift met an older sweep's claim went on to count by walking, a level at a time.
+It now waits for the older sweep, except at every 64th attempt, since the claim may be a walk of a live list. With that and [a shorter proof](count-walked-a-live-list.md), all went after 211 s, in one run on three cores.
+The simulator does not show this failure, since virtual time charges nothing for rows. Its histories under a limit passed before, and one of them now takes longer: its bound is twice that without a limit.
+
+## What is left
+
+Each has a test that is expected to fail. None has been run at a size that passes the ten minutes, and no fix was built.
+
+| shape | test | what a fix needs |
+| --- | --- | --- |
+| A live list is given new ranks at two round trips a link. The lag shows it, though no orphan waits | `aLiveListIsGivenNewRanks` | Ranks must fall from the top down, so the pieces between samples need their depths first |
+| The count goes down a long detached chain in use a link at a time, and the commit's other orphans wait | `anOrphanThatIsCountedWithALongChainInUse` | Jumps in both the descent and the climb that shows each link detached |
+| A sift gives up after four million rows off a chain, so a larger history goes in many small sweeps | `aHistoryThatIsTooLargeForASift` | Another way to tell that it is among the living |
+| A tangle that refers to a large live tree has that tree read three times, under claims | `aTangleThatRefersToALargeLiveTreeLeavesItUnread` | The same. Stopping at ranks [found almost nothing](../sifts.md) |
+| [One slow machine](../pacing.md#the-slowest-machine-decides) holds up a large sweep | `oneSlowMachineHoldsUpNoSweep` | Moving a slow worker's partitions, and a free choice of witness |
+| An index with no supports queues every survivor of a burst | `RankStoriesTest.norDoesOneWhoseFloodOfSupportsFailed` | A flood that can be run again; two floods' supports could form a cycle |
 
 The tester's script for the history expects 441 orphans too few, since it takes files that one commit replaced twice to be reachable. A walk of its input gives 1,148,352, which is what went.
 

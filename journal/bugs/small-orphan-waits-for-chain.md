@@ -9,6 +9,6 @@ A thorough set also waited for the walk from a live object that it refers to. Th
 And a job stops trying after three candidates that meet an older walk, so an orphan behind those waited for the whole walk. Every 64th attempt now tries them all, so it waits two to three minutes.
 Trying all at every attempt would cost a climb for each candidate of a large dead set, every few seconds. Splitting the job would fill the partition's list of jobs.
 
-**What is left.** Candidates that are counted for the sweep limit wait for each other, since the count needs them all.
+Candidates that are counted for the sweep limit [needed another fix](count-walked-a-live-list.md), since the count needs them all.
 
 **Tests.** `ProgressTest.aSmallOrphanDoesNotWaitForTheWalkOfALiveList`, `aSmallSetDoesNotWaitForTheWalkFromALiveObjectThatItHolds` and `aSmallOrphanDoesNotWaitBehindCandidatesThatWaitForAWalk`.

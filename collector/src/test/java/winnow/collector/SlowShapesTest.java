@@ -11,7 +11,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
+import winnow.model.IdSet;
 
 /**
  * Shapes that must go in far fewer round trips than they have links, or a large one misses the ten
@@ -19,14 +22,14 @@ import winnow.collector.index.Limits;
  */
 class SlowShapesTest {
   private static final int SHAPES = Integer.getInteger("shapes", 6);
+  private static final int COMMITS = 3_000;
   private static final int FAN = 16;
   private static final long HOP_MS = 2;
+  private static final String OPEN = "journal/bugs/slow-shapes.md";
 
-  private final Scene scene =
-      new Scene(
-          1, Limits.STANDARD.with(new Limits.Spreading(65_536, 16, 64, 131_072, 256, 120_000, 32)));
   private final Random random = new Random(1);
-  private final long holder = scene.plant(ROOT, 1, 1, false)[0];
+  private Scene scene;
+  private long holder;
 
   private record Version(long commit, long[] folders, long[][] files) {}
 
@@ -50,6 +53,10 @@ class SlowShapesTest {
       return new Chain(
           seed, end, random.nextInt(1, 5), random.nextInt(1, 20), random.nextBoolean());
     }
+  }
+
+  SlowShapesTest() {
+    begin(Limits.STANDARD);
   }
 
   @Test
@@ -79,9 +86,7 @@ class SlowShapesTest {
 
   @Test
   void aHistoryWithManyBranches() {
-    int commits = 3_000;
-
-    assertGoneInRoundTrips(commits, history(commits, 5).tips());
+    assertGoneInRoundTrips(COMMITS, history(COMMITS, 5).tips());
   }
 
   static Chain[] chains() {
@@ -116,13 +121,153 @@ class SlowShapesTest {
   @ParameterizedTest
   @MethodSource("histories")
   void theNewerPartOfARandomHistory(int seed) {
+    assertGoneInRoundTrips(COMMITS, newerPartOfAHistory(seed));
+  }
+
+  private long[] newerPartOfAHistory(int seed) {
     random.setSeed(new Random(seed).nextLong());
     scene.ledger.early = random.nextBoolean();
-    int commits = 3_000;
-    History history = history(commits, random.nextInt(3, 12));
-    scene.edit().link(ROOT, history.mainLine()[random.nextInt(commits / 2)]).commit();
+    History history = history(COMMITS, random.nextInt(3, 12));
+    scene.edit().link(ROOT, history.mainLine()[random.nextInt(COMMITS / 2)]).commit();
+    return history.tips();
+  }
 
-    assertGoneInRoundTrips(commits, history.tips());
+  @ParameterizedTest
+  @MethodSource("chains")
+  void aRandomChainUnderASweepLimit(Chain shape) {
+    scene.ledger.limitMayBind = true;
+    aRandomChain(shape);
+  }
+
+  /** A survey for the count may come before the sift's own. */
+  @ParameterizedTest
+  @MethodSource("histories")
+  void theNewerPartOfARandomHistoryUnderASweepLimit(int seed) {
+    scene.ledger.limitMayBind = true;
+    assertGoneInRoundTrips(2 * COMMITS, newerPartOfAHistory(seed));
+  }
+
+  /** The orphan is older than the list, so no rank of the list keeps what it refers to. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrphanThatRefersDeepIntoALiveListUnderASweepLimit(boolean early) {
+    scene.ledger.limitMayBind = true;
+    scene.ledger.early = early;
+    long[] older = scene.plant(holder, 2, 1, false);
+    long[] links = chain(20_000, 1);
+    scene.edit().link(links[links.length - 1], older[1]).commit();
+
+    assertGoneInRoundTrips(links.length / 4, older[0]);
+  }
+
+  /** The same commit leaves the documents hanging from the far end of the list. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void anOrphanThatIsCountedWithLiveCandidates(int documents) {
+    scene.ledger.limitMayBind = true;
+    long[] dropped = LongStream.generate(scene::farId).limit(1 + documents).toArray();
+    Scene.Edit edit = scene.edit().link(holder, dropped);
+    LongStream.of(dropped).forEach(edit::link);
+    edit.commit();
+    long[] links = chain(20_000, 1);
+    scene.edit().link(links[links.length - 1], Arrays.copyOf(dropped, documents)).commit();
+
+    assertGoneInRoundTrips(links.length / 4, dropped);
+    scene.settle();
+    scene.assertIndexIsTheGraph();
+  }
+
+  @Test
+  void deletionsFromALiveListUnderASweepLimit() {
+    scene.ledger.limitMayBind = true;
+    long[] links = chain(20_000, 1);
+    scene.settle();
+    delayRequests();
+
+    for (int at = links.length - 2; at > links.length - 400; at -= 10) {
+      scene.edit().unlink(links[at - 1], links[at]).link(links[at - 1], links[at + 1]).commit();
+      scene.world.runFor(500);
+    }
+
+    assertNoneLeftAfterRoundTrips(links.length / 3);
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLiveListIsGivenNewRanks() {
+    long document = scene.plant(holder, 1, 1, false)[0];
+    long[] links = chain(8_000, 1);
+    scene.edit().link(links[links.length - 1], document).commit();
+
+    assertGoneInRoundTrips(links.length / 4, document);
+    assertThat(scene.ledger.lagMs()).as("the lag").isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void anOrphanThatIsCountedWithALongChainInUse() {
+    scene.ledger.limitMayBind = true;
+    long orphan = scene.plant(holder, 1, 1, false)[0];
+    long[] links = chain(8_000, 1);
+    scene.settle();
+    delayRequests();
+
+    scene.edit().unlink(holder, orphan, links[0]).commit();
+    for (long ms = 0; ms < SmallLedger.GRACE_MS + links.length / 4 * HOP_MS; ms += 500) {
+      scene.edit().link(links[0]).commit();
+      scene.world.runFor(500);
+    }
+
+    assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(orphan));
+  }
+
+  /** With so few candidates a sweep, a sift gives up after 8,192 rows. */
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aHistoryThatIsTooLargeForASift() {
+    begin(new Limits(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+
+    assertGoneInRoundTrips(COMMITS, history(COMMITS, 200).tips());
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aTangleThatRefersToALargeLiveTreeLeavesItUnread() {
+    long[] tree = scene.plant(holder, 30_000, FAN, false);
+    long[] links = chain(1_000, 2);
+    scene.edit().link(links[links.length - 1], tree[0]).commit();
+    scene.settle();
+    long before = scene.counter("index_rows_read");
+
+    assertGoneInRoundTrips(links.length, links[0]);
+    assertThat(scene.counter("index_rows_read") - before).isLessThan(tree.length);
+  }
+
+  /**
+   * It answers just soon enough not to be given up, and each of its partitions has two more copies.
+   */
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void oneSlowMachineHoldsUpNoSweep() {
+    long[] links = chain(8_000, 1);
+    scene.settle();
+    String slow = Scene.NODES.getLast();
+    scene
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.reply() != null ? 0 : message.to().equals(slow) ? 100 * HOP_MS : HOP_MS);
+
+    scene.edit().unlink(holder, links[0]).commit();
+
+    assertNoneLeftAfterRoundTrips(links.length / 4);
+  }
+
+  private void begin(Limits limits) {
+    scene =
+        new Scene(1, limits.with(new Limits.Spreading(65_536, 16, 64, 131_072, 256, 120_000, 32)));
+    holder = scene.plant(ROOT, 1, 1, false)[0];
   }
 
   /** Each commit changes three files, and some have a side branch. The holder names every tip. */
@@ -151,9 +296,18 @@ class SlowShapesTest {
 
   private void assertGoneInRoundTrips(int most, long... tops) {
     scene.settle();
-    scene.world.wires().delay(message -> message.reply() == null ? HOP_MS : 0);
+    delayRequests();
 
     scene.edit().unlink(holder, tops).commit();
+
+    assertNoneLeftAfterRoundTrips(most);
+  }
+
+  private void delayRequests() {
+    scene.world.wires().delay(message -> message.reply() == null ? HOP_MS : 0);
+  }
+
+  private void assertNoneLeftAfterRoundTrips(int most) {
     scene.world.runFor(SmallLedger.GRACE_MS + most * HOP_MS);
 
     assertThat(scene.graph.garbage().size()).as("orphans that are left").isZero();

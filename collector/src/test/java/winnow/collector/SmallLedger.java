@@ -55,6 +55,9 @@ final class SmallLedger implements GateLog {
   /** Whether ticks let sweeps begin inside the window. */
   boolean early;
 
+  /** Whether sweeps count for a sweep limit, which no commit passes. */
+  boolean limitMayBind;
+
   private final World world;
   private final Loop loop;
   private final StreamSink sink;
@@ -211,7 +214,7 @@ final class SmallLedger implements GateLog {
 
   @Override
   public LimitCalls.Terms terms() {
-    return new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0], 0, List.of());
+    return new LimitCalls.Terms(Long.MAX_VALUE, limitMayBind, new long[0], 0, List.of());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package winnow.collector.index;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.codec.Decoder;
@@ -40,6 +42,14 @@ public record Row(
       return hints.first();
     }
     return hints.second() != Hints.ABSENT || inline.length == 0 ? hints.second() : inline[0];
+  }
+
+  /** The referrers that the row itself names, the likeliest to lead to the root first. */
+  public LongStream likeliestReferrers() {
+    return LongStream.concat(
+            LongStream.of(lead(), hints.second()), Arrays.stream(referrers.inline()))
+        .filter(referrer -> referrer != Hints.ABSENT)
+        .distinct();
   }
 
   /** Whether its {@link #lead} is known to rank lower. */

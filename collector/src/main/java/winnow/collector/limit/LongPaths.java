@@ -2,11 +2,14 @@ package winnow.collector.limit;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.runtime.Promise;
 
 /**
  * Follows long paths to the root, and remembers some objects on each. It is soft state of one copy,
@@ -15,6 +18,9 @@ import winnow.model.Ids;
  * <p>A path that was read after a commit shows that its objects are no orphans of that commit or of
  * any earlier one, whatever happens to it later. So one walk serves for all commits that were made
  * before it began, however long it takes and however many of them wait.
+ *
+ * <p>A walk takes a round trip a link. A long one starts a {@link RootSurvey} beside it, and then
+ * ends at the next sample that the survey has reached.
  */
 public final class LongPaths {
   /** One object in so many of a path is remembered. */
@@ -22,14 +28,26 @@ public final class LongPaths {
 
   private static final int MOST_REMEMBERED = 1 << 17;
 
+  /** A walk that has gone so many times the distance between samples has most likely met one. */
+  private static final int SAMPLES_MISSED = 8;
+
+  private static final int FREE_FORKS = 64;
+  private static final int STEPS_A_FORK = 16;
+
   /** For each id, a position at or after which all references of a path from the root existed. */
   private final Long2LongOpenHashMap provenAt = new Long2LongOpenHashMap();
+
+  private Neighbours.Surveyed newestSurvey = Neighbours.Surveyed.NEVER;
 
   /**
    * Whether the root is known to reach the object, if references dropped after the commit count.
    */
   boolean reaches(long id, long commit) {
-    return id == Ids.ROOT || provenAt.getOrDefault(id, -1) >= commit;
+    return id == Ids.ROOT || provenAt(id) >= commit;
+  }
+
+  long provenAt(long id) {
+    return provenAt.getOrDefault(id, -1);
   }
 
   /**
@@ -40,45 +58,121 @@ public final class LongPaths {
    * @param mayEnter is asked about each referrer that the walk would go on to
    */
   boolean find(long start, long commit, Neighbours neighbours, LongPredicate mayEnter) {
-    long began = neighbours.position();
-    LongArrayList path = LongArrayList.of(start);
-    OptionalLong goal = extend(path, commit, neighbours, mayEnter);
-    goal.ifPresent(id -> remember(path, Math.min(began, provenAt.getOrDefault(id, began))));
-    return goal.isPresent();
+    return new Walk(start, commit, neighbours).run(mayEnter, false);
+  }
+
+  /**
+   * The same, but it gives up in a tangle, and where a survey has reached nothing, as on a long
+   * dead chain.
+   */
+  boolean findSoon(long start, long commit, Neighbours neighbours) {
+    return reaches(start, commit)
+        || new Walk(start, commit, neighbours).run(IdSet.of(start)::add, true);
+  }
+
+  Neighbours.Surveyed newestSurvey() {
+    return newestSurvey;
+  }
+
+  void remember(IdSet reached, Neighbours.Surveyed survey) {
+    newestSurvey = newestSurvey.orNewer(survey);
+    makeRoomFor(reached.size());
+    reached.forEach(id -> provenAt.mergeLong(id, survey.position(), Math::max));
   }
 
   private void remember(LongArrayList path, long position) {
-    if (provenAt.size() + path.size() / SPACING > MOST_REMEMBERED) {
-      provenAt.clear();
-    }
+    makeRoomFor(path.size() / SPACING);
     for (int i = 0; i < path.size() && i / SPACING < MOST_REMEMBERED; i += SPACING) {
       provenAt.mergeLong(path.getLong(i), position, Math::max);
     }
   }
 
-  /**
-   * Returns the reachable object that the path ends below. Gives up once it has gone back more than
-   * ahead, as it soon does in a wide detached set.
-   */
-  private OptionalLong extend(
-      LongArrayList path, long commit, Neighbours neighbours, LongPredicate mayEnter) {
-    for (long stepsBack = 0; !path.isEmpty() && stepsBack <= path.size() + SPACING; ) {
-      long[] referrers =
-          neighbours.above(IdSet.of(path.topLong())).stream()
-              .flatMapToLong(row -> Arrays.stream(row.referrers()))
-              .toArray();
-      OptionalLong goal = Arrays.stream(referrers).filter(id -> reaches(id, commit)).findFirst();
-      if (goal.isPresent()) {
-        return goal;
-      }
-      OptionalLong next = Arrays.stream(referrers).filter(mayEnter).findFirst();
-      if (next.isPresent()) {
-        path.push(next.getAsLong());
-      } else {
-        path.popLong();
-        stepsBack++;
+  private void makeRoomFor(long ids) {
+    if (provenAt.size() + ids > MOST_REMEMBERED) {
+      provenAt.clear();
+    }
+  }
+
+  private final class Walk {
+    private final LongArrayList path;
+    private final long commit;
+    private final Neighbours neighbours;
+    private final long began;
+    private @Nullable Promise<Boolean> survey;
+    private long steps;
+    private long stepsBack;
+    private long forks;
+    private long stepsSinceSurvey;
+    private boolean ended;
+
+    Walk(long start, long commit, Neighbours neighbours) {
+      path = LongArrayList.of(start);
+      this.commit = commit;
+      this.neighbours = neighbours;
+      began = neighbours.position();
+    }
+
+    /** Gives up once it has gone back more than ahead, as it soon does in a wide detached set. */
+    boolean run(LongPredicate mayEnter, boolean impatient) {
+      try {
+        while (!path.isEmpty() && stepsBack <= path.size() + SPACING) {
+          long since = step(mayEnter);
+          if (since >= commit) {
+            remember(path, Math.min(began, since));
+            return true;
+          }
+          surveyIfLong();
+          if (impatient && (isInATangle() || hasMissedTheSurvey())) {
+            return false;
+          }
+        }
+        return false;
+      } finally {
+        ended = true;
       }
     }
-    return OptionalLong.empty();
+
+    /** If the path's end is known to be reachable, returns since when. Otherwise it moves on. */
+    private long step(LongPredicate mayEnter) {
+      List<Neighbours.Above> rows = neighbours.above(IdSet.of(path.topLong()));
+      long[] referrers = rows.isEmpty() ? LongArrays.EMPTY_ARRAY : rows.getFirst().referrers();
+      long since = rows.isEmpty() ? -1 : rows.getFirst().provenAt();
+      for (long referrer : referrers) {
+        since = Math.max(since, referrer == Ids.ROOT ? began : provenAt(referrer));
+      }
+      if (since < commit) {
+        long below = path.getLong(Math.max(0, path.size() - 2));
+        forks += Arrays.stream(referrers).filter(id -> id != below).count() > 1 ? 1 : 0;
+        Arrays.stream(referrers)
+            .filter(mayEnter)
+            .findFirst()
+            .ifPresentOrElse(path::push, this::stepBack);
+      }
+      return since;
+    }
+
+    private void stepBack() {
+      path.popLong();
+      stepsBack++;
+    }
+
+    /** A survey that has failed is begun again. */
+    private void surveyIfLong() {
+      boolean hasNone = survey == null || (survey.isDone() && !survey.succeeded());
+      if (++steps % neighbours.surveyAfter() == 0 && hasNone) {
+        survey = neighbours.survey(() -> !ended);
+      }
+    }
+
+    /** A list forks only where links were deleted lately. A tangle is left to a sift. */
+    private boolean isInATangle() {
+      return forks > FREE_FORKS + steps / STEPS_A_FORK;
+    }
+
+    private boolean hasMissedTheSurvey() {
+      Neighbours.Surveyed newest = neighbours.newestSurvey();
+      return newest.position() >= commit
+          && ++stepsSinceSurvey > (long) SAMPLES_MISSED * newest.every();
+    }
   }
 }

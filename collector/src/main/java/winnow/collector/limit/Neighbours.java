@@ -1,21 +1,23 @@
 package winnow.collector.limit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.LastDrop;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.RootSurvey;
 import winnow.collector.search.Scout;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
+import winnow.runtime.Promise;
 
 /**
  * Reads the references of rows for a count, whatever their ranks, uses and claims. A reclaimed
@@ -28,6 +30,7 @@ final class Neighbours {
    * @param referrers the likeliest to lead to the root first
    * @param whole whether it has no others
    * @param hint its first hint, or {@link Hints#ABSENT}
+   * @param provenAt a survey has read a path to it from the root at or after this position, or -1
    */
   record Above(
       long id,
@@ -36,22 +39,40 @@ final class Neighbours {
       long[] referrers,
       boolean whole,
       long hint,
-      boolean supported) {}
+      boolean supported,
+      long provenAt) {}
 
   record GetAbove(int partition, Viewpoint view, IdSet ids) implements Request<Aboves> {}
 
-  record Aboves(List<Above> rows) {}
+  record Aboves(List<Above> rows, Surveyed surveyed) {}
+
+  /** A survey has ended, whose walks began at the position, from one object in {@code every}. */
+  record Surveyed(long position, int every) {
+    static final Surveyed NEVER = new Surveyed(-1, 0);
+
+    Surveyed orNewer(Surveyed other) {
+      return other.position > position ? other : this;
+    }
+  }
+
+  /** Losing it costs only time. */
+  record NoteReached(int partition, Surveyed survey, IdSet ids) implements Request<Request.Done> {}
 
   record GetLinks(int partition, Viewpoint view, IdSet ids, boolean up) implements Request<Links> {}
 
   /** {@code left} are those of the request that it did not get to, since others were wide. */
   record Links(IdSet ids, IdSet left) {}
 
+  /** Times the round trips after which a flood spreads. A survey scans the whole index. */
+  private static final long SURVEY_PATIENCE = 8;
+
   private final Scout scout;
   private final LongConsumer beforeRead;
 
   /** A row that was used after the count began may name objects that are as new. */
   private Viewpoint view;
+
+  private Surveyed newestSurvey = Surveyed.NEVER;
 
   /**
    * @param beforeRead hears how many rows each round trip asks for, and may throw to end the work
@@ -64,7 +85,19 @@ final class Neighbours {
 
   static void serve(Replica replica, Index index) {
     int partition = replica.partition();
-    replica.network().serve(GetAbove.class, partition, request -> above(replica, index, request));
+    LongPaths surveyed = new LongPaths();
+    replica
+        .network()
+        .serve(GetAbove.class, partition, request -> above(replica, index, surveyed, request));
+    replica
+        .network()
+        .serve(
+            NoteReached.class,
+            partition,
+            request -> {
+              surveyed.remember(request.ids(), request.survey());
+              return new Request.Done();
+            });
     replica.network().serve(GetLinks.class, partition, request -> links(replica, index, request));
   }
 
@@ -85,9 +118,46 @@ final class Neighbours {
     scout
         .copies()
         .askEach(ids, view, (to, share) -> new GetAbove(to, view, share))
-        .forEach(reply -> rows.addAll(reply.rows()));
+        .forEach(
+            reply -> {
+              rows.addAll(reply.rows());
+              newestSurvey = newestSurvey.orNewer(reply.surveyed());
+            });
     rows.forEach(row -> view = view.at(Math.max(view.position(), row.used())));
     return rows;
+  }
+
+  /** As far as the partitions that it has read know. */
+  Surveyed newestSurvey() {
+    return newestSurvey;
+  }
+
+  /** How many round trips a walk makes before it is worth a {@link #survey}. */
+  long surveyAfter() {
+    return SURVEY_PATIENCE * scout.limits().spreading().roundTrips();
+  }
+
+  /**
+   * Does not wait: begins a survey, which tells each partition which of its objects it has reached.
+   * So the walks of all partitions gain by it.
+   */
+  Promise<Boolean> survey(BooleanSupplier wanted) {
+    return scout
+        .replica()
+        .loop()
+        .fork(
+            () -> {
+              RootSurvey.run(scout.with(view.inBackground(true)), wanted).ifPresent(this::announce);
+              return true;
+            });
+  }
+
+  private void announce(RootSurvey.Reached reached) {
+    Surveyed survey = new Surveyed(reached.position(), reached.every());
+    Map<Integer, IdSet> shares = reached.samples().byPartition(scout.replica().partitions());
+    for (int to = 0; to < scout.replica().partitions(); to++) {
+      scout.copies().tellAll(new NoteReached(to, survey, shares.getOrDefault(to, new IdSet())));
+    }
   }
 
   IdSet referrers(IdSet ids) {
@@ -122,31 +192,25 @@ final class Neighbours {
     return found;
   }
 
-  private static Aboves above(Replica replica, Index index, GetAbove request) {
+  private static Aboves above(Replica replica, Index index, LongPaths surveyed, GetAbove request) {
     Reading reading = new Reading(replica, index, request.view());
     List<Above> rows = new ArrayList<>();
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);
       if (row != null) {
-        long[] referrers =
-            LongStream.concat(
-                    LongStream.of(row.lead(), row.hints().second()),
-                    Arrays.stream(row.referrers().inline()))
-                .filter(referrer -> referrer != Hints.ABSENT)
-                .distinct()
-                .toArray();
         rows.add(
             new Above(
                 id,
                 row.used(),
                 row.drop(),
-                referrers,
+                row.likeliestReferrers().toArray(),
                 row.referrers().isWhole(),
                 row.hints().first(),
-                row.isSupported()));
+                row.isSupported(),
+                surveyed.provenAt(id)));
       }
     }
-    return new Aboves(rows);
+    return new Aboves(rows, surveyed.newestSurvey());
   }
 
   private static Links links(Replica replica, Index index, GetLinks request) {

@@ -67,8 +67,10 @@ public final class OrphanCount {
    * @param newestCommit of those that the candidates are owed to
    */
   public long run(IdSet candidates, long newestCommit) {
-    search.beginCounting();
+    long pathsSince = Math.min(newestCommit, neighbours.position());
+    search.beginCounting(id -> longPaths.findSoon(id, pathsSince, neighbours));
     decide(candidates);
+    search.skipReachable(); // The candidates that it goes on to are other jobs' to settle.
     Reachability first = asOf(scout.view().horizon());
     first.countOnlyThrough(newestCommit);
     first.assumeDetached(search.members());

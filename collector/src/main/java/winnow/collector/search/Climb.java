@@ -24,7 +24,9 @@ final class Climb {
     /** A row above it is missing. It waits for the index to be rebuilt. */
     UNKNOWN,
     /** It was given up, as the way is long and narrow. */
-    TANGLED
+    TANGLED,
+    /** The root reaches it by a long way, which has not been lowered. */
+    REACHABLE
   }
 
   private static final int MORE_ROOM = 16;
@@ -48,7 +50,11 @@ final class Climb {
   private boolean wasCut;
   private boolean mayGiveUp;
   private boolean gaveUp;
-  private boolean hasBranched;
+
+  /** Whether it has yet to ask for another proof, once its way turns out long. */
+  private boolean mayAsk;
+
+  private boolean shownReachable;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
@@ -69,6 +75,11 @@ final class Climb {
       return Verdict.KEPT;
     }
     Climb climb = new Climb(scout, findings, id, row.rank());
+    climb.mayAsk = findings.skipsReachable;
+    // Where one candidate hangs from a long list, the next is likely to.
+    if (!findings.reachable.isEmpty() && climb.isShownReachable()) {
+      return Verdict.REACHABLE;
+    }
     Verdict verdict = climb.run(row);
     if (climb.wasCut) {
       throw new Unavailable("the way from object " + climb.keeper + " to a candidate has been cut");
@@ -82,11 +93,14 @@ final class Climb {
    * cannot be lowered, its release will queue it.
    *
    * @param mayGiveUp whether it may end as {@link Verdict#TANGLED}
+   * @param mayAsk whether it may end as {@link Verdict#REACHABLE}
    */
-  static Verdict referent(Scout scout, Findings findings, long id, boolean mayGiveUp) {
+  static Verdict referent(
+      Scout scout, Findings findings, long id, boolean mayGiveUp, boolean mayAsk) {
     SearchCalls.Sketch row = scout.sketch(IdSet.of(id)).getFirst();
     Climb climb = new Climb(scout, findings, id, row.rank().min(findings.lowest));
     climb.mayGiveUp = mayGiveUp;
+    climb.mayAsk = mayAsk;
     return row.anchor() != Anchor.NONE ? Verdict.KEPT : climb.run(row);
   }
 
@@ -102,7 +116,7 @@ final class Climb {
         overReferrers();
       }
       if (gaveUp) {
-        return Verdict.TANGLED;
+        return shownReachable ? Verdict.REACHABLE : Verdict.TANGLED;
       }
     } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
     if (halt.keeps()) {
@@ -110,7 +124,7 @@ final class Climb {
     }
     return switch (halt) {
       case NONE -> Verdict.DEAD;
-      case CLAIMED -> Verdict.PARKED;
+      case CLAIMED -> isShownReachable() ? Verdict.REACHABLE : Verdict.PARKED;
       case ROW_MISSING -> Verdict.UNKNOWN;
       case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
@@ -151,15 +165,19 @@ final class Climb {
         IdSet.of(id),
         reply -> {
           IdSet next = course.onward(reply);
-          gaveUp = next != null && mayGiveUp && isBetterSifted(flood, next);
+          gaveUp =
+              next != null
+                  && Sift.isOnAChain(flood, scout.limits())
+                  && ((!next.isEmpty() && isShownReachable()) || mayGiveUp);
           return gaveUp ? null : next;
         });
   }
 
-  /** A count walks a plain list to its end anyway, and a climb at least lowers it for the next. */
-  private boolean isBetterSifted(Flood flood, IdSet next) {
-    hasBranched = hasBranched || next.without(visited).size() > 1;
-    return (hasBranched || !findings.counted) && Sift.isOnAChain(flood, scout.limits());
+  /** A count needs that proof anyway, and many sweeps share the work of it. */
+  private boolean isShownReachable() {
+    shownReachable = mayAsk && findings.isShownReachable.test(id);
+    mayAsk = false;
+    return shownReachable;
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

@@ -44,6 +44,11 @@ final class Extend {
   private long vainlyConfirmed;
   private int vainClimbs;
 
+  /**
+   * Once a climb has found a dead referent, a sift that decides many is worth more than a proof.
+   */
+  private boolean mixed;
+
   /** How often it has gone down and confirmed since it last sifted. */
   private int rounds;
 
@@ -70,8 +75,15 @@ final class Extend {
         return false;
       }
       extend.siftIfSlow();
+      if (extend.mustYield()) {
+        return false;
+      }
     }
     return true;
+  }
+
+  private boolean mustYield() {
+    return findings.yields && findings.metAClaim;
   }
 
   private boolean descend() {
@@ -103,7 +115,10 @@ final class Extend {
     IdSet next = reply.next().without(findings.members);
     next.remove(Ids.ROOT);
     boolean tooWide = mostRows != UNBOUNDED && !reply.left().isEmpty();
-    return reply.halt() == SearchCalls.Halt.CLAIMED || tooWide || isOverBudget(next.size())
+    return reply.halt() == SearchCalls.Halt.CLAIMED
+            || mustYield()
+            || tooWide
+            || isOverBudget(next.size())
         ? null
         : next;
   }
@@ -136,7 +151,7 @@ final class Extend {
       long before = findings.members.size();
       IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
       rowsConfirmed += batch.size();
-      if (isOverBudget(0)) {
+      if (isOverBudget(0) || mustYield()) {
         return false;
       }
       scout.checkStillWanted();
@@ -169,12 +184,17 @@ final class Extend {
 
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
-    if (vainClimbs >= PATIENCE || findings.members.contains(id) || findings.anchored.contains(id)) {
+    if (vainClimbs >= PATIENCE
+        || mustYield()
+        || findings.members.contains(id)
+        || findings.anchored.contains(id)) {
       return;
     }
-    Climb.Verdict verdict = Climb.referent(scout, findings, id, !findings.siftedInVain);
+    Climb.Verdict verdict = Climb.referent(scout, findings, id, !findings.siftedInVain, !mixed);
+    findings.metAClaim |= verdict == Climb.Verdict.PARKED;
+    mixed |= verdict == Climb.Verdict.DEAD;
     if (verdict == Climb.Verdict.TANGLED && !Sift.run(scout, findings, IdSet.of(id))) {
-      Climb.referent(scout, findings, id, false);
+      Climb.referent(scout, findings, id, false, false);
     }
     vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
   }
@@ -182,7 +202,7 @@ final class Extend {
   /** A chain whose links have several referrers would take a round for every link or two. */
   private void siftIfSlow() {
     int patience = Math.ceilDiv(scout.limits().spreading().roundTrips(), ROUND_TRIPS_A_ROUND);
-    if (mostRows != UNBOUNDED || findings.siftedInVain || ++rounds < patience) {
+    if (mostRows != UNBOUNDED || findings.siftedInVain || mustYield() || ++rounds < patience) {
       return;
     }
     IdSet edge = findings.edge.without(findings.members);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -44,6 +45,24 @@ final class Findings {
 
   /** Whether the members are counted against the sweep limit, so that none should be missed. */
   boolean counted;
+
+  /**
+   * While it counts: whether a path from the root to the object can be shown in few round trips. It
+   * waits, and false proves nothing.
+   */
+  LongPredicate isShownReachable = _ -> false;
+
+  /** Whether a candidate that is shown to be reachable is put in {@link #reachable}. */
+  boolean skipsReachable;
+
+  /** Whether it ends at a referent that an older sweep has claimed, and that may be dead. */
+  boolean yields;
+
+  /** Whether it has met such a referent. */
+  boolean metAClaim;
+
+  /** Candidates whose long path from the root has not been lowered, so they are not settled. */
+  final IdSet reachable = new IdSet();
 
   /**
    * Whether a candidate is itself what an earlier set left to its release. This set then leaves

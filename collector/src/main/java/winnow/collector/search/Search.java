@@ -1,6 +1,7 @@
 package winnow.collector.search;
 
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import winnow.collector.index.Limits;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
@@ -50,9 +51,29 @@ public final class Search {
         .orElse(0);
   }
 
-  /** From now on it does not leave to a later sweep what it could find with more work. */
-  public void beginCounting() {
+  /**
+   * From now on it does not leave to a later sweep what it could find with more work.
+   *
+   * @param isShownReachable spares it long climbs. It may wait, and false proves nothing
+   */
+  public void beginCounting(LongPredicate isShownReachable) {
     findings.counted = true;
+    findings.isShownReachable = isShownReachable;
+  }
+
+  /** From now on it does not lower the long path of a candidate that is shown to be reachable. */
+  public void skipReachable() {
+    findings.skipsReachable = true;
+  }
+
+  /** From now on it is not decided if it must leave out a referent for an older sweep's claim. */
+  public void yieldToOlderSweeps() {
+    findings.yields = true;
+  }
+
+  /** The candidates that it has skipped for that. They are not settled. */
+  public IdSet skipped() {
+    return findings.reachable.without(findings.members);
   }
 
   /**
@@ -106,6 +127,8 @@ public final class Search {
       parked += verdict == Climb.Verdict.PARKED ? 1 : 0;
       if (verdict == Climb.Verdict.PARKED || verdict == Climb.Verdict.UNKNOWN) {
         waiting.add(candidate);
+      } else if (verdict == Climb.Verdict.REACHABLE) {
+        findings.reachable.add(candidate);
       } else if (!extend(Extend.UNBOUNDED)) {
         throw new Unavailable("an older sweep is extending the same set");
       }

@@ -1,7 +1,10 @@
 package winnow.collector.search;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -10,17 +13,19 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchCalls.Walker;
 import winnow.collector.search.chain.ChainService;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Promise;
 
 /**
- * Reads one partition for the {@link Shortcuts} of a {@link Sift}, which see only what may be dead.
- * The walks go up, since a link may have much below it that leads nowhere.
+ * Reads one partition for the {@link Shortcuts} of a {@link Sift} or a {@link RootSurvey}. The
+ * walks go up, since a link may have much below it that leads nowhere.
  *
  * <p>Each sift's walks go over the whole index, and many sweeps may be sifting one dead set. So a
- * younger one gets no samples while an older one walks, whose claims are likely to stop it.
+ * younger one gets no samples while an older one walks, whose claims are likely to stop it. Surveys
+ * for a proof take turns among themselves, since the older one's result may serve the younger.
  */
 final class ShortcutService {
   /** A walker that has asked for nothing for so long is done. */
@@ -28,32 +33,45 @@ final class ShortcutService {
 
   private static final long WAIT_MS = 250;
 
-  record GetSamples(int partition, Viewpoint view, Walker walker, long from, int every)
+  enum Purpose {
+    /** The walks see only what may be dead. */
+    SIFT,
+    /** They see every row, and follow only its two likeliest ways to the root. */
+    PROOF
+  }
+
+  record GetSamples(
+      int partition, Viewpoint view, Walker walker, Purpose purpose, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
-  record GetReferrers(int partition, Viewpoint view, Walker walker, IdSet ids)
+  record GetReferrers(int partition, Viewpoint view, Walker walker, Purpose purpose, IdSet ids)
       implements Request<Shortcuts.Links> {}
 
-  private record Partitions(Scout scout) implements Shortcuts.Graph {
+  /** Losing it costs the next walker a wait. */
+  record EndTurn(int partition, long sweep, Purpose purpose) implements Request<Request.Done> {}
+
+  private record Turn(Walker oldest, long endsMs) {}
+
+  private record Partitions(Scout scout, Viewpoint view, Purpose purpose)
+      implements Shortcuts.Graph {
     @Override
     public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
-      return ask(new GetSamples(partition, scout.view(), scout.walker(false), from, every));
+      return ask(new GetSamples(partition, view, scout.walker(false), purpose, from, every));
     }
 
     @Override
     public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
-      return ask(new GetReferrers(partition, scout.view(), scout.walker(false), ids));
+      return ask(new GetReferrers(partition, view, scout.walker(false), purpose, ids));
     }
 
     private <R> Promise<R> ask(Request<R> request) {
-      return scout.copies().ask(request, scout.view());
+      return scout.copies().ask(request, view);
     }
   }
 
   private final Replica replica;
   private final Index index;
-  private @Nullable Walker oldest;
-  private long turnEndsMs;
+  private final Map<Purpose, Turn> turns = new EnumMap<>(Purpose.class);
 
   private ShortcutService(Replica replica, Index index) {
     this.replica = replica;
@@ -64,18 +82,37 @@ final class ShortcutService {
     ShortcutService service = new ShortcutService(replica, index);
     replica.network().serve(GetSamples.class, replica.partition(), service::list);
     replica.network().serve(GetReferrers.class, replica.partition(), service::read);
+    replica.network().serve(EndTurn.class, replica.partition(), service::endTurn);
   }
 
-  static Shortcuts shortcutsFor(Scout scout) {
+  /** The view may be later than the scout's, which gives its place in the queue for a turn. */
+  static Shortcuts.Graph partitions(Scout scout, Viewpoint view, Purpose purpose) {
+    return new Partitions(scout, view, purpose);
+  }
+
+  static Shortcuts shortcutsOver(Shortcuts.Graph graph, Scout scout) {
     return new Shortcuts(
-        new Partitions(scout),
+        graph,
         scout.replica().partitions(),
         scout.limits().spreading().sampleEvery(),
         scout.limits().followRows());
   }
 
+  /** Does not wait: lets the next sweep's walks begin. */
+  static void endTurn(Scout scout, Purpose purpose) {
+    for (int partition = 0; partition < scout.replica().partitions(); partition++) {
+      scout.copies().tellAll(new EndTurn(partition, scout.sweep(), purpose));
+    }
+  }
+
+  private Request.Done endTurn(EndTurn request) {
+    turns.computeIfPresent(
+        request.purpose(), (_, turn) -> turn.oldest().sweep() == request.sweep() ? null : turn);
+    return new Request.Done();
+  }
+
   private Shortcuts.Samples list(GetSamples request) {
-    if (!takeTurn(request.walker())) {
+    if (!takeTurn(request.purpose(), request.walker())) {
       replica.loop().sleep(WAIT_MS);
       return new Shortcuts.Samples(new IdSet(), request.from());
     }
@@ -84,36 +121,48 @@ final class ShortcutService {
         new Reading(replica, index, request.view(), "survey_rows_read"),
         request.from(),
         request.every(),
-        row -> leadsOn(row, request.view(), request.walker()));
+        row -> links(row, request.purpose(), request.view(), request.walker()).length > 0);
   }
 
   private Shortcuts.Links read(GetReferrers request) {
-    takeTurn(request.walker());
+    takeTurn(request.purpose(), request.walker());
     Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
     List<Shortcuts.Linked> objects = new ArrayList<>();
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);
-      if (row != null && leadsOn(row, request.view(), request.walker())) {
-        objects.add(Shortcuts.Linked.withSomeOf(id, row.referrers().inline()));
+      long[] links = links(row, request.purpose(), request.view(), request.walker());
+      if (links.length > 0) {
+        objects.add(Shortcuts.Linked.withSomeOf(id, links));
       }
     }
     return new Shortcuts.Links(objects);
   }
 
   /** Returns false if it is an older sweep's turn. */
-  private boolean takeTurn(Walker walker) {
+  private boolean takeTurn(Purpose purpose, Walker walker) {
     long nowMs = replica.loop().millis();
-    if (oldest != null && nowMs < turnEndsMs && oldest.goesBefore(walker)) {
+    Turn turn = turns.get(purpose);
+    if (turn != null && nowMs < turn.endsMs() && turn.oldest().goesBefore(walker)) {
       return false;
     }
-    oldest = walker;
-    turnEndsMs = nowMs + TURN_MS;
+    turns.put(purpose, new Turn(walker, nowMs + TURN_MS));
     return true;
   }
 
-  private static boolean leadsOn(Row row, Viewpoint view, Walker walker) {
-    return row.referents().count() > 0
-        && row.referrers().inline().length > 0
-        && Sift.mayBeDead(row, view, walker.ceiling());
+  /** Walks meet only samples that have links, so for a proof the root has one to itself. */
+  private static long[] links(@Nullable Row row, Purpose purpose, Viewpoint view, Walker walker) {
+    if (row == null || row.referents().count() == 0) {
+      return LongArrays.EMPTY_ARRAY;
+    }
+    return switch (purpose) {
+      case SIFT ->
+          Sift.mayBeDead(row, view, walker.ceiling())
+              ? row.referrers().inline()
+              : LongArrays.EMPTY_ARRAY;
+      case PROOF ->
+          row.id() == Ids.ROOT
+              ? new long[] {Ids.ROOT}
+              : row.likeliestReferrers().limit(2).toArray();
+    };
   }
 }

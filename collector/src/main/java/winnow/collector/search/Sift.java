@@ -77,7 +77,9 @@ final class Sift {
   private Sift(Scout scout, Findings findings) {
     this.scout = scout;
     this.findings = findings;
-    shortcuts = ShortcutService.shortcutsFor(scout);
+    shortcuts =
+        ShortcutService.shortcutsOver(
+            ShortcutService.partitions(scout, scout.view(), ShortcutService.Purpose.SIFT), scout);
   }
 
   /**
@@ -91,6 +93,7 @@ final class Sift {
     if (outcome == Outcome.GIVEN_UP) {
       outcome = new Sift(scout.below(findings.lowest), findings).decide(from);
     }
+    findings.metAClaim |= outcome == Outcome.CLAIMED;
     findings.siftedInVain = outcome != Outcome.CLAIMED && findings.members.size() == before;
     return outcome != Outcome.GIVEN_UP;
   }

@@ -14,6 +14,7 @@ import winnow.model.IdSet;
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
  * @param tangled whether they are part of a quick job that came to shared objects which it could
  *     not decide
+ * @param reachable whether a count has shown them reachable, so that they need only lower ranks
  */
 record Job(
     IdSet candidates,
@@ -21,17 +22,18 @@ record Job(
     int failures,
     long awaited,
     long earlyDue,
-    boolean tangled) {
+    boolean tangled,
+    boolean reachable) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   static Job due(IdSet candidates) {
-    return new Job(candidates, false, 0, 0, 0, false);
+    return new Job(candidates, false, 0, 0, 0, false, false);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, true, 0, 0, due, false);
+    return new Job(candidates, true, 0, 0, due, false, false);
   }
 
   boolean isEarly() {
@@ -39,15 +41,19 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue, false);
+    return new Job(ids, true, 0, awaited, earlyDue, false, false);
+  }
+
+  Job asReachable(IdSet ids) {
+    return new Job(ids, true, 0, awaited, earlyDue, false, true);
   }
 
   Job asTangled() {
-    return new Job(candidates, thorough, failures, awaited, earlyDue, true);
+    return new Job(candidates, thorough, failures, awaited, earlyDue, true, reachable);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled);
+    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled, reachable);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -74,11 +80,11 @@ record Job(
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, awaited, earlyDue, tangled);
+    return new Job(ids, thorough, failures, awaited, earlyDue, tangled, reachable);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, thorough, 0, commit, earlyDue, tangled);
+    return new Job(ids, thorough, 0, commit, earlyDue, tangled, reachable);
   }
 
   long delayMs() {

@@ -83,6 +83,7 @@ public final class PausedCount {
     Causes causes = Causes.of(candidates, scout);
     List<IdSet> groups = causes.divide(candidates);
     Search search = new Search(scout);
+    search.skipReachable();
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
       if (count.run(candidates, causes.newest()) <= terms.limit()) {

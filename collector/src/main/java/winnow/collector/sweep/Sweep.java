@@ -129,6 +129,13 @@ final class Sweep {
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
   private List<Job> counted(Terms terms, Causes causes) {
     List<IdSet> groups = causes.divide(candidates);
+    if (!job.reachable()) {
+      search.skipReachable();
+    }
+    // The count would walk all that the search left to an older sweep, and far more slowly.
+    if (!triesAll()) {
+      search.yieldToOlderSweeps();
+    }
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
       if (count.run(candidates, causes.newest()) > terms.limit() && groups.size() > 1) {
@@ -166,10 +173,18 @@ final class Sweep {
         return List.of(job.awaiting(approval, candidates));
       }
     }
-    if (!settle(free, waiting)) {
+    IdSet skipped = search.skipped().and(candidates).without(waiting);
+    IdSet unsettled = skipped.copy();
+    unsettled.addAll(waiting);
+    if (!settle(free, unsettled)) {
       return groups.size() > 1 ? job.split(groups) : List.of(job.later(candidates));
     }
-    return waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting);
+    List<Job> leftOver =
+        new ArrayList<>(waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting));
+    if (!skipped.isEmpty()) {
+      leftOver.add(job.asReachable(skipped));
+    }
+    return leftOver;
   }
 
   /** The job of candidates that wait for the question which has some of these tops. */
@@ -217,14 +232,17 @@ final class Sweep {
 
   private List<Job> thoroughly() {
     count("sweeps_thorough", 1);
-    IdSet parked =
-        (job.failures() + 1) % TRY_ALL_EVERY == 0 ? exhaustEach() : search.exhaust(candidates);
+    IdSet parked = triesAll() ? exhaustEach() : search.exhaust(candidates);
     count("candidates_parked", parked.size());
 
     if (!settle(parked)) {
       return List.of(job.later(job.candidates()));
     }
     return parked.isEmpty() ? List.of() : List.of(job.later(parked));
+  }
+
+  private boolean triesAll() {
+    return (job.failures() + 1) % TRY_ALL_EVERY == 0;
   }
 
   /** The search skips the rest once a few have to wait, and an orphan may be among that rest. */

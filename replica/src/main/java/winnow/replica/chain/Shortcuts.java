@@ -148,6 +148,11 @@ public final class Shortcuts {
     return new Route(true);
   }
 
+  /** One object in so many is a sample. */
+  public int every() {
+    return every;
+  }
+
   public boolean isDone() {
     return walks.isEmpty() && unwalked.isEmpty() && unlisted().length == 0;
   }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Rank;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
@@ -30,6 +31,17 @@ class RankStoriesTest {
   @Test
   void appendsToAListWithATailPointerDoNotEachWalkIt() {
     story.runUntil(record -> record instanceof CollectorRecord.StartRanks);
+
+    assertAppendsShareAWalk(() -> {});
+  }
+
+  @Test
+  void norDoAppendsToAListThatIsOlderThanTheRanks() {
+    assertAppendsShareAWalk(
+        () -> story.runUntil(record -> record instanceof CollectorRecord.StartRanks));
+  }
+
+  private void assertAppendsShareAWalk(Runnable beforeTheAppends) {
     long list = story.child(ROOT);
     long[] links = story.newIds(LINKS + APPENDS);
     story.commit(
@@ -42,6 +54,7 @@ class RankStoriesTest {
             draft.link(links[i - 1], links[i]);
           }
         });
+    beforeTheAppends.run();
     for (int i = LINKS; i < links.length; i++) {
       long tail = links[i - 1];
       long next = links[i];
@@ -59,6 +72,15 @@ class RankStoriesTest {
 
   @Test
   void aBuiltIndexQueuesNoSurvivorThatKeepsItsParent() {
+    reclaimAfterABuild();
+  }
+
+  /** Each survivor that is queued costs a walk, and a large burst has millions. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/slow-shapes.md", withExceptions = AssertionError.class)
+  void norDoesOneWhoseFloodOfSupportsFailed() {
+    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+
     reclaimAfterABuild();
   }
 
