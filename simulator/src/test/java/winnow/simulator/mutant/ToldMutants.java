@@ -201,6 +201,12 @@ final class ToldMutants {
               "rows read"),
           new Told(
               new Mutant(
+                  "disk_hurry", swap("replica/pacing/Pacer", "Math.max(hurry, ", "Math.max(0, ")),
+              "SlowStoreStoriesTest",
+              "aDiskThatIsMinutesLateIsNotRested",
+              "rests while late"),
+          new Told(
+              new Mutant(
                   "spread_old_anchor",
                   never(SPREAD_FLOOD, "adopted && halted.halt() != Halt.CLAIMED")),
               SPREAD_SEARCH,
