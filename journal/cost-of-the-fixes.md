@@ -16,3 +16,18 @@
 
 We expected the purger's lost head start to delay the first crossing. Three runs cannot show that: the ranges overlap. The space stays back about 10 s sooner.
 In the second run of `d06bf4a0`, commit p99 after the purge was 112 ms, against 13 to 16 ms in the other five. The cause is not known.
+
+## `feadd9ef`
+
+The same comparison, after the fixes to the ledger's clock, the stores' reserve and the slow shapes.
+
+| | `fd991a4` | `feadd9ef` |
+| --- | --- | --- |
+| reclaimed, s | 0.31, 0.30, 0.30 | 0.26, 0.26, 0.33 |
+| space first back, s | 1.1, 3.5, 1.4 | 1.5, 1.7, 32.7 |
+| space back to stay, s | 40.3, 39.6, 41.1 | 35.7, 35.3, 38.4 |
+| commit p99 from the detach until purged, against paused | 1.46, 3.31, 1.62 | 1.63, 1.60, 1.76 |
+| commit p99 after the window, against paused | 1.37, 1.36, 1.33 | 1.82, 1.61, 1.86 |
+| CPU for each dead object, µs | 54.5, 58.5, 60.9 | 49.9, 49.7, 53.4 |
+
+Commit p99 after the window is worse in all three runs, and the stores' memory is 7% up. One first crossing took 33 s.

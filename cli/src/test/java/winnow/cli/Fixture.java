@@ -27,7 +27,7 @@ final class Fixture {
   /** Imported, detached and reclaimed. */
   static final long RECLAIMED = 8;
 
-  /** Detached with its one child, and kept by the hold. */
+  /** Detached with its one child, and kept by the hold or, from 0.2.0, by the sweep limit. */
   static final long ORPHAN = 9;
 
   /** Rewritten by {@link #REQUEST}. The hold keeps the version before. */

@@ -1,5 +1,6 @@
 package winnow.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.Fixture.EDITED;
 import static winnow.cli.Fixture.HUB;
 import static winnow.cli.Fixture.ORPHAN;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.model.IdSet;
 import winnow.server.backup.Export;
 import winnow.server.backup.Import;
@@ -21,12 +23,18 @@ import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
+import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
 /** Makes a {@link Fixture} with this version, leaving as many kinds of row and record as it can. */
 final class FixtureWriter {
   private static final int DOCUMENTS = 3_000;
+  private static final CommitRequest REFUSED =
+      CommitRequest.newBuilder()
+          .setRequestId("a stale edit")
+          .addWrites(Write.newBuilder().setId(EDITED).setVersion(1))
+          .build();
 
   private final TestCluster cluster;
   private final WinnowClient client;
@@ -112,10 +120,20 @@ final class FixtureWriter {
   }
 
   private void leaveWorkPending() {
+    client.operator().setSweepLimit(1);
+    client.update(edit -> edit.unlink(0, ORPHAN));
+    await("the sweep limit asks", () -> !questions(client).isEmpty());
     client.operator().addHold(Fixture.HOLD, Duration.ofDays(365));
     client.operator().pause(Fixture.PAUSE);
-    client.update(edit -> edit.unlink(0, ORPHAN));
     client.commit(lastEdit(client.read(EDITED).getVersion()));
+    assertThatThrownBy(() -> client.commit(REFUSED)).isInstanceOf(WinnowException.class);
+  }
+
+  static List<Long> questions(WinnowClient client) {
+    return client.status().getSweepsList().stream()
+        .filter(StatusReply.Sweep::getAwaitsApproval)
+        .map(StatusReply.Sweep::getId)
+        .toList();
   }
 
   static CommitRequest lastEdit(long version) {

@@ -51,6 +51,7 @@ class FormatsTest {
 
   private final Path dir;
   private final boolean knowsAges;
+  private final boolean keepsQuestions;
 
   /** By id, without versions. It is read from the JSON export, and by none of Winnow's code. */
   private final Map<Long, StoredObject> expected = new TreeMap<>();
@@ -59,6 +60,7 @@ class FormatsTest {
     dir = Files.createTempDirectory(scratch, "cluster");
     Fixture.unpack(zip, dir);
     knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
+    keepsQuestions = knowsAges && !zip.endsWith("fd991a4.zip");
     ObjectMapper json = new ObjectMapper();
     for (String line : Files.readAllLines(dir.resolve(Fixture.JSON_LINES))) {
       expect(json.readTree(line));
@@ -82,6 +84,8 @@ class FormatsTest {
     LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
     try (TestCluster cluster = TestCluster.in(dir)) {
       WinnowClient client = cluster.client();
+      List<Long> questions = FixtureWriter.questions(client);
+      assertThat(questions).hasSize(keepsQuestions ? 1 : 0);
       cluster.awaitHealthy();
 
       assertHolds(client, expected);
@@ -95,6 +99,7 @@ class FormatsTest {
 
       client.operator().releaseHold(Fixture.HOLD);
       client.operator().resume();
+      questions.forEach(client.operator()::approveSweep);
       SharedCluster.await(
           "the orphan goes", () -> client.read(ORPHAN).getState() == State.RECLAIMED);
     } finally {
