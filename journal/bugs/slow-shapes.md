@@ -31,6 +31,7 @@ Each has a test that is expected to fail. None has been run at a size that passe
 | --- | --- | --- |
 | A live list is given new ranks at two round trips a link. The lag shows it, though no orphan waits | `aLiveListIsGivenNewRanks` | Ranks must fall from the top down, so the pieces between samples need their depths first |
 | The count goes down a long detached chain in use a link at a time, and the commit's other orphans wait | `anOrphanThatIsCountedWithALongChainInUse` | Jumps in both the descent and the climb that shows each link detached |
+| A tester's mix of tangles of up to 25,000 objects, which are dropped and re-linked under a limit, still lagged 89 s and rising after two minutes. It drains in 3 to 40 s without a limit | The same test, if the cause is the same; that was not shown | |
 | A sift gives up after four million rows off a chain, so a larger history goes in many small sweeps | `aHistoryThatIsTooLargeForASift` | Another way to tell that it is among the living |
 | A tangle that refers to a large live tree has that tree read three times, under claims | `aTangleThatRefersToALargeLiveTreeLeavesItUnread` | The same. Stopping at ranks [found almost nothing](../sifts.md) |
 | [One slow machine](../pacing.md#the-slowest-machine-decides) holds up a large sweep | `oneSlowMachineHoldsUpNoSweep` | Moving a slow worker's partitions, and a free choice of witness |

@@ -2,7 +2,10 @@ package winnow.collector.limit;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import winnow.collector.index.Hints;
 import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
@@ -29,44 +32,82 @@ final class PastPaths {
   /** Whether the root surely reached the object just before the commit. False proves nothing. */
   boolean reachedBefore(long id, long commit) {
     Moment moment = new Moment(id, commit);
-    Boolean reached = known.get(moment);
-    if (reached == null) {
-      reached = walk(id, commit);
-      known.put(moment, reached);
-    }
-    return reached;
+    walk(Stream.of(moment));
+    return Objects.requireNonNull(known.get(moment));
   }
 
-  /** A reference is also old if either of its ends has not been used since. */
-  private boolean walk(long start, long commit) {
-    IdSet sure = IdSet.of(start);
-    IdSet seen = IdSet.of(start);
-    IdSet front = IdSet.of(start);
-    for (int step = 0; step < Reachability.HINT_STEPS && !front.isEmpty(); step++) {
-      if (sure.contains(Ids.ROOT)) {
-        return true;
+  /** Finds out about the parents of all these drops, in the round trips of one. */
+  void walkTogether(List<LastDrop> drops) {
+    walk(drops.stream().map(drop -> new Moment(drop.parent(), drop.commit())));
+  }
+
+  private void walk(Stream<Moment> moments) {
+    List<Walk> all =
+        moments.filter(moment -> !known.containsKey(moment)).distinct().map(Walk::new).toList();
+    for (int step = 0; step < Reachability.HINT_STEPS; step++) {
+      List<Walk> going = all.stream().filter(Walk::goesOn).toList();
+      if (going.isEmpty()) {
+        break;
       }
-      IdSet next = new IdSet();
-      for (Neighbours.Above row : neighbours.above(front.take(WIDEST))) {
-        if (row.used() >= commit && !sure.contains(row.id())) {
-          continue;
-        }
-        sure.add(row.id());
-        long parent = parentBefore(row, commit);
-        long[] ways =
-            parent == Hints.ABSENT
-                ? Arrays.stream(row.referrers()).limit(WIDEST).toArray()
-                : new long[] {parent};
-        for (long way : ways) {
-          boolean isNewlySure = (way == parent || row.used() < commit) && sure.add(way);
-          if (seen.add(way) || isNewlySure) {
-            next.add(way);
-          }
-        }
-      }
-      front.addAll(next);
+      IdSet wanted = new IdSet();
+      going.forEach(walk -> wanted.addAll(walk.takeLevel()));
+      Map<Long, Neighbours.Above> rows = new HashMap<>();
+      neighbours.above(wanted).forEach(row -> rows.put(row.id(), row));
+      going.forEach(walk -> walk.step(rows));
     }
-    return sure.contains(Ids.ROOT);
+    all.forEach(walk -> known.put(walk.moment, walk.sure.contains(Ids.ROOT)));
+  }
+
+  private static final class Walk {
+    final Moment moment;
+    final IdSet sure;
+    final IdSet seen;
+    final IdSet front;
+    IdSet level = new IdSet();
+
+    Walk(Moment moment) {
+      this.moment = moment;
+      sure = IdSet.of(moment.id());
+      seen = IdSet.of(moment.id());
+      front = IdSet.of(moment.id());
+    }
+
+    boolean goesOn() {
+      return !front.isEmpty() && !sure.contains(Ids.ROOT);
+    }
+
+    IdSet takeLevel() {
+      level = front.take(WIDEST);
+      return level;
+    }
+
+    void step(Map<Long, Neighbours.Above> rows) {
+      for (long id : level.toArray()) {
+        Neighbours.Above row = rows.get(id);
+        if (row != null) {
+          pass(row, moment.commit());
+        }
+      }
+    }
+
+    /** A reference is also old if either of its ends has not been used since. */
+    private void pass(Neighbours.Above row, long commit) {
+      if (row.used() >= commit && !sure.contains(row.id())) {
+        return;
+      }
+      sure.add(row.id());
+      long parent = parentBefore(row, commit);
+      long[] ways =
+          parent == Hints.ABSENT
+              ? Arrays.stream(row.referrers()).limit(WIDEST).toArray()
+              : new long[] {parent};
+      for (long way : ways) {
+        boolean isNewlySure = (way == parent || row.used() < commit) && sure.add(way);
+        if (seen.add(way) || isNewlySure) {
+          front.add(way);
+        }
+      }
+    }
   }
 
   /** A referrer that the row itself shows to have been one just before the commit, if any. */

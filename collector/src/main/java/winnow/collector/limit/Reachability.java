@@ -16,7 +16,7 @@ import winnow.model.Ids;
  * on, until it comes to the root or has nowhere left to go: nothing is taken as reachable for being
  * far from its top. Every call waits.
  */
-final class Reachability {
+final class Reachability implements JointClimb.Graph {
   /**
    * The hints of many objects are followed together so far. {@link LongPaths} goes on from there.
    */
@@ -82,7 +82,10 @@ final class Reachability {
   IdSet detachedAmong(IdSet ids) {
     for (IdSet rest = undecided(ids); !rest.isEmpty(); ) {
       IdSet batch = undecided(rest.take(neighbours.batchSize()));
-      followHints(batch);
+      JointClimb.Verdicts verdicts = JointClimb.run(this, batch);
+      reachable.addAll(verdicts.reachable());
+      detached.addAll(verdicts.detached());
+      followHints(undecided(batch));
       decide(undecided(batch));
     }
     return ids.and(detached).without(reclaimed);
@@ -178,12 +181,19 @@ final class Reachability {
     }
   }
 
-  private boolean isReachable(long id) {
+  @Override
+  public boolean isDetached(long id) {
+    return detached.contains(id);
+  }
+
+  @Override
+  public boolean isReachable(long id) {
     return reachable.contains(id) || longPaths.reaches(id, pathsSince);
   }
 
   /** A walk that fails is not made again. One that succeeds leaves the way open for the next. */
-  private boolean findsLongPath(long from) {
+  @Override
+  public boolean findsLongPath(long from) {
     if (walked.contains(from)) {
       return false;
     }
@@ -209,7 +219,8 @@ final class Reachability {
     }
   }
 
-  private List<Neighbours.Above> read(IdSet ids) {
+  @Override
+  public List<Neighbours.Above> read(IdSet ids) {
     List<Neighbours.Above> rows = neighbours.above(ids);
     IdSet gone = ids.copy();
     rows.forEach(row -> gone.remove(row.id()));
@@ -218,9 +229,20 @@ final class Reachability {
     return rows;
   }
 
+  @Override
+  public IdSet cutOffLater(List<Neighbours.Above> rows) {
+    pastPaths.walkTogether(
+        rows.stream().filter(this::mayBeCutOffLater).map(Neighbours.Above::drop).toList());
+    return IdSet.of(
+        rows.stream().filter(this::wasCutOffLater).mapToLong(Neighbours.Above::id).toArray());
+  }
+
+  private boolean mayBeCutOffLater(Neighbours.Above row) {
+    return !trustsLaterDrops && hasLaterDrop(row);
+  }
+
   private boolean wasCutOffLater(Neighbours.Above row) {
-    return !trustsLaterDrops
-        && hasLaterDrop(row)
+    return mayBeCutOffLater(row)
         && pastPaths.reachedBefore(row.drop().parent(), row.drop().commit());
   }
 
@@ -228,7 +250,8 @@ final class Reachability {
     return row.drop().commit() > commit && row.drop().parent() != LastDrop.NO_PARENT;
   }
 
-  private LongStream waysUp(Neighbours.Above row) {
+  @Override
+  public LongStream waysUp(Neighbours.Above row) {
     LongStream referrers = Arrays.stream(row.referrers());
     return trustsLaterDrops && hasLaterDrop(row)
         ? LongStream.concat(referrers, LongStream.of(row.drop().parent()))
