@@ -74,6 +74,9 @@ public interface Replica {
   /** In a fiber: waits until every change made before the call is durable. */
   void awaitSaved();
 
+  /** Whether its table is known to be damaged. It is replaced as soon as a peer is sound. */
+  boolean isDamaged();
+
   /** Whether this is the first copy that is up, as far as this node knows. Two may think so. */
   boolean leads();
 

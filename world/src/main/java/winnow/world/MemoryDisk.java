@@ -177,7 +177,12 @@ public final class MemoryDisk implements Disk {
 
   /** Makes reads of one kind of row throw {@link Damaged}. The table still opens. */
   public void damageRows(String path, char kind) {
-    ((StoredTable) stored(path)).damageRows(kind);
+    damageRows(path, new byte[] {(byte) kind});
+  }
+
+  /** The same, for the rows whose keys begin so. */
+  public void damageRows(String path, byte[] prefix) {
+    ((StoredTable) stored(path)).damageRows(prefix);
   }
 
   /**

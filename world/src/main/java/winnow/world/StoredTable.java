@@ -16,8 +16,8 @@ final class StoredTable extends Stored {
   private long bytes;
   private boolean damaged;
 
-  /** The first byte of the keys whose rows cannot be read, if there are any. */
-  private int damagedKind = -1;
+  /** How the keys begin whose rows cannot be read, if there are any. */
+  private byte @Nullable [] damagedPrefix;
 
   @Nullable Treap rows() {
     return rows;
@@ -58,12 +58,13 @@ final class StoredTable extends Stored {
     return live;
   }
 
-  void damageRows(char kind) {
-    damagedKind = kind;
+  void damageRows(byte[] prefix) {
+    damagedPrefix = prefix.clone();
   }
 
   void checkRow(byte[] key) {
-    if (key[0] == damagedKind) {
+    int length = damagedPrefix == null ? 0 : damagedPrefix.length;
+    if (Arrays.equals(Arrays.copyOf(key, length), damagedPrefix)) {
       throw new Damaged("a row failed its checksum", new MemoryDisk.Failure("Bad checksum"));
     }
   }
@@ -86,7 +87,7 @@ final class StoredTable extends Stored {
     copy.rows = rows;
     copy.bytes = bytes;
     copy.damaged = damaged;
-    copy.damagedKind = damagedKind;
+    copy.damagedPrefix = damagedPrefix;
     return copy;
   }
 

@@ -51,21 +51,31 @@ public final class Remains {
   /** Likewise all copies. One that stopped a moment earlier still has nearly every body. */
   private final List<List<SavedCopy>> found;
 
+  /** For each partition, the generations that were not yet deleted, or not yet finished. */
+  private final List<List<SavedCopy>> spares;
+
   private final long founded;
   private final long tid;
   private final long newestTid;
 
   /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public Remains(List<Disk> stores, Consumer<Damaged> onDamage) {
+    List<List<SavedCopy>> found = byPartition(open(stores, onDamage), stores);
     this(
-        byPartition(open(stores, onDamage), stores),
+        found,
+        found.stream().map(Remains::otherGenerations).toList(),
         stores.stream().flatMap(Origin::founded).findAny().orElse(0L),
         onDamage,
         0);
   }
 
   private Remains(
-      List<List<SavedCopy>> found, long founded, Consumer<Damaged> onDamage, long passedOverTid) {
+      List<List<SavedCopy>> found,
+      List<List<SavedCopy>> spares,
+      long founded,
+      Consumer<Damaged> onDamage,
+      long passedOverTid) {
+    this.spares = spares;
     this.founded = founded;
     this.found = found;
     this.onDamage = onDamage;
@@ -87,6 +97,10 @@ public final class Remains {
             .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
             .toList();
     return SavedHistories.chooseOne(opened, stores, onDamage);
+  }
+
+  private static List<SavedCopy> otherGenerations(List<SavedCopy> copies) {
+    return copies.stream().flatMap(copy -> copy.openOtherGenerations().stream()).toList();
   }
 
   /** The folders of earlier releases do not say how many partitions there are. */
@@ -117,7 +131,7 @@ public final class Remains {
       others.set(
           e.partition,
           own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
-      return new Remains(others, founded, onDamage, newestTid).read(reader);
+      return new Remains(others, spares, founded, onDamage, newestTid).read(reader);
     }
   }
 
@@ -193,7 +207,9 @@ public final class Remains {
   /** Where one copy is damaged, the next goes on. */
   private void read(int partition, IdSet ids, Consumer<List<Item>> receiver) {
     List<SavedObjects> sources = openSound(copies.get(partition));
-    List<SavedObjects> bodies = openSound(found.get(partition));
+    List<SavedObjects> current = openSound(found.get(partition));
+    List<SavedObjects> bodies = new ArrayList<>(current);
+    bodies.addAll(openSound(spares.get(partition)));
     try {
       List<Item> items = new ArrayList<>();
       long bytes = 0;
@@ -207,7 +223,7 @@ public final class Remains {
             fromAny(
                 partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
         bytes += items.getLast().bytes();
-        if (lost.contains(id) && bodies.stream().anyMatch(it -> it.hasEarlierBody(id, tid))) {
+        if (lost.contains(id) && current.stream().anyMatch(it -> it.hasEarlierBody(id, tid))) {
           copies.get(partition).forEach(copy -> hidingEarlierBodies.add(copy.disk()));
         }
       }

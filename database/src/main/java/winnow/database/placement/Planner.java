@@ -31,9 +31,9 @@ public final class Planner {
   private final Founding founding;
 
   /**
-   * A topology that a round left as it was, without asking how far any copy is, and with no disk
-   * full. It stays right until a node changes, and a round over thousands of nodes would hold up
-   * commits for milliseconds.
+   * A topology that a round left as it was, without asking how far any copy is, and with room on
+   * every disk. It stays right until a node changes or runs short, and a round over thousands of
+   * nodes would hold up commits for milliseconds.
    */
   private @Nullable Topology settled;
 
@@ -99,6 +99,7 @@ public final class Planner {
       }
     }
     if (last.equals(settled)
+        && roster.up().stream().noneMatch(Planner::isShortStore)
         && List.copyOf(nodes.values()).equals(last.nodes())
         && last.nodes().stream().noneMatch(node -> !node.up() && unwanted(node))) {
       return null;
@@ -138,6 +139,10 @@ public final class Planner {
     return null;
   }
 
+  private static boolean isShortStore(Heartbeat node) {
+    return node.member().role() == Role.STORE && node.space() != Heartbeat.Space.AMPLE;
+  }
+
   /** A node that missed its drain must first read of it, so that its heartbeat can tell. */
   private static boolean mayJoin(Heartbeat heartbeat, Topology last) {
     return last.unheardDrains().stream()
@@ -162,14 +167,15 @@ public final class Planner {
   private List<List<String>> place(
       Topology last, Role role, int founders, Collection<Node> nodes, long clockMs) {
     Map<String, Spread.Holder> holders = new TreeMap<>();
+    long copyBytes = role == Role.STORE ? Room.storeCopyBytes(roster.up()) : 0;
     for (Node node : nodes) {
       if (node.member().role() == role) {
         Heartbeat heard = roster.last(node.member().name());
-        boolean full = heard != null && heard.full();
-        mayChangeUnseen |= full;
+        Room room = heard == null ? Room.UNKNOWN : Room.of(heard, copyBytes);
+        mayChangeUnseen |= room.full() || room.levelWith(1) < Room.PLENTY;
         holders.put(
             node.member().name(),
-            new Spread.Holder(node.member(), node.up(), unwanted(node), full));
+            new Spread.Holder(node.member(), node.up(), unwanted(node), room));
       }
     }
     List<List<Spread.Holder>> partitions = new ArrayList<>();

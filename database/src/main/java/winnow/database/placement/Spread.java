@@ -14,10 +14,16 @@ import winnow.model.Member;
  * <p>A copy moves in two steps. Newcomers are added at the end of the list, until three holders are
  * wanted. No holder goes, not even a dead one or a newcomer, before the three that will stay are
  * all caught up. A node takes in only a few copies at a time.
+ *
+ * <p>One full store stops commits, so room comes before evenness. No such move leaves its newcomer
+ * with less room than its leaver has, and a store that runs short hands copies to those with far
+ * more. The gap between the two rules keeps a copy from going back and forth.
  */
 final class Spread {
   static final int COPIES = 3;
   private static final int MAX_ARRIVALS = 2;
+  private static final int MAX_DEPARTURES = 2;
+  private static final int FAR_MORE_ROOM = 2;
   private static final Comparator<Holder> BY_LOAD = Comparator.comparingInt(holder -> holder.load);
   private static final Comparator<Holder> BY_ROOM =
       Comparator.comparing(holder -> !holder.hasRoom());
@@ -32,8 +38,17 @@ final class Spread {
       return leaver.load - newcomer.load;
     }
 
+    int roomGained() {
+      return newcomer.nextLevel() - leaver.level();
+    }
+
+    boolean relieves() {
+      return roomGained() >= FAR_MORE_ROOM && leaver.departures < MAX_DEPARTURES;
+    }
+
     boolean isWorthMaking() {
-      return racksGained > 0 || (racksGained == 0 && loadGap() > 1);
+      return roomGained() >= 0
+          && (racksGained > 0 || (racksGained == 0 && (loadGap() > 1 || relieves())));
     }
   }
 
@@ -43,22 +58,44 @@ final class Spread {
     final String rack;
     final boolean up;
     final boolean unwanted;
-    final boolean full;
+    final Room room;
     private int load;
     private int leads;
     private int seconds;
     private int arrivals;
+    private int departures;
 
-    Holder(Member member, boolean up, boolean unwanted, boolean full) {
+    Holder(Member member, boolean up, boolean unwanted, Room room) {
       name = member.name();
       rack = member.rack().isEmpty() ? "node " + name : member.rack();
       this.up = up;
       this.unwanted = unwanted;
-      this.full = full;
+      this.room = room;
     }
 
     private boolean hasRoom() {
-      return arrivals < MAX_ARRIVALS && !full;
+      return arrivals < MAX_ARRIVALS && fitsACopy();
+    }
+
+    private boolean fitsACopy() {
+      return !room.full() && nextLevel() > 0;
+    }
+
+    private int level() {
+      return room.levelWith(0);
+    }
+
+    /** With the copies that are arriving, and one more. */
+    private int nextLevel() {
+      return room.levelWith(arrivals + 1);
+    }
+
+    private int levelToReplaceIt() {
+      return level() + (isShort() ? FAR_MORE_ROOM : 0);
+    }
+
+    private boolean isShort() {
+      return level() + FAR_MORE_ROOM <= Room.PLENTY;
     }
   }
 
@@ -113,8 +150,9 @@ final class Spread {
     for (int left = 0; left < COPIES; left++) {
       for (int partition = 0; partition < partitions.size(); partition++) {
         List<Holder> copies = partitions.get(partition);
-        if (countWanted(copies) == left && (copies.size() < COPIES || isServed(partition))) {
-          best(copies, wanted(copies), BY_ROOM.thenComparing(BY_LOAD))
+        List<Holder> wanted = wanted(partition);
+        if (wanted.size() == left && (copies.size() < COPIES || isServed(partition))) {
+          best(copies, wanted, BY_ROOM.thenComparing(BY_LOAD))
               .filter(Holder::hasRoom)
               .ifPresent(newcomer -> startArrival(copies, newcomer));
         }
@@ -123,10 +161,10 @@ final class Spread {
     int lightest = lightestWithRoom();
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Holder> copies = partitions.get(partition);
-      if (copies.size() == COPIES && countWanted(copies) == COPIES) {
+      if (copies.size() == COPIES && wanted(partition).size() == COPIES) {
         Optional<Move> move = bestMove(copies, lightest);
         if (move.isPresent() && allCaughtUp(partition, copies)) {
-          move.get().leaver().load--;
+          startDeparture(move.get().leaver());
           startArrival(copies, move.get().newcomer());
           lightest = lightestWithRoom();
         }
@@ -148,10 +186,10 @@ final class Spread {
       return;
     }
     List<Holder> newcomers = List.copyOf(copies.subList(COPIES, copies.size()));
-    List<Holder> staying = wanted(copies);
+    List<Holder> staying = wanted(partition);
     while (staying.size() > COPIES) {
       Holder leaver = leastNeeded(staying, newcomers);
-      leaver.load--;
+      startDeparture(leaver);
       staying = without(staying, leaver);
     }
     if (staying.size() == COPIES && allCaughtUp(partition, staying)) {
@@ -166,14 +204,19 @@ final class Spread {
     }
   }
 
-  /** The move that gains a rack, or else keeps the racks and evens the load most. */
+  /**
+   * The move that gains a rack, or else keeps the racks and relieves a disk, or evens the load
+   * most.
+   */
   private Optional<Move> bestMove(List<Holder> copies, int lightest) {
     long racks = racks(copies);
     List<Move> moves = new ArrayList<>();
     for (Holder leaver : copies) {
-      if (racks < COPIES || leaver.load - 1 > lightest) {
+      if (racks < COPIES || leaver.load - 1 > lightest || leaver.isShort()) {
         List<Holder> staying = without(copies, leaver);
-        best(copies, staying, BY_LOAD.thenComparing(BY_ROOM))
+        Comparator<Holder> byLevel =
+            Comparator.comparing(holder -> holder.nextLevel() < leaver.levelToReplaceIt());
+        best(copies, staying, byLevel.thenComparing(BY_LOAD).thenComparing(BY_ROOM))
             .filter(Holder::hasRoom)
             .map(
                 newcomer ->
@@ -186,7 +229,15 @@ final class Spread {
       }
     }
     return moves.stream()
-        .max(Comparator.comparingLong(Move::racksGained).thenComparingInt(Move::loadGap));
+        .max(
+            Comparator.comparingLong(Move::racksGained)
+                .thenComparing(Move::relieves)
+                .thenComparingInt(Move::loadGap));
+  }
+
+  private static void startDeparture(Holder leaver) {
+    leaver.load--;
+    leaver.departures++;
   }
 
   private static void startArrival(List<Holder> copies, Holder newcomer) {
@@ -201,22 +252,24 @@ final class Spread {
 
   /**
    * The first in this order of the nodes that could take a copy, on a new rack if there is one. A
-   * node whose disk is full comes last: it would never finish the copy, and would stop commits.
+   * node that it would not fit comes last: it would never finish the copy, and would stop commits.
    */
   private Optional<Holder> best(
       List<Holder> copies, List<Holder> staying, Comparator<Holder> order) {
     return open.stream()
         .filter(holder -> !copies.contains(holder))
         .min(
-            Comparator.<Holder, Boolean>comparing(holder -> holder.full)
+            Comparator.<Holder, Boolean>comparing(holder -> !holder.fitsACopy())
                 .thenComparing(holder -> sharesRack(holder, staying))
                 .thenComparing(order));
   }
 
   private static Holder leastNeeded(List<Holder> copies, List<Holder> newcomers) {
+    int mostRoom = copies.stream().mapToInt(Holder::level).max().orElseThrow();
     return Collections.max(
         copies,
         Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, without(copies, holder)))
+            .thenComparing(holder -> mostRoom - holder.level() >= FAR_MORE_ROOM)
             .thenComparing(holder -> !newcomers.contains(holder))
             .thenComparing(BY_LOAD));
   }
@@ -242,12 +295,17 @@ final class Spread {
         .anyMatch(holder -> serves.test(holder.name, partition));
   }
 
-  private static List<Holder> wanted(List<Holder> copies) {
-    return copies.stream().filter(holder -> !holder.unwanted).toList();
-  }
-
-  private static int countWanted(List<Holder> copies) {
-    return wanted(copies).size();
+  /** A newcomer whose disk is full will not finish its copy. */
+  private List<Holder> wanted(int partition) {
+    List<Holder> copies = partitions.get(partition);
+    return copies.stream()
+        .filter(holder -> !holder.unwanted)
+        .filter(
+            holder ->
+                !holder.room.full()
+                    || copies.indexOf(holder) < COPIES
+                    || serves.test(holder.name, partition))
+        .toList();
   }
 
   private static List<Holder> without(List<Holder> copies, Holder one) {

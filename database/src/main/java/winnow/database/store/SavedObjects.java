@@ -29,7 +29,7 @@ public final class SavedObjects implements AutoCloseable {
   /**
    * Throws {@link Damaged} unless the copy has the object as it was at the snapshot.
    *
-   * @param bodies may have stopped before the snapshot
+   * @param bodies may have stopped before the snapshot, or have followed another history
    * @param lost gets the id if none of those has the body whole, which is then given as empty
    */
   public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies, IdSet lost) {
@@ -40,7 +40,7 @@ public final class SavedObjects implements AutoCloseable {
     long[] refs = header.refs(copy.rows());
     for (SavedObjects source : bodies) {
       byte[] body = source.soundBody(id, header.version());
-      if (body != null) {
+      if (body != null && header.body().matches(body)) {
         return new BulkCalls.Item(id, refs, body);
       }
     }

@@ -19,6 +19,7 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
@@ -59,8 +60,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
     outlet = new Outlet(replica, contents, bodies);
     compaction = new Compaction(replica, contents, purge);
     files = new FileCheck(replica, contents);
-    objects = new Gauge(replica.counters(), "store_objects");
-    liveBytes = new Gauge(replica.counters(), "store_live_bytes");
+    objects = new Gauge(replica.counters(), Heartbeat.STORE_OBJECTS);
+    liveBytes = new Gauge(replica.counters(), Heartbeat.STORE_LIVE_BYTES);
     showTotals();
   }
 

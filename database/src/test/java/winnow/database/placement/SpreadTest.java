@@ -20,7 +20,7 @@ class SpreadTest {
     List<Spread.Holder> holders =
         IntStream.range(0, nodes)
             .mapToObj(i -> new Member("node-" + i, Role.COLLECTOR, "host-" + i, "rack-" + i % 8))
-            .map(member -> new Spread.Holder(member, true, false, false))
+            .map(member -> new Spread.Holder(member, true, false, Room.UNKNOWN))
             .toList();
     List<List<Spread.Holder>> partitions =
         Stream.<List<Spread.Holder>>generate(ArrayList::new).limit(count).toList();

@@ -395,6 +395,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public boolean isDamaged() {
+    return false;
+  }
+
+  @Override
   public boolean leads() {
     return false;
   }

@@ -34,6 +34,11 @@ public record Heartbeat(
   /** The counter of the free space below which the node's disk is full. */
   public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
 
+  /** The counters of the objects in a store's copies, and of the bytes of their bodies. */
+  public static final String STORE_OBJECTS = "store_objects";
+
+  public static final String STORE_LIVE_BYTES = "store_live_bytes";
+
   /** The counter of the node's copies that hold commits which the ledger does not have. */
   public static final String COPIES_AHEAD = "replicas_ahead";
 

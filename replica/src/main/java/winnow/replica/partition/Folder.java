@@ -147,9 +147,14 @@ record Folder(Disk disk, int partition, long generation) {
     others().forEach(Folder::delete);
   }
 
+  /** Empty if the table has no bookmark. */
+  Optional<Opened> open() {
+    return open(_ -> true);
+  }
+
   /** Does nothing if the table has no bookmark. */
   void whileOpen(Consumer<Opened> read) {
-    open(_ -> true)
+    open()
         .ifPresent(
             opened -> {
               try (KeyValues _ = opened.table()) {

@@ -413,6 +413,11 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   }
 
   @Override
+  public boolean isDamaged() {
+    return keeper.isDamaged();
+  }
+
+  @Override
   public boolean leads() {
     return isServing() && keeper.siblings().leads(time().clockMs());
   }

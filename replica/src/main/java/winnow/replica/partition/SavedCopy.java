@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,6 +34,21 @@ public record SavedCopy(
         .flatMap(partition -> Folder.openNewestWhole(disk, partition, onDamage).stream())
         .flatMap(opened -> unlessDamaged(opened, onDamage))
         .toList();
+  }
+
+  /** Blocks. Opens the partition's other generations on this disk, which may lack any object. */
+  public List<SavedCopy> openOtherGenerations() {
+    List<SavedCopy> others = new ArrayList<>();
+    for (Folder folder : Folder.all(disk, partition)) {
+      try {
+        if (!folder.files().equals(files)) {
+          folder.open().map(SavedCopy::of).ifPresent(others::add);
+        }
+      } catch (Damaged e) {
+        // Without its rows, nothing says which bytes are whose.
+      }
+    }
+    return others;
   }
 
   private static Stream<SavedCopy> unlessDamaged(Folder.Opened opened, Consumer<Damaged> onDamage) {

@@ -141,6 +141,15 @@ class BackupFolderTest {
   }
 
   @Test
+  void aBaseThatIsDoneClaimsNoTidBeforeTheLogHasIt() {
+    scanned(0, 45);
+    assertThat(folder.catalog().describeProgress()).contains("covers no TID");
+
+    logThrough(60);
+    assertThat(folder.catalog().describeProgress()).endsWith("TIDs 45 to 60.");
+  }
+
+  @Test
   void expiryGoesThroughWhenTheCatalogsCopyCannotBeWritten() throws IOException {
     scanned(0, 10);
     Path oldest = path.resolve(folder.catalog().stretches().getFirst().folder());

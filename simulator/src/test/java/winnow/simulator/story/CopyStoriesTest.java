@@ -11,7 +11,9 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
 import winnow.database.store.BulkCalls;
+import winnow.database.store.Kinds;
 import winnow.database.store.StoreTuning;
+import winnow.database.store.objects.HeaderPage;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.Notice;
@@ -22,9 +24,11 @@ import winnow.model.message.StoreCalls;
 import winnow.replica.Checkpoints;
 import winnow.replica.partition.SavedCopy;
 import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Keys;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.world.MemoryDisk;
 
 /** A store takes a partition from its peers, ten objects a call, while the database goes on. */
 class CopyStoriesTest {
@@ -190,6 +194,30 @@ class CopyStoriesTest {
     peers.forEach(Node::start);
     awaitCopy();
     story.settle();
+  }
+
+  @Test
+  void tablesThatAreDamagedInDifferentRowsFillANewCopyAndGoOnServing() {
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    stores.forEach(store -> store.machine().crash());
+    for (int i = 0; i < stores.size(); i++) {
+      MemoryDisk disk = stores.get(i).machine().disk();
+      disk.openFile("partitions/0/1/damaged").close();
+      disk.damageRows(
+          "partitions/0/1/rows", Keys.of(Kinds.HEADERS, HeaderPage.numberOf(folder[5 + i])));
+    }
+    story.world.tune(StoreTuning.STANDARD);
+    story.restart(stores);
+    answerMs = 0;
+    Node added = story.fleet.add(Role.STORE);
+    story.world.runFor(2_000);
+    story.order(new Order.Drain(copy.name()));
+
+    assertThat(story.world.runUntil(() -> added.counter("replicas_copied") > 0, 20_000))
+        .as("the new copy is whole")
+        .isTrue();
+    story.rest.await("health", () -> story.client.status().healthy());
+    assertThat(story.present(folder)).hasSize(folder.length);
   }
 
   private void beginCopy() {

@@ -14,8 +14,11 @@ import org.junit.jupiter.api.Test;
 import winnow.database.backup.Remains;
 import winnow.database.store.Kinds;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.message.Order;
+import winnow.replica.RescueCalls;
 import winnow.runtime.Damaged;
+import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 import winnow.world.MemoryDisk;
 
@@ -87,6 +90,26 @@ class SalvageStoriesTest {
     damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
 
     assertThat(objects(remains(damaged, early))).isEqualTo(present);
+  }
+
+  @Test
+  void anOlderGenerationStillSuppliesABody() {
+    Node store = story.fleet.node("store-1");
+    Map<Long, String> present = presentOnceSaved();
+    store.machine().crash();
+    MemoryDisk disk = store.machine().disk();
+    int partition = Ids.partition(folder[1], Story.PARTITIONS);
+    disk.openFile("partitions/" + partition + "/1/damaged").close();
+    // The old generation stays until the new one has said which bodies it lacks.
+    story.world.wires().drop(it -> it.request() instanceof RescueCalls.ListDamaged);
+    store.start();
+    story.world.runFor(3 * UNTIL_SAVED_MS);
+    stop("store-1");
+    List<String> newer = disk.files("partitions/" + partition + "/2");
+    assertThat(newer).isNotEmpty();
+    newer.forEach(file -> disk.damage(file, 100));
+
+    assertThat(objects(remains(disk))).isEqualTo(present);
   }
 
   @Test

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.BulkCalls;
@@ -22,6 +22,8 @@ import winnow.model.Position;
 import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
+import winnow.runtime.Damaged;
+import winnow.runtime.Unavailable;
 
 /**
  * Serves the stream of objects from which copies, exports and backups are made. It keeps nothing
@@ -46,19 +48,19 @@ public final class Outlet {
   public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
     replica.awaitPosition(request.at());
     replica.paceIdly();
-    return metered(() -> lookUp(request));
+    return metered(most -> lookUp(request, most));
   }
 
   /** It is not paced, since a backup that falls out of the window loses these versions. */
   public BulkCalls.Written written(BulkCalls.GetWritten request) {
     replica.awaitPosition(request.tids()[request.ids().length - 1]);
-    return metered(() -> lookUp(request));
+    return metered(most -> lookUp(request, most));
   }
 
   public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
     replica.awaitPosition(request.need());
     replica.paceIdly();
-    return metered(() -> lookUp(request));
+    return metered(most -> lookUp(request, most));
   }
 
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
@@ -66,11 +68,29 @@ public final class Outlet {
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
   }
 
-  private <T> T metered(Supplier<Job<T>> lookUp) {
-    return contents.metering().run(MemoryUse.ANSWERS, tuning.streamBytes(), lookUp);
+  private <T> T metered(IntFunction<Job<T>> lookUp) {
+    return contents.metering().run(MemoryUse.ANSWERS, tuning.streamBytes(), () -> intact(lookUp));
   }
 
-  private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request) {
+  /**
+   * Looks up fewer rows until they are all sound, and leaves the damaged ones to another copy. Only
+   * damage that is news stops this copy, which is how its replacement begins.
+   */
+  private <T> Job<T> intact(IntFunction<Job<T>> lookUp) {
+    for (int most = tuning.streamObjects(); most > 0; most /= 2) {
+      try {
+        return lookUp.apply(most);
+      } catch (Damaged damage) {
+        if (!replica.isDamaged()) {
+          throw damage;
+        }
+      }
+    }
+    throw new Unavailable(
+        "those rows are damaged in this copy of partition " + replica.partition());
+  }
+
+  private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request, int most) {
     contents.headers().flush();
     Position position = replica.place();
     Answer<Header> answer = new Answer<>(request.onlySmall());
@@ -79,7 +99,7 @@ public final class Outlet {
             replica.rows(),
             request.from(),
             request.stripe()::has,
-            tuning.streamObjects(),
+            most,
             newest -> {
               Header header = wantedVersion(request, newest);
               return header == null || answer.add(header, header.bytes(replica.rows()));
@@ -106,11 +126,10 @@ public final class Outlet {
         : null;
   }
 
-  private Job<BulkCalls.Written> lookUp(BulkCalls.GetWritten request) {
+  private Job<BulkCalls.Written> lookUp(BulkCalls.GetWritten request, int most) {
     Answer<Header> answer = new Answer<>(false);
-    int most = Math.min(request.ids().length, tuning.streamObjects());
     int taken = 0;
-    for (; taken < most; taken++) {
+    for (; taken < Math.min(request.ids().length, most); taken++) {
       Header header = bodies.readable(request.ids()[taken], request.tids()[taken]).orElse(null);
       if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
         break;
@@ -128,16 +147,12 @@ public final class Outlet {
         });
   }
 
-  private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request) {
+  private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request, int most) {
     Position position = replica.place();
     OldVersions.Page page =
         contents
             .oldVersions()
-            .list(
-                request.from(),
-                request.stripe()::has,
-                tuning.streamObjects(),
-                tuning.streamBytes());
+            .list(request.from(), request.stripe()::has, most, tuning.streamBytes());
     Answer<OldRow> answer = new Answer<>(request.onlySmall());
     for (OldRow old : page.rows()) {
       if (old.header().version() <= request.at()

@@ -126,17 +126,18 @@ public final class HeaderPage {
       int maxPages,
       Predicate<Header> visitor) {
     try (KeyValueReader.Scan scan = rows.scan(key(numberOf(from)), Keys.after(Kinds.HEADERS))) {
-      for (int pages = 0; scan.next(); pages++) {
+      for (int pages = 1; scan.next(); pages++) {
         long first = Keys.number(scan.key(), 0) * SLOTS;
-        if (pages == maxPages) {
-          return first;
-        }
         HeaderPage page =
             new HeaderPage(numberOf(first), wantedPage.test(first) ? scan.value() : NO_ROW);
         for (int slot = 0; slot < SLOTS; slot++) {
           if (page.has(slot) && first + slot >= from && !visitor.test(page.header(slot))) {
             return first + slot + 1;
           }
+        }
+        if (pages == maxPages) {
+          // The next row is not read, since it may be damaged.
+          return first + SLOTS;
         }
       }
     }

@@ -58,7 +58,7 @@ record ScanTaker(Visit cluster, BackupFolder folder, Consumer<String> notes, Run
           return it.scanned(wholeFrom, System.currentTimeMillis(), marker, clockMs);
         });
     if (stretch.start().base()) {
-      notes.accept("A base is done. It restores the TIDs from %d on.".formatted(wholeFrom));
+      notes.accept("A base is done. " + folder.catalog().describeProgress());
     } else if (wholeFrom > stretch.start().after()) {
       notes.accept(
           "Caught up. The TIDs after %d and before %d are not covered."

@@ -102,6 +102,13 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
             .collect(Collectors.joining(", ", "it covers the TIDs ", ""));
   }
 
+  /** A sentence for the end of a scan, which restores nothing until the log has caught up. */
+  public String describeProgress() {
+    return newest().isEmpty()
+        ? "The backup covers no TID until it has caught up."
+        : "The backup is usable; " + describeCoverage() + ".";
+  }
+
   /**
    * The stretches that make a TID which the one at an index covers: a base, and all after it.
    *
