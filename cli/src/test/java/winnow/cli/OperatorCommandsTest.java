@@ -145,7 +145,7 @@ class OperatorCommandsTest {
 
     cluster.detach(folder);
 
-    assertThat(cluster.post("relink", relink)).contains("CONFLICT");
+    assertThat(cluster.post("relink", relink)).isEqualTo(reply);
     assertThat(cluster.client.read(0).getRefsList()).doesNotContain(folder);
   }
 

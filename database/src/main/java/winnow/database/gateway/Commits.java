@@ -140,10 +140,13 @@ final class Commits {
   }
 
   /** In a fiber. */
-  boolean hasCommitted(String requestId) {
+  OptionalLong committedAt(String requestId) {
     RequestKey anyContent = keyOf(new Api.Transaction(requestId, List.of(), List.of()));
-    return !(cluster.askLedger(new CommitCalls.Recall(anyContent))
-        instanceof CommitCalls.NotCommitted);
+    return switch (cluster.askLedger(new CommitCalls.Recall(anyContent))) {
+      case CommitCalls.Committed(long tid) -> OptionalLong.of(tid);
+      case CommitCalls.IdReused(long tid) -> OptionalLong.of(tid);
+      default -> OptionalLong.empty();
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import java.util.OptionalLong;
 import java.util.Optional;
 import winnow.database.feed.ChangeFeed;
 import winnow.database.feed.ChangePage;
@@ -39,8 +40,8 @@ public interface Database {
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 
-  /** Whether a commit with this request id is remembered, whatever its content. */
-  boolean hasCommitted(String requestId);
+  /** The TID of the commit with this request id, whatever its content, if one is remembered. */
+  OptionalLong committedAt(String requestId);
 
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
   IndexCalls.Referrers referrers(long id, long from, long limit);

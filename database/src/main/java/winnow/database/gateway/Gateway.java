@@ -1,5 +1,6 @@
 package winnow.database.gateway;
 
+import java.util.OptionalLong;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.database.feed.ChangeFeed;
@@ -79,8 +80,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public boolean hasCommitted(String requestId) {
-    return refusing(() -> commits.hasCommitted(requestId));
+  public OptionalLong committedAt(String requestId) {
+    return refusing(() -> commits.committedAt(requestId));
   }
 
   @Override

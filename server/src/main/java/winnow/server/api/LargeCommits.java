@@ -59,7 +59,7 @@ final class LargeCommits {
    */
   private static Rejection refusal(
       Database database, String requestId, CommitMemory.Size size, String excess) {
-    if (database.hasCommitted(requestId)) {
+    if (database.committedAt(requestId).isPresent()) {
       return Rejection.unavailable(
           "this requestId has committed, but only a gateway with more memory can compare its content and give the TID");
     }

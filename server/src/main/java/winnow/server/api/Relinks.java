@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import java.util.OptionalLong;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -31,31 +32,29 @@ final class Relinks {
       throw new Refusal(Refusal.Code.CONFLICT, "the relink's ticket is too old; get a new one");
     }
     String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), id, parentId);
-    for (int tries = 1; ; tries++) {
-      // Asked before the read, so that a commit which it finds is in what is read.
-      boolean made = database.hasCommitted(requestId);
-      StoreCalls.Stored parent = read(database, parentId);
-      if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
-        return parent.version();
-      }
-      if (made) {
-        throw new Refusal(
-            Refusal.Code.CONFLICT,
-            "this relink was made, and a later commit has dropped the reference again",
-            parentId);
-      }
-      long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
-      Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
+    OptionalLong made = database.committedAt(requestId);
+    for (int tries = 1; made.isEmpty(); tries++) {
       try {
-        return database.commit(new Api.Transaction(requestId, List.of(put), List.of()));
+        return append(database, requestId, id, parentId);
       } catch (Refusal refusal) {
-        boolean overtaken =
-            refusal.code() == Refusal.Code.CONFLICT || database.hasCommitted(requestId);
-        if (!overtaken || tries == TRIES) {
+        // Another attempt may have been made meanwhile.
+        made = database.committedAt(requestId);
+        if (made.isEmpty() && (refusal.code() != Refusal.Code.CONFLICT || tries == TRIES)) {
           throw refusal;
         }
       }
     }
+    return made.getAsLong();
+  }
+
+  private static long append(Database database, String requestId, long id, long parentId) {
+    StoreCalls.Stored parent = read(database, parentId);
+    if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
+      return parent.version();
+    }
+    long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
+    Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
+    return database.commit(new Api.Transaction(requestId, List.of(put), List.of()));
   }
 
   private static StoreCalls.Stored read(Database database, long parentId) {

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import java.util.OptionalLong;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -212,8 +213,10 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public boolean hasCommitted(String requestId) {
-    return commits.stream().anyMatch(commit -> commit.requestId().equals(requestId));
+  public OptionalLong committedAt(String requestId) {
+    return commits.stream().anyMatch(commit -> commit.requestId().equals(requestId))
+        ? OptionalLong.of(tid)
+        : OptionalLong.empty();
   }
 
   /** Echoes its arguments. */
