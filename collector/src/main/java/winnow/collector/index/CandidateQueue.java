@@ -47,6 +47,9 @@ public final class CandidateQueue {
   /** From format 4 on, {@link Due#sinceMs} follows. */
   private record Saved(long position, long clockMs, long queuedAt, IdSet ids) {}
 
+  /** The first due list after a position. */
+  private record Peek(long after, long position, long clockMs) {}
+
   private static final char WAITING = 'w';
   private static final char DUE = 'd';
   private static final byte[] CURSOR = Keys.of('c');
@@ -54,6 +57,7 @@ public final class CandidateQueue {
   private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
   private static final Codec<Saved> DUES = Codec.of(Saved.class);
   private static final int MOST_OLDER = 256;
+  private static final int MOST_PEEKS = 16;
 
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
@@ -78,11 +82,10 @@ public final class CandidateQueue {
   private long behindSinceMs;
 
   /**
-   * The first due list after {@code peekedAfter}. Lag is asked for far more often than it changes.
+   * By position, lists that were found to come first. Lag is asked for far more often than it
+   * changes, from several positions in turn, and one list may hold millions of ids.
    */
-  private @Nullable Due peeked;
-
-  private long peekedAfter;
+  private final NavigableMap<Long, Peek> peeked = new TreeMap<>();
 
   /**
    * By position, the {@link Due#sinceMs} of lists that were handed on. One that an older one
@@ -135,7 +138,7 @@ public final class CandidateQueue {
 
   /** Whether a cursor at this position would settle anything. */
   public boolean hasDueThrough(long position) {
-    Due first = position > cursor ? firstAfter(cursor) : null;
+    Peek first = position > cursor ? firstAfter(cursor) : null;
     return first != null && first.position() <= position;
   }
 
@@ -221,7 +224,7 @@ public final class CandidateQueue {
 
   /** When the first due list after a position was made; the present if there is none. */
   public long firstListedMs(long position) {
-    Due first = firstAfter(Math.max(position, cursor));
+    Peek first = firstAfter(Math.max(position, cursor));
     return Math.min(behindSinceMs, first == null ? replica.time().clockMs() : first.clockMs());
   }
 
@@ -362,7 +365,7 @@ public final class CandidateQueue {
     }
     settled.forEach(stored::delete);
     settled.forEach(key -> groups.remove(Keys.number(key, 0)));
-    peeked = null;
+    peeked.values().removeIf(list -> list.position() > after && list.position() <= through);
   }
 
   /** Every id that is waiting or due. */
@@ -380,12 +383,21 @@ public final class CandidateQueue {
     return ids;
   }
 
-  private @Nullable Due firstAfter(long position) {
-    if (peeked == null || peekedAfter != position) {
-      peeked = dueAfter(position, 1).stream().findFirst().orElse(null);
-      peekedAfter = position;
+  private @Nullable Peek firstAfter(long position) {
+    Map.Entry<Long, Peek> known = peeked.higherEntry(position);
+    if (known != null && known.getValue().after() <= position) {
+      return known.getValue();
     }
-    return peeked;
+    List<Due> next = dueAfter(position, 1);
+    if (next.isEmpty()) {
+      return null;
+    }
+    if (peeked.size() == MOST_PEEKS) {
+      peeked.clear();
+    }
+    Peek first = new Peek(position, next.getFirst().position(), next.getFirst().clockMs());
+    peeked.put(first.position(), first);
+    return first;
   }
 
   private long savedNumber(byte[] key, long otherwise) {
