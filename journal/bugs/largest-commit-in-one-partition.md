@@ -1,9 +1,16 @@
-# The largest commit stops a collector if it all falls in one partition (open)
+# The largest commit could stop a collector if it all fell in one partition
 
 - **Found by** a model, on real processes, in one run.
 - **Steps.** Import 8M objects with random 61-bit ids into a database of one partition, with a `memory-mib` of 1024. One commit then replaces 4 × 1M references by 4 × 1M others.
-- **How it shows.** The commit is acknowledged, and the collector runs out of heap. The ledger's three members, the store and the gateway stay up. With 16 partitions on one collector, the same commit stops no node.
-- **Cause,** by reading. The share is decoded one use at a time, but all 8M changed rows stay on the heap until one save, since a copy saves its position with its rows. Nothing cuts a share.
-- **Also seen.** A collector that was restarted just after such a commit did not serve within 15 s, on starved cores. Its partition was taken for lost, and the index was built again from a later marker.
-- **Not yet tried.** Cutting a share by ascending id, with the last applied id in the bookmark; the copy must not serve between the parts. Refusing the commit would lower a documented limit.
-- **Test.** `LargestCommitStoriesTest`, expected to fail. It measures the save at a thousandth of the size, and does not exhaust a heap.
+- **How it showed.** The commit was acknowledged, and the collector ran out of heap. Two later runs of the same code, with one ledger member, survived: it was at the edge.
+- **Cause.** All 8M changed rows stayed on the heap until one save, since a copy saves its position with its rows. Histograms showed live data growing with the analysis
+  to at least 424 MB of the 665, of which 388 MB were byte arrays. About 100 MB of those are there before the analysis begins.
+- **Fix.** A share of over a 32nd of the copy's limit on unsaved rows begins only when no save is under way. Whenever its changes pass that limit, they are saved on the lane's own thread,
+  so no other task sees half a commit. Such a save has the commit's TID as its position, and holds the share and the number of uses that are done (`OpenCommit`).
+  A copy that opens on one finishes it first, without the log. It reports itself as confirmed before it begins, so that it is not taken for lost meanwhile.
+- **Rejected.** A bookmark just before the commit, with the last applied id: after a forced recovery the copy would hold half of a lost commit and not know it.
+  Waiting between parts: every background task would have to be stopped. Spilling to a scratch file: the one write would then be as large outside the heap.
+- **Costs.** The share is written once more. A large share waits for the save before it, and its lane waits for the disk.
+- **Not bounded.** The share itself and the set of its candidates are held whole. If the disk has no room for a part, the parts stay on the heap, as before.
+- **Tests.** `LargestCommitStoriesTest`, at a thousandth of the size. It used to measure the disk's growth in one task, which now holds all the parts; it measures the largest write.
+  The report before a large share has no test.

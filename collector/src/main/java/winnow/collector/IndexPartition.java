@@ -56,10 +56,25 @@ final class IndexPartition implements PartitionState<Share> {
 
   @Override
   public void apply(long tid, Share share) {
-    index.apply(tid, share);
+    applyInParts(tid, share, () -> {});
+  }
+
+  @Override
+  public long divisibleBytes(Share share) {
+    return share instanceof Share.Uses commit ? commit.uses().bytes().length : 0;
+  }
+
+  @Override
+  public void applyInParts(long tid, Share share, Runnable maySave) {
+    index.apply(tid, share, maySave);
     if (share instanceof Share.Uses commit) {
       commits.add(tid, commit.partitions());
     }
+  }
+
+  @Override
+  public void finishParts(Runnable maySave) {
+    index.finishCommit(maySave);
   }
 
   @Override

@@ -14,6 +14,24 @@ import winnow.model.message.Upkeep;
 public interface PartitionState<S> {
   void apply(long tid, S share);
 
+  /** The share's size, if it can be {@link #applyInParts applied in parts}; otherwise 0. */
+  default long divisibleBytes(S share) {
+    return 0;
+  }
+
+  /**
+   * Like {@link #apply}, for a share whose changes may not fit in memory together.
+   *
+   * @param maySave may save the copy at {@code tid}, so {@link #flush} must then store all that
+   *     {@link #finishParts} needs. It does not wait, so nobody sees half a record
+   */
+  default void applyInParts(long tid, S share, Runnable maySave) {
+    apply(tid, share);
+  }
+
+  /** The first call after opening: applies the rest of a share that was saved in part. */
+  default void finishParts(Runnable maySave) {}
+
   /**
    * A record for all partitions. {@link Replica#time} and {@link Replica#paused} already show it.
    */

@@ -52,6 +52,7 @@ public final class MemoryDisk implements Disk {
   private int stepsToFailure = -1;
   private int readsToFail;
   private int life;
+  private long largestWrite;
   private @Nullable Runnable stall;
 
   MemoryDisk(RandomGenerator random, Runnable crashMachine) {
@@ -121,6 +122,13 @@ public final class MemoryDisk implements Disk {
   @Override
   public long allocatedBytes(String path) {
     return under(path).stream().mapToLong(name -> stored(name).allocatedBytes()).sum();
+  }
+
+  /** The most bytes that one write has claimed since the last call. */
+  public long takeLargestWrite() {
+    long largest = largestWrite;
+    largestWrite = 0;
+    return largest;
   }
 
   /** The paths of the data files in a folder, at any depth. */
@@ -292,6 +300,7 @@ public final class MemoryDisk implements Disk {
   }
 
   void claim(long bytes) {
+    largestWrite = Math.max(largestWrite, bytes);
     boolean roomy = foreignBytes == 0 && totalBytes >= 1L << 40;
     if (!roomy && bytes > freeBytes()) {
       throw new Failure("No space left on device");

@@ -37,6 +37,10 @@ public final class Alarm {
     }
   }
 
+  boolean isRaised() {
+    return raised;
+  }
+
   /** Throws {@link Unavailable} once the alarm has been raised. */
   public void requireSilent() {
     if (raised) {

@@ -57,6 +57,7 @@ public final class Index {
   private final DeadRows released;
   private final Consumer<Row> beforeUse;
   private final Departures departures;
+  private @Nullable OpenCommit open;
 
   /**
    * Opens the index on the replica's rows.
@@ -128,9 +129,11 @@ public final class Index {
     return dead;
   }
 
-  public void apply(long tid, Share share) {
+  /** Applies a record. Between the uses of a commit it runs {@code maySave}. */
+  public void apply(long tid, Share share, Runnable maySave) {
     switch (share) {
-      case Share.Uses commit -> analyse(tid, commit.uses());
+      case Share.Uses commit ->
+          analyse(tid, new OpenCommit(replica.rows(), commit.uses()), maySave);
       case Share.Suspects suspects -> suspect(tid, suspects.ids());
       case Share.Releases releases -> {
         release(tid, releases.references(), releases.due());
@@ -146,6 +149,12 @@ public final class Index {
       }
       case Share.RanksStarted started -> era.start(tid, started.position());
     }
+  }
+
+  /** Applies the rest of a commit in the middle of which the copy was last saved. */
+  public void finishCommit(Runnable maySave) {
+    OpenCommit.savedIn(replica.rows())
+        .ifPresent(commit -> analyse(replica.position(), commit, maySave));
   }
 
   public void tick(long tid, Notice.Tick tick) {
@@ -191,42 +200,63 @@ public final class Index {
     rows.flush();
     census.flush();
     dueTimes.flush();
+    if (open != null) {
+      open.flush(alarm);
+    }
   }
 
-  private void analyse(long tid, Iterable<Use> uses) {
+  private void analyse(long tid, OpenCommit commit, Runnable maySave) {
+    if (commit.wasAlarmed()) {
+      alarm.raise("safety_alarms", "the index did not fit commit " + tid);
+    }
+    open = commit;
     IdSet queued = new IdSet();
-    for (Use use : uses) {
-      Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());
-      if (old == null) {
-        alarm.raise(
-            "index_rows_missing",
-            "commit " + tid + " used object " + use.id() + ", which has no index row");
-        continue;
+    long seen = 0;
+    for (Use use : commit.uses()) {
+      boolean isQueued = use.makesCandidate() && mayBeQueued(use.id());
+      if (++seen > commit.done()) {
+        noteUse(tid, use, isQueued);
+        commit.advance();
+        maySave.run();
       }
-      if (use.creates()) {
-        census.rowAdded();
-      } else {
-        beforeUse.accept(old);
-      }
-      Row row = afterUse(tid, old, use);
-      if (!changedBy(old.referrers(), row.referrers(), use.referrers())
-          || !changedBy(old.referents(), row.referents(), use.referents())) {
-        alarm.raise(
-            "safety_alarms",
-            "the index row of object "
-                + use.id()
-                + " lacked a reference that commit "
-                + tid
-                + " dropped, or had one that it added");
-      }
-      if (use.makesCandidate() && mayBeQueued(use.id())) {
+      if (isQueued) {
         queued.add(use.id());
-        row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
       }
-      boolean isLinkedFromOlder = !use.creates() && use.via() != use.id() && !use.viaIsNewborn();
-      rows.put(isLinkedFromOlder ? row.withDrop(row.drop().asRegained()) : row);
     }
     queue.add(tid, tid, queued);
+    commit.finish();
+    open = null;
+  }
+
+  private void noteUse(long tid, Use use, boolean isQueued) {
+    Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());
+    if (old == null) {
+      alarm.raise(
+          "index_rows_missing",
+          "commit " + tid + " used object " + use.id() + ", which has no index row");
+      return;
+    }
+    if (use.creates()) {
+      census.rowAdded();
+    } else {
+      beforeUse.accept(old);
+    }
+    Row row = afterUse(tid, old, use);
+    if (!changedBy(old.referrers(), row.referrers(), use.referrers())
+        || !changedBy(old.referents(), row.referents(), use.referents())) {
+      alarm.raise(
+          "safety_alarms",
+          "the index row of object "
+              + use.id()
+              + " lacked a reference that commit "
+              + tid
+              + " dropped, or had one that it added");
+    }
+    if (isQueued) {
+      row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
+    }
+    boolean isLinkedFromOlder = !use.creates() && use.via() != use.id() && !use.viaIsNewborn();
+    rows.put(isLinkedFromOlder ? row.withDrop(row.drop().asRegained()) : row);
   }
 
   private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {

@@ -1,7 +1,7 @@
 package winnow.database.gateway;
 
-import java.util.OptionalLong;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import winnow.database.feed.ChangeFeed;
 import winnow.database.feed.ChangePage;

@@ -20,7 +20,19 @@ import winnow.replica.stream.Pieces;
 
 /** Applies the log to one copy: the replica's own bookkeeping first, and then the role's state. */
 final class Applier<S> implements Pieces.Receiver<S> {
+  /** How the copy is saved in the middle of a large share. */
+  interface Parts {
+    boolean isLarge(long shareBytes);
+
+    /** Whether a large share may begin now. */
+    boolean tryBegin();
+
+    /** Saves the copy at once, if its changes take too much memory. */
+    void saveIfFull();
+  }
+
   private final Rows rows;
+  private final Parts parts;
   private final OpenSets sweeps;
   private final SetFolder folder;
   private final ReclaimedIds reclaimed;
@@ -35,15 +47,18 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private boolean outdated;
   private BooleanSupplier isOverfull = () -> false;
   private boolean resting;
+  private boolean beforeLargeShare;
 
   Applier(
       Rows rows,
+      Parts parts,
       Bookmark bookmark,
       ReplicaTuning.Folding folding,
       LongConsumer onMarker,
       Predicate<Notice> outdates) {
     this.outdates = outdates;
     this.rows = rows;
+    this.parts = parts;
     this.reclaimed = new ReclaimedIds(rows);
     this.sweeps = reclaimed.sweeps();
     this.folder =
@@ -59,6 +74,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
 
   void attach(PartitionState<S> opened) {
     state = opened;
+    opened.finishParts(parts::saveIfFull);
   }
 
   long position() {
@@ -90,11 +106,17 @@ final class Applier<S> implements Pieces.Receiver<S> {
   void resume(BooleanSupplier overfull) {
     isOverfull = overfull;
     resting = false;
+    beforeLargeShare = false;
   }
 
   /** Whether it has ignored the records after its position, and must be given them again. */
   boolean isResting() {
     return resting;
+  }
+
+  /** Whether it rests because a large share could not begin. */
+  boolean isBeforeLargeShare() {
+    return beforeLargeShare;
   }
 
   long settledMs() {
@@ -117,8 +139,16 @@ final class Applier<S> implements Pieces.Receiver<S> {
     if (outdated || resting) {
       return;
     }
-    position = tid;
-    state().apply(tid, share);
+    if (!parts.isLarge(state().divisibleBytes(share))) {
+      position = tid;
+      state().apply(tid, share);
+    } else if (parts.tryBegin()) {
+      position = tid;
+      state().applyInParts(tid, share, parts::saveIfFull);
+    } else {
+      resting = true;
+      beforeLargeShare = true;
+    }
   }
 
   @Override

@@ -37,7 +37,7 @@ import winnow.runtime.Unavailable;
  * belongs to this log. It answers requests only after it has also caught up, and is not {@link
  * Unfinished}.
  */
-final class LocalReplica<S> implements Replica, Saver.Source {
+final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private static final long CHORES_MS = 100;
   private static final long ROOM_POLL_MS = 2;
   private static final long CHECKPOINT_LEASE_MS = 60_000;
@@ -45,6 +45,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
 
   /** Background work leaves part of the unsaved limit free, so that the log never waits for it. */
   private static final double BACKGROUND_ROOM = 2 / 3.0;
+
+  /** A share's changes take five to ten times its size, and more if they are far apart. */
+  private static final int LARGE_SHARES_A_LIMIT = 32;
 
   /** Why a copy was stopped. */
   enum Stop {
@@ -89,6 +92,7 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     this.applier =
         new Applier<>(
             rows,
+            this,
             opened.bookmark(),
             tuning(ReplicaTuning.STANDARD).folding(),
             this::keepCheckpoint,
@@ -161,6 +165,9 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private void applySome(StreamCalls.Records records, boolean stillBehind) {
     awaitRoom(1);
     awaitDiskRoom();
+    if (applier.isBeforeLargeShare()) {
+      awaitIdleSaver();
+    }
     scope.run(
         () -> {
           rows.charge(records.bytesFor(partition()));
@@ -218,6 +225,14 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     }
   }
 
+  private void awaitIdleSaver() {
+    saver.holdBack(true);
+    while (!isStopped() && !saver.isIdle()) {
+      lane.loop().sleep(ROOM_POLL_MS);
+    }
+    saver.holdBack(false);
+  }
+
   private void keepCheckpoint(long marker) {
     if (isWhole()) {
       checkpoints.addIfAbsent(marker, saver::snapshot);
@@ -231,6 +246,10 @@ final class LocalReplica<S> implements Replica, Saver.Source {
     waiters.expire();
     checkpoints.expire();
     copies.expire();
+    report();
+  }
+
+  private void report() {
     lane.membership().report(partition(), place());
     lane.membership()
         .report(
@@ -289,6 +308,24 @@ final class LocalReplica<S> implements Replica, Saver.Source {
   private void damaged(Damaged damage) {
     keeper.noteDamage(damage);
     stop(Stop.DAMAGED);
+  }
+
+  @Override
+  public boolean isLarge(long shareBytes) {
+    return shareBytes > 0 && shareBytes > unsavedLimit() / LARGE_SHARES_A_LIMIT;
+  }
+
+  /** The share may take so long that a copy which had just opened would be taken for lost. */
+  @Override
+  public boolean tryBegin() {
+    confirmed = true;
+    report();
+    return saver.isIdle();
+  }
+
+  @Override
+  public void saveIfFull() {
+    saver.savePart();
   }
 
   @Override

@@ -64,6 +64,10 @@ final class Saver {
   private long durableMs;
   private long lastBegunAt;
   private boolean lacksRoom;
+  private boolean heldBack;
+
+  /** The size of the fresh changes when the disk last had no room for them in {@link #savePart}. */
+  private long refusedBytes;
 
   Saver(
       Loop loop,
@@ -94,7 +98,7 @@ final class Saver {
 
   /** Begins a save if it is time for one. */
   void saveIfDue() {
-    if (!queue.isEmpty()) {
+    if (!isIdle() || heldBack) {
       return;
     }
     long waited = loop.millis() - lastBegunAt;
@@ -104,6 +108,39 @@ final class Saver {
         || (fresh > 0 && waited >= BUSY_INTERVAL_MS)
         || (source.position() > durable && waited >= IDLE_INTERVAL_MS)) {
       begin();
+    }
+  }
+
+  /** Whether no save is under way. */
+  boolean isIdle() {
+    return queue.isEmpty();
+  }
+
+  /** While it is held back, only a {@link #snapshot} begins a save. */
+  void holdBack(boolean held) {
+    heldBack = held;
+  }
+
+  /**
+   * Saves on the loop itself if the changes pass their limit, so that no other task runs meanwhile.
+   * It must be idle. If the disk has no room, they stay in memory.
+   */
+  void savePart() {
+    if (overlay.freshBytes() - refusedBytes <= source.unsavedLimit()) {
+      return;
+    }
+    if (!isIdle()) {
+      throw new IllegalStateException("a save began in the middle of a record");
+    }
+    Runnable files = source.flush();
+    long bytes = overlay.freshBytes();
+    IndexRoom room = source.indexRoom().orElseThrow();
+    if (room.tryClaim(bytes)) {
+      Save save = cut(files, false, new Promise<>());
+      room.spend(bytes, () -> write(save));
+      finish(save);
+    } else {
+      refusedBytes = bytes;
     }
   }
 
@@ -142,20 +179,26 @@ final class Saver {
     boolean isAwaited = awaited != null;
     Promise<Boolean> written = awaited == null ? new Promise<>() : awaited;
     awaited = null;
-    lastBegunAt = loop.millis();
-    Runnable files = source.flush();
-    queue.add(
-        new Save(
-            source.position(),
-            source.time().clockMs(),
-            files,
-            overlay.freeze(),
-            isAwaited,
-            written));
+    queue.add(cut(source.flush(), isAwaited, written));
     if (queue.size() == 1) {
       loop.spawn(this::writeOldest);
     }
     return written;
+  }
+
+  private Save cut(Runnable files, boolean isAwaited, Promise<Boolean> written) {
+    lastBegunAt = loop.millis();
+    refusedBytes = 0;
+    return new Save(
+        source.position(), source.time().clockMs(), files, overlay.freeze(), isAwaited, written);
+  }
+
+  private void finish(Save save) {
+    overlay.dropOldest();
+    durable = save.position();
+    durableMs = save.clockMs();
+    saves.increment();
+    save.written().complete(true);
   }
 
   /** In a fiber: claims the room. */
@@ -187,11 +230,7 @@ final class Saver {
       awaitRoom(room, bytes);
       loop.awaitOffloaded(() -> room.spend(bytes, () -> write(save)));
     }
-    overlay.dropOldest();
-    durable = save.position();
-    durableMs = save.clockMs();
-    saves.increment();
-    save.written().complete(true);
+    finish(save);
     queue.removeFirst();
     if (queue.isEmpty()) {
       saveIfDue();

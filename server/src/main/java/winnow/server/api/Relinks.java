@@ -1,9 +1,9 @@
 package winnow.server.api;
 
-import java.util.OptionalLong;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;

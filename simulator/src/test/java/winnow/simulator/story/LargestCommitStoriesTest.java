@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
 import winnow.database.store.BulkCalls.Item;
@@ -16,31 +16,32 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Write;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Exporter;
 import winnow.world.MemoryDisk;
 
+/** A thousandth of the largest commit, all in one partition. */
 class LargestCommitStoriesTest {
   private static final long FIRST_HASH = 1_000_000;
 
-  private final Story story = Story.beforeAnImport();
+  /** A thousandth of the heap that a {@code memory-mib} of 1024 gives. */
+  private static final long HEAP_BYTES = 665 << 10;
 
-  /**
-   * A thousandth of the largest commit, and of the heap that a {@code memory-mib} of 1024 gives.
-   */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/largest-commit-in-one-partition.md",
-      withExceptions = AssertionError.class)
-  void theLargestCommitInOnePartitionIsSavedInPartsThatFitACollectorsHeap() {
-    long heapBytes = 665 << 10;
-    long[] hashed =
-        new Random(1)
-            .longs(FIRST_HASH, 1L << 61)
-            .filter(id -> Ids.partition(id, Story.PARTITIONS) == 0)
-            .limit(8_000)
-            .sorted()
-            .toArray();
+  private final Story story = Story.beforeAnImport();
+  private final long[] hashed =
+      new Random(1)
+          .longs(FIRST_HASH, 1L << 61)
+          .filter(id -> Ids.partition(id, Story.PARTITIONS) == 0)
+          .limit(8_000)
+          .sorted()
+          .toArray();
+  private final Node collector = story.fleet.nodes(Role.COLLECTOR).getFirst();
+  private final MemoryDisk disk = collector.machine().disk();
+
+  @BeforeEach
+  void importTwoWideObjects() {
     List<Item> items = new ArrayList<>();
     items.add(new Item(Story.ROOT, new long[] {1, 2}, new byte[0]));
     items.add(new Item(1, Arrays.copyOfRange(hashed, 0, 4_000), new byte[0]));
@@ -48,27 +49,56 @@ class LargestCommitStoriesTest {
     Arrays.stream(hashed).forEach(id -> items.add(new Item(id, new long[0], new byte[0])));
     load(items);
     story.world.runFor(30_000);
-    Node collector = story.fleet.nodes(Role.COLLECTOR).getFirst();
-    collector.machine().setHeapBytes(heapBytes);
-    MemoryDisk disk = collector.machine().disk();
-    long[] before = {disk.allocatedBytes("")};
-    long[] largestSave = {0};
+    collector.machine().setHeapBytes(HEAP_BYTES);
+  }
 
+  @Test
+  void theLargestCommitInOnePartitionIsSavedInPartsThatFitACollectorsHeap() {
+    disk.takeLargestWrite();
+
+    replaceTheReferences();
+    story.world.runFor(10_000);
+
+    assertThat(disk.takeLargestWrite()).as("bytes in one save").isLessThan(HEAP_BYTES / 4);
+  }
+
+  /** The copy is kept, and ends up equal to the graph, with all the candidates queued. */
+  @Test
+  void aCollectorThatLosesPowerBetweenThePartsFinishesThem() {
+    collector.machine().pause();
+    replaceTheReferences();
+    disk.crashAfter(3);
+    collector.machine().resume();
+    story.world.runUntil(() -> !collector.machine().isUp());
+    assertThat(isInsideACommit()).isTrue();
+
+    collector.start();
+    story.world.runFor(3_000);
+
+    assertThat(collector.countersAboveZero()).doesNotContain("safety_alarms");
+    story.settle();
+    assertThat(story.present(hashed)).hasSize(4_000);
+    collector.machine().crash();
+    assertThat(isInsideACommit()).isFalse();
+  }
+
+  private boolean isInsideACommit() {
+    return disk.tables("").stream()
+        .anyMatch(
+            path -> {
+              try (KeyValues table = disk.openKeyValues(path)) {
+                return table.get(Keys.of('u')) != null;
+              }
+            });
+  }
+
+  private void replaceTheReferences() {
     story.commit(
         0,
         draft -> {
           draft.write(1).clear();
           Arrays.stream(hashed, 4_000, 8_000).forEach(id -> draft.link(1, id));
         });
-    long endMs = story.world.millis() + 10_000;
-    story.world.runUntil(
-        () -> {
-          largestSave[0] = Math.max(largestSave[0], disk.allocatedBytes("") - before[0]);
-          before[0] = disk.allocatedBytes("");
-          return story.world.millis() > endMs;
-        });
-
-    assertThat(largestSave[0]).as("bytes in one save").isLessThan(heapBytes / 4);
   }
 
   private void load(List<Item> items) {
