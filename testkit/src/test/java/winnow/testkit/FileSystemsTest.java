@@ -53,7 +53,7 @@ class FileSystemsTest {
       Files.createSymbolicLink(dir.resolve(node), volume.folder());
       var options =
           new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1);
-      LocalCluster cluster = LocalCluster.up(dir, options.partitions(2));
+      LocalCluster cluster = LocalCluster.up(dir, options);
       try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
         client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
         for (int start = 0; start < 2; start++) {
