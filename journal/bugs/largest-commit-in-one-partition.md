@@ -14,3 +14,8 @@
 - **Not bounded.** The share itself and the set of its candidates are held whole. If the disk has no room for a part, the parts stay on the heap, as before.
 - **Tests.** `LargestCommitStoriesTest`, at a thousandth of the size. It used to measure the disk's growth in one task, which now holds all the parts; it measures the largest write.
   The report before a large share has no test.
+- **Measured** with the fix, on real processes with one ledger member. In one partition, byte arrays level off at 270 MB, and the highest sample of live data was 308 MB.
+  With 1 and 4 partitions the collector was killed in the middle of the commit, and with 2 after it. No node ran out of heap.
+- **Still open: a needless rebuild.** With 4 partitions on starved cores, the index was built again 20 s after the restart. The code before the fix did the same with 16.
+  By reading, a copy that has just opened reports that it does not serve until its first pull is answered, another copy's commit can hold their lane for longer than
+  `LostIndexWatch` waits, and the report above does not cover that. It loses nothing, but starts every window again. No test shows it.
