@@ -105,11 +105,7 @@ public final class CandidateQueue {
     groups = new DueGroups(stored);
     cursor = savedNumber(CURSOR, 0);
     behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
-    try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, cursor + 1), Keys.after(DUE))) {
-      while (scan.next()) {
-        noteIfOlder(decode(scan.value()));
-      }
-    }
+    noteStored(cursor, Keys.after(DUE));
   }
 
   /**
@@ -350,7 +346,6 @@ public final class CandidateQueue {
     }
     removeDue(cursor, position);
     cursor = position;
-    older.headMap(cursor, true).clear();
     stored.put(CURSOR, new Encoder().number(cursor).toArray());
   }
 
@@ -366,6 +361,30 @@ public final class CandidateQueue {
     settled.forEach(stored::delete);
     settled.forEach(key -> groups.remove(Keys.number(key, 0)));
     peeked.values().removeIf(list -> list.position() > after && list.position() <= through);
+    forgetOlder(after, through);
+  }
+
+  /** The entries that go may have displaced those of earlier lists, which are noted again. */
+  private void forgetOlder(long after, long through) {
+    Long first = older.higherKey(after);
+    if (first == null || first > through) {
+      return;
+    }
+    Map<Long, Long> later = new TreeMap<>(older.tailMap(through, false));
+    older.tailMap(after, false).clear();
+    long kept = older.isEmpty() ? cursor : older.lastKey();
+    if (kept < after) {
+      noteStored(kept, Keys.of(DUE, after + 1));
+    }
+    later.forEach(this::noteOlder);
+  }
+
+  private void noteStored(long after, byte[] end) {
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, after + 1), end)) {
+      while (scan.next()) {
+        noteIfOlder(decode(scan.value()));
+      }
+    }
   }
 
   /** Every id that is waiting or due. */
@@ -427,15 +446,19 @@ public final class CandidateQueue {
     return new Due(saved.position(), saved.clockMs(), saved.queuedAt(), saved.ids(), sinceMs);
   }
 
-  /** With too many, the last two become one, which has the later position and the earlier time. */
   private void noteIfOlder(Due due) {
-    long sinceMs = due.sinceMs();
-    if (sinceMs < due.clockMs()) {
-      while (!older.isEmpty()
-          && (older.lastEntry().getValue() >= sinceMs || older.size() >= MOST_OLDER)) {
-        sinceMs = Math.min(sinceMs, older.pollLastEntry().getValue());
-      }
-      older.put(due.position(), sinceMs);
+    if (due.sinceMs() < due.clockMs()) {
+      noteOlder(due.position(), due.sinceMs());
     }
+  }
+
+  /** With too many, the last two become one, which has the later position and the earlier time. */
+  private void noteOlder(long position, long sinceMs) {
+    long oldestMs = sinceMs;
+    while (!older.isEmpty()
+        && (older.lastEntry().getValue() >= oldestMs || older.size() >= MOST_OLDER)) {
+      oldestMs = Math.min(oldestMs, older.pollLastEntry().getValue());
+    }
+    older.put(position, oldestMs);
   }
 }
