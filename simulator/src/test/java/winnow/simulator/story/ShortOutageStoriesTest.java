@@ -5,6 +5,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
@@ -31,14 +33,18 @@ class ShortOutageStoriesTest {
   @Test
   void aWindowEndsThoughTheOnlyGatewaysStallHalfOfTheTime() {
     long x = orphanFor(10_000);
-    List<Node> gateways = story.fleet.nodes(Role.GATEWAY);
 
-    for (int stall = 0; stall < 10; stall++) {
-      gateways.forEach(gateway -> gateway.machine().pause());
-      story.world.runFor(2_600);
-      gateways.forEach(gateway -> gateway.machine().resume());
-      story.world.runFor(2_400);
-    }
+    stallTenTimes(Role.GATEWAY, 2_600, 2_400);
+
+    assertThat(story.present(x)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STORE, 3200, 1500", "GATEWAY, 2600, 1000"})
+  void atLeastHalfOfEachShortGoodSpellCounts(Role role, long stallMs, long spellMs) {
+    long x = orphanFor(10 * spellMs / 2);
+
+    stallTenTimes(role, stallMs, spellMs);
 
     assertThat(story.present(x)).isEmpty();
   }
@@ -70,6 +76,16 @@ class ShortOutageStoriesTest {
     long x = story.child(ROOT);
     story.unlink(ROOT, x);
     return x;
+  }
+
+  private void stallTenTimes(Role role, long stallMs, long spellMs) {
+    List<Node> nodes = story.fleet.nodes(role);
+    for (int stall = 0; stall < 10; stall++) {
+      nodes.forEach(node -> node.machine().pause());
+      story.world.runFor(stallMs);
+      nodes.forEach(node -> node.machine().resume());
+      story.world.runFor(spellMs);
+    }
   }
 
   private void cutOffTheStoresFor(long millis) {

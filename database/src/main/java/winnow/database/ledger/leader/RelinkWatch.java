@@ -22,12 +22,17 @@ final class RelinkWatch {
   /** To try more often than once a second, all gateways together may make 500 calls in one. */
   private static final long MS_A_PROBE = 2;
 
+  /** Tries are quick for so long after a stall, or a short good spell would confirm nothing. */
+  private static final long QUICK_TRIES_MS = 3_000;
+
   private final LedgerState state;
   private final Roster roster;
   private final Backpressure backpressure;
 
   /** The newest reading of the log's clock after which a gateway has reached every partition. */
   private long confirmedMs;
+
+  private long quickUntilMs;
 
   RelinkWatch(LedgerState state, Roster roster, Backpressure backpressure) {
     this.state = state;
@@ -37,17 +42,23 @@ final class RelinkWatch {
   }
 
   ReachCheck.Reading hear(ReachCheck.Report report) {
+    if (unconfirmedMs() > 2 * ReachCheck.PAUSE_MS) {
+      quickUntilMs = state.clockMs() + QUICK_TRIES_MS;
+    }
     if (report.reachedAfterMs() <= state.clockMs()) {
       confirmedMs = Math.max(confirmedMs, report.reachedAfterMs());
     }
     return new ReachCheck.Reading(state.clockMs(), pauseMs());
   }
 
-  /** The next try is due when a window ends, unless tries would then cost too much. */
+  /** The next try is due when a window ends or a stall has, unless tries would then cost too much. */
   private long pauseMs() {
     Topology topology = state.topology();
     long probes = (long) topology.partitions() * topology.nodes(Role.GATEWAY).size();
-    long endMs = state.clock().untilNextEndMs(unconfirmedMs(), ReachCheck.PAUSE_MS);
+    long endMs =
+        state.clockMs() < quickUntilMs
+            ? 0
+            : state.clock().untilNextEndMs(unconfirmedMs(), ReachCheck.PAUSE_MS);
     return Math.clamp(
         Math.max(endMs, probes * MS_A_PROBE), Timekeeper.TICK_MS / 2, ReachCheck.PAUSE_MS);
   }
