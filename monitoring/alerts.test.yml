@@ -136,6 +136,31 @@ tests:
           - { labels: '{alertname="WinnowLargeDetach"}', value: 1 }
           - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
 
+  - name: one past stop of the window's clock does not go on firing, but a slow clock does
+    interval: 1m
+    input_series:
+      - { series: 'winnow_window_delay_seconds{instance="a"}', values: 0x10 630x30 660+30x20 }
+      - { series: 'winnow_window_stopped{instance="a"}', values: 0x62 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x62 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 22m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
+
+  - name: a clock that keeps stopping fires though the delay has levelled off
+    interval: 1m
+    input_series:
+      - { series: 'winnow_window_delay_seconds{instance="a"}', values: 300x11 }
+      - { series: 'winnow_window_stopped{instance="a"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
+
   - name: A backup stops, and then the ledger's leader changes
     interval: 1m
     input_series:

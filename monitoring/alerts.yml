@@ -125,7 +125,10 @@ groups:
           summary: Much has been detached, and goes when its window ends. See 'winnow preview'.
 
       - alert: WinnowWindowStopped
-        expr: min(winnow_window_stopped) > 0 or min(winnow_window_delay_seconds) > 120
+        expr: >-
+          min(winnow_window_stopped) > 0
+          or avg_over_time(min(winnow_window_stopped)[10m:]) > 0.25
+          or min(winnow_window_delay_seconds) - min(winnow_window_delay_seconds offset 10m) > 120
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -76,6 +77,43 @@ class LostTimeStoriesTest {
     Status status = story.status();
     assertThat(List.of(status.reclaimLagMs(), status.purgeLagMs(), status.erasureLagMs()))
         .allMatch(lagMs -> lagMs < 20_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-windows-in-an-idle-database.md",
+      withExceptions = AssertionError.class)
+  void noWindowIsLateInADatabaseThatWasNeverUsed() {
+    story.order(new Order.SetGrace(600_000));
+    stopTheLedgerFor(60_000);
+    story.world.runFor(15_000);
+
+    assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @Test
+  void noWindowIsLateIfNoneWasOpenDuringTheStop() {
+    story.runUntilFloorPasses(story.unlink(ROOT, story.child(ROOT)));
+    story.order(new Order.SetGrace(600_000));
+    stopTheLedgerFor(60_000);
+    story.world.runFor(15_000);
+    assertThat(story.status().windowDelayMs()).isZero();
+
+    story.unlink(ROOT, story.child(ROOT));
+    story.world.runFor(1_000);
+    assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @Test
+  void aLongWindowThatOpenedJustBeforeTheStopIsLate() {
+    story.order(new Order.SetGrace(86_400_000));
+    story.unlink(ROOT, story.child(ROOT));
+    stopTheLedgerFor(60_000);
+
+    for (int look = 0; look < 4; look++) {
+      story.world.runFor(8_000);
+      assertThat(story.status().windowDelayMs()).isBetween(60_000L, 75_000L);
+    }
   }
 
   @Test

@@ -51,7 +51,9 @@ final class RelinkWatch {
     return new ReachCheck.Reading(state.clockMs(), pauseMs());
   }
 
-  /** The next try is due when a window ends or a stall has, unless tries would then cost too much. */
+  /**
+   * The next try is due when a window ends or a stall has, unless tries would then cost too much.
+   */
   private long pauseMs() {
     Topology topology = state.topology();
     long probes = (long) topology.partitions() * topology.nodes(Role.GATEWAY).size();

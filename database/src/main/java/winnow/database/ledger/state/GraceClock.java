@@ -31,7 +31,7 @@ public final class GraceClock {
   /**
    * Everything through {@code tid} was committed by {@code clockMs} of the window's clock.
    *
-   * @param uncountedMs the time that the window's clock had left out by then
+   * @param uncountedMs the time that the window's clock had left out by the tick at {@code tid}
    */
   record Mark(long clockMs, long tid, long lastCommit, @Since(2) long uncountedMs) {}
 
@@ -138,13 +138,24 @@ public final class GraceClock {
     return Math.min(sinceMs(dueMs), time.elapsedMs() - excusedUntilMs);
   }
 
-  /** How much time has been left out of the windows that end next. */
+  /**
+   * How much time has been left out of the oldest commit's window that is still open, or 0 if none
+   * is. It counts from the last mark before that commit, so it errs toward more.
+   */
   public long delayMs() {
-    return marks.stream()
-        .filter(mark -> !expired(mark, time.windowClockMs()))
-        .findFirst()
-        .map(mark -> time.stoppedMs() + time.lostMs() - mark.uncountedMs())
-        .orElse(0L);
+    Mark before = marks.peekFirst();
+    if (before == null) {
+      return 0;
+    }
+    for (Mark mark : marks) {
+      if (!expired(mark, time.windowClockMs()) && mark.lastCommit() > before.lastCommit()) {
+        break;
+      }
+      before = mark;
+    }
+    return commitBeforeTick > before.lastCommit()
+        ? time.stoppedMs() + time.lostMs() - before.uncountedMs()
+        : 0;
   }
 
   public Floor floor() {
@@ -209,7 +220,7 @@ public final class GraceClock {
     long spacing = Math.min(graceMs / MARKS_PER_WINDOW, MAX_MARK_SPACING_MS);
     long now = tick.windowClockMs();
     if (marks.isEmpty() || now - marks.getLast().clockMs() >= Math.max(1, spacing)) {
-      marks.add(new Mark(now, tickTid, commitBeforeTick, tick.stoppedMs() + tick.lostMs()));
+      marks.add(new Mark(now, tickTid, commitBeforeTick, time.stoppedMs() + time.lostMs()));
     }
     if (time.held() || tick.held()) {
       excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedMs(settledMs));
