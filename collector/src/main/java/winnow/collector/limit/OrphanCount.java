@@ -210,7 +210,6 @@ public final class OrphanCount {
   /** Whether the commit dropped a top from a parent that was reachable, or that is not known. */
   private boolean mayHaveCutOff(long commit, IdSet tops) {
     Reachability before = asOf(commit - 1);
-    before.trustLaterDrops();
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
       IdSet parents = new IdSet();
       for (Neighbours.Above top : neighbours.above(rest.take(neighbours.batchSize()))) {
@@ -222,7 +221,7 @@ public final class OrphanCount {
           parents.add(drop.parent());
         }
       }
-      if (before.detachedAmong(parents).size() < parents.size()) {
+      if (before.mayHaveReachedAny(parents)) {
         return true;
       }
     }

@@ -60,9 +60,14 @@ final class Reachability implements JointClimb.Graph {
     pathsSince = Math.min(commit, neighbours.position());
   }
 
-  /** Errs toward reachable instead: each reference that was dropped after the commit counts. */
-  void trustLaterDrops() {
+  /**
+   * Whether the root may have reached any of the ids at the commit. This errs toward reachable:
+   * each reference that was dropped since counts, and so does a path of which the index has
+   * forgotten or reclaimed a part. Nothing else may be asked of the same graph.
+   */
+  boolean mayHaveReachedAny(IdSet ids) {
     trustsLaterDrops = true;
+    return detachedAmong(ids).size() < ids.size() || !reclaimed.isEmpty();
   }
 
   /** No later commit is counted, so older paths will do. */
@@ -253,6 +258,9 @@ final class Reachability implements JointClimb.Graph {
   @Override
   public LongStream waysUp(Neighbours.Above row) {
     LongStream referrers = Arrays.stream(row.referrers());
+    if (trustsLaterDrops && row.drop().forgottenThrough() > commit) {
+      return LongStream.of(Ids.ROOT);
+    }
     return trustsLaterDrops && hasLaterDrop(row)
         ? LongStream.concat(referrers, LongStream.of(row.drop().parent()))
         : referrers;

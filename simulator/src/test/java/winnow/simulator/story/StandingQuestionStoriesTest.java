@@ -126,8 +126,4 @@ class StandingQuestionStoriesTest extends SweepLimitStories {
               return views.size() > 1 && views.getLast().equals(views.getFirst()) ? 1_800 : 0;
             });
   }
-
-  private static boolean is(String kind, Object request) {
-    return request.getClass().getSimpleName().equals(kind);
-  }
 }

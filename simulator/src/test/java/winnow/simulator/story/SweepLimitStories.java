@@ -71,6 +71,10 @@ abstract class SweepLimitStories {
         .containsExactly(tuple(commit, objects));
   }
 
+  static boolean is(String kind, Object request) {
+    return request.getClass().getSimpleName().equals(kind);
+  }
+
   List<Status.Sweep> waiting() {
     return story.status().sweeps().stream().filter(Status.Sweep::awaitsApproval).toList();
   }
