@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
 import winnow.database.backup.TransferFailure;
+import winnow.database.gateway.Api;
 import winnow.server.backup.Progress;
 import winnow.server.backup.Visit;
 import winnow.server.backup.continuous.Backup;
@@ -337,7 +338,7 @@ class ContinuousBackupTest {
       assertThat(command(restore).err()).contains(map + " exists");
 
       // As after a run that was killed between its link and the renaming.
-      Files.move(map, Path.of(map + ".partial"));
+      Files.move(map, Path.of(map + "." + client.read(shared).getRefs(0) + ".partial"));
       assertThat(command(restore).out()).contains("An earlier run has restored");
     }
 
@@ -357,10 +358,7 @@ class ContinuousBackupTest {
 
   @Test
   void aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce() {
-    long top = child(0, "folder");
-    backUpOnce();
-    client.update(tx -> tx.unlink(0, top));
-    awaitReclaimed(top);
+    long top = reclaimedAfterABackup();
     Object[] restore = {"restore-subtree", top, "--under", 0, "--from", folder, "--dir", dir()};
     command(restore);
     long copy = Iterables.getOnlyElement(client.read(0).getRefsList());
@@ -380,6 +378,60 @@ class ContinuousBackupTest {
 
     assertThat(command(ObjectArrays.concat(restore, "--again")).exitCode()).isZero();
     assertThat(client.read(0).getRefsList()).hasSize(2);
+  }
+
+  @Test
+  void aRunLeavesTheDraftOfAnotherRunsMapAlone() throws IOException {
+    long top = reclaimedAfterABackup();
+    Path map = scratch.resolve("map");
+    Object[] restore = {
+      "restore-subtree", top, "--under", 0, "--from", folder, "--map", map, "--dir", dir()
+    };
+    command(restore);
+    long copy = Iterables.getOnlyElement(client.read(0).getRefsList());
+    // As for two runs that have drafted their maps, and whose links are still on the way.
+    client.operator().pause("keeps the copy");
+    client.update(tx -> tx.unlink(0, copy));
+    Files.move(map, Path.of(map + "." + copy + ".partial"));
+    Path other = Files.writeString(Path.of(map + ".partial"), top + " " + (copy + 1) + "\n");
+    command(restore);
+    assertThat(other).hasContent(top + " " + (copy + 1));
+
+    Files.delete(map);
+    client.update(tx -> tx.write(0, List.of(copy), text("")));
+
+    assertThat(command(restore).out()).contains("An earlier run has restored");
+    assertThat(map).hasContent(top + " " + copy);
+  }
+
+  @Test
+  void aChildThatHasTheMarkByChanceIsNotTakenForACopy() {
+    long top = reclaimedAfterABackup();
+    Object[] restore = {"restore-subtree", top, "--under", 0, "--from", folder, "--dir", dir()};
+    command(restore);
+    long lookalike = Iterables.getOnlyElement(client.read(0).getRefsList()) + (1 << 24);
+    while (client.allocate(Api.MAX_IDS) <= lookalike) {
+      // Only ids that have been handed out can be used.
+    }
+    CommitRequest.Builder commit = CommitRequest.newBuilder();
+    commit.addWritesBuilder().setId(lookalike);
+    commit.addWritesBuilder().setId(lookalike + 1);
+    commit
+        .addWritesBuilder()
+        .setId(0)
+        .setVersion(client.read(0).getVersion())
+        .addAllRefs(List.of(lookalike, lookalike + 1));
+    client.commit(commit.build());
+
+    assertThat(command(restore).out()).contains("Restored");
+  }
+
+  private long reclaimedAfterABackup() {
+    long top = child(0, "folder");
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, top));
+    awaitReclaimed(top);
+    return top;
   }
 
   private void assertStaysLost(long id, Object... words) {

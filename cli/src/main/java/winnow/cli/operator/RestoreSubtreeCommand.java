@@ -7,7 +7,9 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,12 +80,15 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     if (map != null && Folders.exists(map)) {
       return screen.refuse(map + " exists; give --map a new file");
     }
-    OptionalLong linkedBefore = draftedTop();
-    if (linkedBefore.isPresent() && under.getRefsList().contains(linkedBefore.getAsLong())) {
-      return finishEarlierRun(client, screen, linkedBefore.getAsLong());
+    for (Path draft : drafts()) {
+      OptionalLong linkedBefore = topIn(draft);
+      if (linkedBefore.isPresent() && under.getRefsList().contains(linkedBefore.getAsLong())) {
+        nameMap(draft);
+        return reportEarlierRun(client, screen, linkedBefore.getAsLong());
+      }
     }
     if (!again) {
-      Graft.requireNoCopy(under, id);
+      Graft.requireNoCopy(client, under, id);
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -107,7 +112,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     long linked =
         screen.whileWaiting(
             "committing", () -> graft.linkUnder(parent, again, () -> draftMap(graft)));
-    nameMap();
+    nameMap(draftOf(graft));
 
     long top = graft.newId(id);
     screen.result(
@@ -130,8 +135,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().isEmpty() ? 0 : 1;
   }
 
-  private int finishEarlierRun(WinnowClient client, Screen screen, long top) {
-    nameMap();
+  private int reportEarlierRun(WinnowClient client, Screen screen, long top) {
     screen.result(
         present(top),
         () ->
@@ -145,13 +149,23 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     return StoredObject.newBuilder().setId(top).setState(StoredObject.State.PRESENT).build();
   }
 
-  /** The top's new id in the map that an interrupted run has left. */
-  private OptionalLong draftedTop() {
-    if (map == null || !Folders.exists(draft())) {
-      return OptionalLong.empty();
+  /** Those of other runs with this map. Earlier releases put no id in the name. */
+  private List<Path> drafts() {
+    if (map == null) {
+      return List.of();
     }
+    String name = Pattern.quote(String.valueOf(map.getFileName())) + "(\\.\\d+)?\\.partial";
+    try (Stream<Path> files = Files.list(Folders.parent(map))) {
+      return files.filter(file -> String.valueOf(file.getFileName()).matches(name)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the folder of " + map + ": " + e, e);
+    }
+  }
+
+  /** The top's new id in the map that an interrupted run has left. */
+  private OptionalLong topIn(Path draft) {
     String old = id + " ";
-    try (Stream<String> lines = Files.lines(draft(), StandardCharsets.ISO_8859_1)) {
+    try (Stream<String> lines = Files.lines(draft, StandardCharsets.ISO_8859_1)) {
       return lines
           .filter(line -> line.startsWith(old))
           .flatMap(line -> Stream.ofNullable(Longs.tryParse(line.substring(old.length()))))
@@ -160,39 +174,41 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
           .filter(top -> top > id)
           .findFirst();
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + draft() + ": " + e, e);
+      throw new UncheckedIOException("cannot read " + draft + ": " + e, e);
     }
   }
 
   /** The new ids are nowhere else, so they are durable before the subtree is linked. */
   private void draftMap(Graft graft) {
     if (map != null) {
-      try (Writer lines = Files.newBufferedWriter(draft())) {
+      Path draft = draftOf(graft);
+      try (Writer lines = Files.newBufferedWriter(draft)) {
         for (long old : graft.oldIds().toArray()) {
           lines.write(old + " " + graft.newId(old) + "\n");
         }
         lines.flush();
-        Folders.sync(draft());
+        Folders.sync(draft);
         Folders.sync(Folders.parent(map));
       } catch (IOException e) {
-        throw new UncheckedIOException("cannot write " + draft() + ": " + e, e);
+        throw new UncheckedIOException("cannot write " + draft + ": " + e, e);
       }
     }
   }
 
-  private void nameMap() {
+  private void nameMap(Path draft) {
     if (map != null) {
       try {
-        Files.move(draft(), map);
+        Files.move(draft, map);
         Folders.sync(Folders.parent(map));
       } catch (IOException e) {
         throw new UncheckedIOException(
-            "the subtree is linked, but " + draft() + " cannot be renamed: " + e, e);
+            "the subtree is linked, but " + draft + " cannot be renamed: " + e, e);
       }
     }
   }
 
-  private Path draft() {
-    return Path.of(map + ".partial");
+  /** Each run has its own, since any of them may be the one that links. */
+  private Path draftOf(Graft graft) {
+    return Path.of(map + "." + graft.newId(id) + ".partial");
   }
 }

@@ -152,9 +152,17 @@ public final class Remains {
     return tid;
   }
 
-  /** Only the ledger knew its {@link IdLine}, so this takes one that began at the highest id. */
+  /**
+   * Only the ledger knew its {@link IdLine}, so this takes one that began at the highest id, or
+   * where an import went on.
+   */
   public long idOnTheLine(long highestId) {
-    return new IdLine(highestId + 1, founded).at(tid);
+    long from =
+        found.stream()
+            .flatMap(List::stream)
+            .mapToLong(SavedObjects::idAfterImport)
+            .reduce(highestId + 1, Math::max);
+    return new IdLine(from, founded).at(tid);
   }
 
   /** The furthest that any copy got. Commits after {@link #tid} are left out. */

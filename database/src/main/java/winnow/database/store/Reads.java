@@ -12,7 +12,6 @@ import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
-import winnow.runtime.Unavailable;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
@@ -72,12 +71,9 @@ final class Reads {
     if (request.whole()) {
       Iterator<byte[]> bytes;
       try {
-        bytes = Arrays.asList(bodies.read(present)).iterator();
-      } catch (Unavailable e) {
-        if (present.stream().anyMatch(bodies::isLost)) {
-          return new StoreCalls.Lost(e.getMessage());
-        }
-        throw e;
+        bytes = Arrays.asList(bodies.readUnlessLost(present)).iterator();
+      } catch (Bodies.Lost e) {
+        return new StoreCalls.Lost(String.valueOf(e.getMessage()));
       }
       objects.replaceAll(
           o ->

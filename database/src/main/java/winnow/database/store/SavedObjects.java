@@ -58,6 +58,15 @@ public final class SavedObjects implements AutoCloseable {
     }
   }
 
+  /** The id at which the ledger went on after an import, or 0 if the copy cannot tell. */
+  public static long idAfterImport(SavedCopy copy) {
+    try {
+      return new Totals(copy.rows()).idAfterImport;
+    } catch (Damaged e) {
+      return 0;
+    }
+  }
+
   /** Those of the bodies that the copy has whole. */
   static List<RescueCalls.Found> soundBodies(SavedCopy copy, List<RescueCalls.Wanted> wanted) {
     List<RescueCalls.Found> found = new ArrayList<>();

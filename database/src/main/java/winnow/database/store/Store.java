@@ -108,8 +108,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public void notice(long tid, Notice notice) {
     if (notice instanceof Notice.Loading) {
       intake.begin(tid);
-    } else if (notice instanceof Notice.Base) {
-      intake.end();
+    } else if (notice instanceof Notice.Base base) {
+      intake.end(base);
     }
   }
 

@@ -45,6 +45,9 @@ public final class Totals {
 
   public long oldVersionRowBytes;
 
+  /** The id at which the ledger went on after an import, or 0. Only salvage needs it. */
+  public long idAfterImport;
+
   private byte[] written = {};
 
   private Totals() {}
@@ -62,7 +65,9 @@ public final class Totals {
   static RowPage.Row seed(KeyValueReader rows) {
 
     Totals empty = new Totals();
-    empty.loading = new Totals(rows).loading;
+    Totals source = new Totals(rows);
+    empty.loading = source.loading;
+    empty.idAfterImport = source.idAfterImport;
     return new RowPage.Row(KEY, empty.encode());
   }
 
@@ -76,6 +81,7 @@ public final class Totals {
     unerasedRegions = in.number();
     oldVersions = in.number();
     oldVersionRowBytes = in.number();
+    idAfterImport = in.remaining() > 0 ? in.number() : 0;
   }
 
   /** That format knew neither what was left in the files, nor how large the removed rows were. */
@@ -102,6 +108,7 @@ public final class Totals {
   private byte[] encode() {
     Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
     out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
-    return out.number(oldVersions).number(oldVersionRowBytes).toArray();
+    out.number(oldVersions).number(oldVersionRowBytes);
+    return (idAfterImport == 0 ? out : out.number(idAfterImport)).toArray();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import winnow.model.message.StoreCalls;
 import winnow.runtime.Unavailable;
 
 class RepairTest {
@@ -206,6 +207,21 @@ class RepairTest {
     stores.log.write(3, stores.body(1_000)).commit();
     stores.settle();
     assertThat(stores.replica().store.upkeep().lostBodies()).isZero();
+  }
+
+  @Test
+  void aCopyThatHasGivenABodyUpLeavesTheReadToOthersWhileAPeerIsSilent() {
+    stores.fill(10, 1_000);
+    Stream.of("a", "b", "c").forEach(this::damage);
+    stores.settle();
+    assertThat(stores.read(stores.log.position(), 3)).isInstanceOf(StoreCalls.Lost.class);
+
+    stores.world.machine("c").crash();
+
+    // Gateways take this failure to the next copy, but not the answer Lost.
+    assertThatThrownBy(() -> stores.read(stores.log.position(), 3))
+        .isInstanceOf(Unavailable.class)
+        .hasMessageContaining("did not answer");
   }
 
   private void assertSoundAlone(int objects) {

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Loading;
+import winnow.database.backup.Remains;
 import winnow.database.ledger.BackupCalls;
 import winnow.database.ledger.CommitCalls;
 import winnow.database.store.BulkCalls.Item;
@@ -220,6 +221,21 @@ class TransferStoriesTest {
                 story.world.run(story.client.loop(), () -> story.client.read(new long[] {lost}, 0)))
         .hasMessageContaining("the body of object " + lost + " (version ");
     assertThat(story.world.millis() - beganMs).isLessThan(1_000);
+  }
+
+  @Test
+  void salvageGoesOnAboveTheIdsOfAnImportThatNoObjectHasUsed() {
+    long nextId = 3L << 60;
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(courier, 40, nextId, new IdSet(), "restored"));
+    story.world.runFor(15_000);
+    var store = story.fleet.node("store-1");
+    store.retire();
+
+    Remains remains = new Remains(List.of(store.machine().disk()), _ -> {});
+
+    assertThat(remains.idOnTheLine(40)).isGreaterThan(nextId);
   }
 
   @Test

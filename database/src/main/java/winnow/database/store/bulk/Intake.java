@@ -104,7 +104,8 @@ public final class Intake {
     return loaded() == base.objects()[replica.partition()];
   }
 
-  public void end() {
+  public void end(Notice.Base base) {
+    contents.totals().idAfterImport = base.nextId();
     contents.totals().loading = 0;
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.database.placement.Planner;
@@ -25,6 +26,13 @@ import winnow.runtime.Unavailable;
 public final class Bodies {
   private static final Logger LOG = LoggerFactory.getLogger(Bodies.class);
 
+  /** Every copy has just answered that it has the body damaged. */
+  public static final class Lost extends RuntimeException {
+    private Lost(String problem) {
+      super(problem, null, false, false);
+    }
+  }
+
   private final Replica replica;
   private final Contents contents;
   private final Damage damage;
@@ -39,13 +47,25 @@ public final class Bodies {
 
   /** In a fiber: the bodies. Throws Unavailable if one is damaged and no copy supplies it. */
   public byte[][] read(List<Header> headers) {
+    return read(headers, Unavailable::new);
+  }
+
+  /** The same, but it throws {@link Lost} where no other copy could do better. */
+  public byte[][] readUnlessLost(List<Header> headers) {
+    return read(headers, Lost::new);
+  }
+
+  private byte[][] read(List<Header> headers, Function<String, RuntimeException> ifLost) {
     byte[][] bytes = readUnchecked(headers);
     for (List<Integer> some :
         Lists.partition(findDamaged(headers, bytes, true), tuning.repairsAtOnce())) {
       List<PeerBodies.Outcome> outcomes = repair(some.stream().map(headers::get).toList());
       for (int i = 0; i < some.size(); i++) {
         if (!(outcomes.get(i) instanceof PeerBodies.Sound sound)) {
-          throw new Unavailable(explain(headers.get(some.get(i)), outcomes.get(i)));
+          String problem = explain(headers.get(some.get(i)), outcomes.get(i));
+          throw outcomes.get(i) instanceof PeerBodies.Missing(var silent) && silent.isEmpty()
+              ? ifLost.apply(problem)
+              : new Unavailable(problem);
         }
         bytes[some.get(i)] = sound.bytes();
       }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,8 @@ import winnow.database.ledger.CommitMemory;
 import winnow.database.store.BulkCalls;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
@@ -28,8 +31,9 @@ import winnow.v1.Write;
  * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
  * until then. If this is interrupted, the hold lapses and they go like any orphans.
  *
- * <p>The new top's id is one whose low bits follow from the old id. So a later run can tell that
- * the parent has a copy, whatever has been written to that since.
+ * <p>The new top's id is one whose low bits follow from the old id, and whose neighbours stay
+ * unused. So a later run can tell that the parent has a copy, whatever has been written to that
+ * since.
  */
 public final class Graft {
   /** So many empty objects fit every node's memory. */
@@ -37,7 +41,11 @@ public final class Graft {
 
   private static final Duration HOLD = Duration.ofSeconds(30);
 
-  /** Any other child of the parent passes for a copy once in 17 million times. */
+  private static final Duration HOLD_FOR_A_RELINK = Duration.ofMinutes(10);
+
+  /** On each side of the new top. An application uses its ids one after another. */
+  private static final int UNUSED_IDS = 16;
+
   private static final long MARK_BITS = (1 << 24) - 1;
 
   private final WinnowClient client;
@@ -59,15 +67,22 @@ public final class Graft {
   }
 
   /** Throws if the parent refers to what an earlier run made of the old top. */
-  public static void requireNoCopy(StoredObject parent, long oldTop) {
+  public static void requireNoCopy(WinnowClient client, StoredObject parent, long oldTop) {
     for (long child : parent.getRefsList()) {
-      if (child > oldTop && (child & MARK_BITS) == markOf(oldTop)) {
+      if (child > oldTop && (child & MARK_BITS) == markOf(oldTop) && standsAlone(client, child)) {
         throw new TransferFailure(
             ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
                     + " more was linked. If you want another copy, add --again")
                 .formatted(parent.getId(), child, oldTop));
       }
     }
+  }
+
+  private static boolean standsAlone(WinnowClient client, long id) {
+    ReadRequest.Builder around = ReadRequest.newBuilder();
+    LongStream.rangeClosed(1, UNUSED_IDS).forEach(by -> around.addIds(id - by).addIds(id + by));
+    return client.versions(around.build()).getObjectsList().stream()
+        .allMatch(object -> object.getState() == StoredObject.State.ABSENT);
   }
 
   private static long markOf(long oldTop) {
@@ -89,7 +104,7 @@ public final class Graft {
             .setLifetimeMs(HOLD.toMillis())
             .build();
     client.operator().addHold(hold);
-    long tid;
+    OptionalLong tid;
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       long everyMs = HOLD.toMillis() / 5;
       var _ =
@@ -98,22 +113,43 @@ public final class Graft {
       onceNumbered.run();
       subtree.state.readAgain(subtree.lostInState, this::write);
       send();
-      // One transaction, so that of two runs only one links, however late its commit arrives.
-      tid =
-          client.update(
-              tx -> {
-                if (!again) {
-                  requireNoCopy(tx.read(parent), subtree.top);
-                }
-                tx.link(parent, newTop);
-              });
+      tid = tryToLink(parent, again);
+    }
+    if (tid.isEmpty()) {
+      client
+          .operator()
+          .addHold(hold.toBuilder().setLifetimeMs(HOLD_FOR_A_RELINK.toMillis()).build());
+      throw new TransferFailure(
+          ("the copy is whole but NOT LINKED, because others keep rewriting %d. The hold %s keeps it"
+                  + " for %d minutes: run 'winnow relink %d --under %d'. With --map, then run this"
+                  + " command again, which only renames the map")
+              .formatted(parent, hold.getName(), HOLD_FOR_A_RELINK.toMinutes(), newTop, parent));
     }
     try {
       client.operator().releaseHold(hold.getName());
     } catch (WinnowException e) {
       // It lapses by itself.
     }
-    return tid;
+    return tid.getAsLong();
+  }
+
+  /** One transaction, so that of two runs only one links, however late its commit arrives. */
+  private OptionalLong tryToLink(long parent, boolean again) {
+    try {
+      return OptionalLong.of(
+          client.update(
+              tx -> {
+                if (!again) {
+                  requireNoCopy(client, tx.read(parent), subtree.top);
+                }
+                tx.link(parent, newTop);
+              }));
+    } catch (WinnowException e) {
+      if (e.error() != Failure.Error.CONFLICT) {
+        throw e;
+      }
+      return OptionalLong.empty();
+    }
   }
 
   public LongStream oldIds() {
@@ -141,7 +177,7 @@ public final class Graft {
     while (true) {
       long first = client.allocate(Api.MAX_IDS);
       long offset = (markOf(subtree.top) - first) & MARK_BITS;
-      if (offset < Api.MAX_IDS) {
+      if (UNUSED_IDS <= offset && offset < Api.MAX_IDS - UNUSED_IDS) {
         return first + offset;
       }
     }
