@@ -74,16 +74,8 @@ class FileSystemsTest {
 
   @Test
   void aTableWithALargeWriteAheadLogOpensOnADiskWithNoByteLeft() throws IOException {
-    byte[] row = new byte[1 << 20];
-    new Random(1).nextBytes(row);
-    List<KeyValues.Change> rows =
-        IntStream.range(0, 40).mapToObj(i -> new KeyValues.Change(Keys.of('r', i), row)).toList();
     try (Volume volume = new Volume(scratch)) {
-      try (FolderDisk disk = open(volume.folder());
-          KeyValues table = disk.openKeyValues("rows")) {
-        table.write(rows);
-        Ballast.adjust(volume.folder(), disk);
-      }
+      byte[] row = leaveALargeLogAndItsBallast(volume);
       volume.exhaust();
 
       try (FolderDisk disk = open(volume.folder());
@@ -91,6 +83,41 @@ class FileSystemsTest {
         assertThat(table.get(Keys.of('r', 39))).isEqualTo(row);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullDiskGetsTheBallastsSurplusBackUnlessEveryByteIsTaken(boolean everyByte)
+      throws IOException {
+    try (Volume volume = new Volume(scratch);
+        FolderDisk disk = open(volume.folder())) {
+      leaveALargeLogAndItsBallast(volume);
+      disk.delete("rows");
+      if (everyByte) {
+        volume.exhaust();
+      } else {
+        volume.fill();
+      }
+      assertThat(disk.isFull()).isTrue();
+
+      Ballast.adjust(volume.folder(), disk);
+
+      assertThat(disk.allocatedBytes("ballast") >> 20).isEqualTo(everyByte ? 70 : 30);
+    }
+  }
+
+  /** Writes the same MiB as 40 rows, and returns it. */
+  private static byte[] leaveALargeLogAndItsBallast(Volume volume) throws IOException {
+    byte[] row = new byte[1 << 20];
+    new Random(1).nextBytes(row);
+    List<KeyValues.Change> rows =
+        IntStream.range(0, 40).mapToObj(i -> new KeyValues.Change(Keys.of('r', i), row)).toList();
+    try (FolderDisk disk = open(volume.folder());
+        KeyValues table = disk.openKeyValues("rows")) {
+      table.write(rows);
+      Ballast.adjust(volume.folder(), disk);
+    }
+    return row;
   }
 
   @Test

@@ -39,17 +39,20 @@ public final class Ballast {
   }
 
   /**
-   * Takes what the next starts will need, as far as that leaves the running node room. On a full
-   * disk it gives nothing up, since whatever is filling the disk would take that too.
+   * Takes what the next starts will need, as far as that leaves the running node room. A surplus
+   * is given up, or it could keep the disk full. It stays only if the disk is down to its last
+   * bytes, since whatever took those would take it too.
    */
   public static synchronized void adjust(Path node, Disk disk) throws IOException {
     long logs = disk.unflushedBytes();
     long size = Folders.allocatedBytes(file(node));
     long wanted = STARTS * START_BYTES + logs;
-    long affordable = Math.min(wanted, size + disk.freeBytes() - logs - 2 * START_BYTES);
+    long free = disk.freeBytes();
+    long affordable = Math.min(wanted, size + free - logs - 2 * START_BYTES);
+    long slack = disk.isFull() ? STEP_BYTES : START_BYTES;
     if (affordable >= size + STEP_BYTES) {
       take(node, affordable);
-    } else if (size > wanted + START_BYTES && !disk.isFull()) {
+    } else if (size > wanted + slack && free >= STEP_BYTES) {
       Files.delete(file(node));
       take(node, wanted);
     }

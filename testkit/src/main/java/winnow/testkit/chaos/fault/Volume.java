@@ -61,7 +61,7 @@ public final class Volume implements AutoCloseable {
   }
 
   /** Leaves less than nodes want to have free, and takes no room in the image. */
-  void fill() {
+  public void fill() {
     takeAllBut(1L << 30);
   }
 
