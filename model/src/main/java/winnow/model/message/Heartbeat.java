@@ -42,6 +42,9 @@ public record Heartbeat(
   /** The counter of the node's copies that hold commits which the ledger does not have. */
   public static final String COPIES_AHEAD = "replicas_ahead";
 
+  /** The counter of the node's copies whose build ran out of room, until they are replaced. */
+  public static final String BUILDS_WITHOUT_ROOM = "index_builds_without_room";
+
   /** From a node that has seen nothing of the log. */
   public Heartbeat(
       Member member,

@@ -39,9 +39,9 @@ public final class Ballast {
   }
 
   /**
-   * Takes what the next starts will need, as far as that leaves the running node room. A surplus
-   * is given up, or it could keep the disk full. It stays only if the disk is down to its last
-   * bytes, since whatever took those would take it too.
+   * Takes what the next starts will need, as far as that leaves the running node room. A surplus is
+   * given up, or it could keep the disk full. It stays only if the disk is down to its last bytes,
+   * since whatever took those would take it too.
    */
   public static synchronized void adjust(Path node, Disk disk) throws IOException {
     long logs = disk.unflushedBytes();

@@ -1,9 +1,6 @@
 package winnow.replica.pacing;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import winnow.runtime.Disk;
-import winnow.runtime.Unavailable;
 
 /**
  * The disk space that a collector's copies have claimed for writes under way. Thread-safe.
@@ -12,8 +9,6 @@ import winnow.runtime.Unavailable;
  * a record does not tell how many rows it will change. So each write is measured once it is ready.
  */
 public final class IndexRoom {
-  private static final Logger LOG = LoggerFactory.getLogger(IndexRoom.class);
-
   private final Disk disk;
   private long claimed;
 
@@ -42,15 +37,6 @@ public final class IndexRoom {
     } finally {
       release(bytes);
     }
-  }
-
-  /** For a build, in which a copy that waited for room would hold up all the others. */
-  public void spendOrRefuse(long bytes, Runnable write) {
-    if (!tryClaim(bytes)) {
-      LOG.warn("This node's disk has no room for the index that is being built");
-      throw new Unavailable("this node's disk is full; free some space, or drain the node");
-    }
-    spend(bytes, write);
   }
 
   private synchronized void release(long bytes) {

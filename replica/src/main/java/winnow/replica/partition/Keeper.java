@@ -19,6 +19,7 @@ import winnow.replica.partition.Siblings.Sibling;
 import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
+import winnow.runtime.Gauge;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -47,6 +48,7 @@ final class Keeper<S> {
   private final Disk disk;
   private final int partition;
   private final Siblings siblings;
+  private final Gauge withoutRoom;
   private @Nullable LocalReplica<S> replica;
   private @Nullable Refill refill;
   private long placedAt;
@@ -63,6 +65,7 @@ final class Keeper<S> {
     this.disk = lane.host().disk();
     this.partition = partition;
     this.siblings = new Siblings(lane, partition);
+    this.withoutRoom = new Gauge(lane.host().counters(), Heartbeat.BUILDS_WITHOUT_ROOM);
   }
 
   static <S> Keeper<S> start(Lane<S> lane, int partition, Runnable onDeleted) {
@@ -76,6 +79,7 @@ final class Keeper<S> {
           Network.Binding locations =
               lane.network().serve(RoutingCalls.Locate.class, partition, _ -> keeper.locate());
           keeper.run();
+          keeper.withoutRoom.show(0);
           locations.close();
           keeper.abandonRefill();
           refills.close();
@@ -156,6 +160,9 @@ final class Keeper<S> {
         return;
       }
       opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
+      if (opened != null) {
+        withoutRoom.show(0);
+      }
     }
     if (lane.topology().contradicts(place())) {
       keepUntilGivenUp();
@@ -403,6 +410,9 @@ final class Keeper<S> {
     Folder.Opened built = running.run(placedAt);
     if (running.equals(refill)) {
       refill = null;
+    }
+    if (running.ranOutOfRoom()) {
+      withoutRoom.show(1);
     }
     damaged &= built == null;
     return built;

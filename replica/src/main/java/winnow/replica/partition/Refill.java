@@ -16,6 +16,7 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Slices;
+import winnow.replica.refill.BuildRoom;
 import winnow.replica.refill.PartInbox;
 import winnow.replica.refill.ScratchFile;
 import winnow.runtime.Damaged;
@@ -53,6 +54,7 @@ final class Refill {
   private final Promise<Boolean> whole = new Promise<>();
   private final Promise<Boolean> finished = new Promise<>();
   private final PartInbox inbox;
+  private final BuildRoom room;
   private long heardAtMs;
   private long stuckAtMs = NOT_WORKING;
 
@@ -63,6 +65,7 @@ final class Refill {
     session = lane.loop().random().nextLong();
     scope = new Scope(lane.loop(), lane.network(), _ -> abandon());
     inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
+    room = new BuildRoom(lane.indexRoom());
     heardAtMs = lane.loop().millis();
   }
 
@@ -90,6 +93,10 @@ final class Refill {
 
   long marker() {
     return marker;
+  }
+
+  boolean ranOutOfRoom() {
+    return room.ranOut();
   }
 
   /** In a fiber: waits until parts can be sent. */
@@ -170,8 +177,7 @@ final class Refill {
   private Bookmark fill(KeyValues table, DataFile scratch) {
     Overlay rows = new Overlay(scope, table, () -> 0);
     Bookmark start = fetchReclaimed(rows, table);
-    ReplicaKind.Builder builder =
-        lane.kind().builder(rows, new ScratchFile(scratch, lane.indexRoom()), marker);
+    ReplicaKind.Builder builder = lane.kind().builder(rows, new ScratchFile(scratch, room), marker);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,
@@ -223,7 +229,7 @@ final class Refill {
   }
 
   private void save(Overlay rows, KeyValues table) {
-    lane.indexRoom().spendOrRefuse(rows.freshBytes(), () -> table.write(rows.freeze().changes()));
+    room.spendOrRefuse(rows.freshBytes(), () -> table.write(rows.freeze().changes()));
     rows.dropOldest();
   }
 

@@ -1,11 +1,10 @@
 package winnow.replica.refill;
 
 import java.nio.ByteBuffer;
-import winnow.replica.pacing.IndexRoom;
 import winnow.runtime.DataFile;
 
 /** A build's scratch file. A write that the disk has no room for ends the build, not the node. */
-public record ScratchFile(DataFile file, IndexRoom room) implements DataFile {
+public record ScratchFile(DataFile file, BuildRoom room) implements DataFile {
   @Override
   public void write(long offset, ByteBuffer bytes) {
     room.spendOrRefuse(bytes.remaining(), () -> file.write(offset, bytes));

@@ -246,6 +246,26 @@ class SpaceStoriesTest {
   }
 
   @Test
+  void theStatusNamesADiskThatIsNotFullButTooSmallForABuildUntilThereIsRoom() {
+    linkedObjects(i -> i % 16 == 0, 0);
+    List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
+    for (Node node : collectors) {
+      node.machine().disk().setTotalBytes(2 << 20);
+      node.machine().disk().fill(130_000);
+    }
+    story.order(new Order.Rebuild());
+    story.world.runFor(10_000);
+
+    for (int look = 0; look < 20; look++) {
+      story.world.runFor(700);
+      assertThat(story.status().blockers())
+          .anyMatch(it -> it.startsWith("collectors whose disk had no room") && it.contains("-1"));
+    }
+    assertHealthyOnceThereIsRoom(collectors);
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("disk"));
+  }
+
+  @Test
   void pruningOnAFullDiskWaitsForRoom() {
     long[] ids = story.folder(3_000, 10);
     story.order(new Order.SetGrace(60_000));

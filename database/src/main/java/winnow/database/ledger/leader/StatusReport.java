@@ -210,6 +210,9 @@ final class StatusReport {
     note(
         "nodes whose disk is full",
         roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
+    note(
+        "collectors whose disk had no room to build the index",
+        nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));
     for (Status.Sweep sweep : sweeps) {
       if (sweep.awaitsApproval()) {
         blockers.add(
