@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -80,9 +79,6 @@ class LostTimeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-windows-in-an-idle-database.md",
-      withExceptions = AssertionError.class)
   void noWindowIsLateInADatabaseThatWasNeverUsed() {
     story.order(new Order.SetGrace(600_000));
     stopTheLedgerFor(60_000);

@@ -109,7 +109,7 @@ final class StatusReport {
         healthy,
         state.pauses(),
         windowStopped.orElse(""),
-        state.clock().delayMs(),
+        state.windowDelayMs(),
         state.windowsRestarted(),
         blockers,
         totals.commits(),
@@ -273,7 +273,7 @@ final class StatusReport {
 
   private void findWhatDelaysWindows(Optional<String> stopped) {
     stopped.ifPresent(why -> blockers.add("the window's clock stands still, because " + why));
-    long delayMs = state.clock().delayMs();
+    long delayMs = state.windowDelayMs();
     if (delayMs > NOTEWORTHY_LAG_MS) {
       blockers.add(
           "windows end "

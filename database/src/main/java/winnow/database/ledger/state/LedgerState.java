@@ -356,6 +356,11 @@ public final class LedgerState {
                 Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
   }
 
+  /** As {@link GraceClock#delayMs}, but 0 while the founding commit is all that there is. */
+  public long windowDelayMs() {
+    return totals.commits() <= 1 && lastImport.tid() == 0 ? 0 : clock.delayMs();
+  }
+
   /** Whether orphans wait because a new index counts every object as used when it was built. */
   public boolean windowsRestarted() {
     return rebuild.wanted() || clock.time().floor() < rebuild.marker();
