@@ -108,8 +108,9 @@ final class GatedTransport implements RaftServerRpc {
   }
 
   /** For a leader, every so often. */
-  void redialIfSilent(FollowerInfo follower) {
+  void redialIfSilent(FollowerInfo follower, long leadersIndex) {
     redial.silentFor(follower.getId(), follower.getLastRpcResponseTime().elapsedTimeMs());
+    redial.follows(follower.getId(), follower.getMatchIndex(), leadersIndex);
   }
 
   GrpcServicesImpl grpc() {

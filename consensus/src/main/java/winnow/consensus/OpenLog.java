@@ -226,7 +226,9 @@ final class OpenLog implements Closeable {
 
   void redialSilentFollowers() {
     if (division.getInfo().isLeader()) {
-      retention.followers().forEach(((GatedTransport) server.getServerRpc())::redialIfSilent);
+      var transport = (GatedTransport) server.getServerRpc();
+      long last = division.getRaftLog().getFlushIndex();
+      retention.followers().forEach(follower -> transport.redialIfSilent(follower, last));
     }
   }
 

@@ -16,10 +16,15 @@ import org.apache.ratis.server.RaftServerRpc;
  */
 final class Redial {
   private static final long SILENCE_MS = 3_000;
+  private static final long STANDSTILL_MS = 10_000;
+
+  /** Where a follower's log has ended since a time, and how long that is borne. */
+  private record Standstill(long index, long sinceMs, long patienceMs) {}
 
   private final RaftServerRpc transport;
   private final Map<RaftPeerId, Long> askedAtMs = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, Long> redialledAtMs = new HashMap<>();
+  private final Map<RaftPeerId, Standstill> standstills = new HashMap<>();
 
   Redial(RaftServerRpc transport) {
     this.transport = transport;
@@ -32,6 +37,20 @@ final class Redial {
 
   void answered(RaftPeerId peer) {
     askedAtMs.remove(peer);
+  }
+
+  /**
+   * Heartbeats have a connection of their own, so their answers say nothing of the one for entries.
+   * The patience doubles, so that a long entry still gets through a slow link.
+   */
+  synchronized void follows(RaftPeerId peer, long index, long leadersIndex) {
+    Standstill still = standstills.get(peer);
+    if (still == null || still.index() != index || index >= leadersIndex) {
+      standstills.put(peer, new Standstill(index, nowMs(), STANDSTILL_MS));
+    } else if (nowMs() - still.sinceMs() >= still.patienceMs()) {
+      standstills.put(peer, new Standstill(index, nowMs(), 2 * still.patienceMs()));
+      silentFor(peer, still.patienceMs());
+    }
   }
 
   synchronized void silentFor(RaftPeerId peer, long millis) {

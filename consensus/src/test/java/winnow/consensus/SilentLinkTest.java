@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,15 @@ class SilentLinkTest {
     members.awaitAgreement();
   }
 
+  /** Heartbeats have a connection of their own. */
+  @Test
+  void theLeaderReachesAFollowerAgainThatStillAnswersHeartbeats() {
+    raftRelays.get(members.follower()).silenceTheNextThatCarriesMuch();
+
+    members.commit("long ".repeat(20_000));
+    members.awaitAgreement();
+  }
+
   @Test
   void candidatesReachTheirVotersAgain() {
     raftRelays.forEach(Relay::silence);
@@ -71,6 +81,7 @@ class SilentLinkTest {
   /** Passes on the bytes of the connections that were made since it was last silenced. */
   private final class Relay {
     private final AtomicInteger silencings = new AtomicInteger();
+    private final AtomicBoolean awaitsMuch = new AtomicBoolean();
 
     Relay(int from, int to) throws IOException {
       ServerSocket listener = new ServerSocket(from, 50, InetAddress.getLoopbackAddress());
@@ -88,6 +99,10 @@ class SilentLinkTest {
       silencings.incrementAndGet();
     }
 
+    void silenceTheNextThatCarriesMuch() {
+      awaitsMuch.set(true);
+    }
+
     private void join(Socket caller, int port) throws IOException {
       int born = silencings.get();
       try (caller;
@@ -101,8 +116,10 @@ class SilentLinkTest {
     private void pass(Socket from, Socket to, int born) throws IOException {
       byte[] bytes = new byte[8192];
       to.setTcpNoDelay(true);
+      boolean silent = false;
       for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
-        if (born == silencings.get()) {
+        silent |= count == bytes.length && awaitsMuch.getAndSet(false);
+        if (!silent && born == silencings.get()) {
           to.getOutputStream().write(bytes, 0, count);
         }
       }

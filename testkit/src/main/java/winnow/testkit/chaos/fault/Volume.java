@@ -103,7 +103,9 @@ public final class Volume implements AutoCloseable {
   }
 
   private void dispose() {
-    Command.run("umount", "--recursive", base.toString());
+    Command.run("umount", folder.toString());
+    // The loop device lets go of the image a moment later.
+    Command.run("umount", "--lazy", base.toString());
     Command.run("rm", "-d", "--", image.toString(), folder.toString(), base.toString());
   }
 
