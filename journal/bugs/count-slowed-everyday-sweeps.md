@@ -14,7 +14,30 @@
 
 - **Measured.** The tester's load on real processes, one run each. At 1,000 commits a second on three cores, the lag peaked at 11 s, against 31 s before; both caught up.
   At 3,200 a second on seven saturated cores, about 1,900 objects went in a second at first, and a second run, of 100 s, gave up no count and sent none the old way.
-- **Still open.** Without a limit those cores kept up, at 2,900 a second and a lag under 8 s. With one the lag grew a second each second, and in a longer run the rate fell to about 450 once the lag had passed 170 s.
-  The cause of that fall was not found. It may be that jobs which are far behind pass their budget again, and are split. No test shows it.
+  Without a limit those cores kept up, at 2,900 a second and a lag under 8 s. With one the lag grew a second each second, and in a longer run the rate fell to about 450.
 - **What it costs.** A climb holds up to eight rows for each object, and 1,024 more. Objects that it leaves undecided have their hints read again.
 - **Test.** `CountCostTest`: 800 orphans took 7,274 requests for rows before, and now fewer than 400.
+
+## Why it went on slowing
+
+A line was logged for each counted sweep, under the same load. A partition runs four quick sweeps at once, and each mostly waits for its round trips, so those set the rate.
+
+| what the log showed | change |
+| --- | --- |
+| Moves deepen the graph as it ages. A job of about 22 candidates took 28 round trips at first, and 113 after four minutes | `ClimbedPaths` remembers what earlier counts have climbed, by the rule of `LongPaths`. A job that meets no commit skips the walk down |
+| After three minutes the large jobs passed 256 round trips. Each was thrown away and split, and often its parts were too. That was the fall | The budget grows by a round trip for each commit met |
+| Two in five large jobs were blocked by another sweep after their count, and split. Each eighth took over half the round trips of the whole | Such a job is tried whole three more times first |
+| Jobs of under 32 candidates took over half of the lanes' time. Work that was handed on had a job for each 2 s of the lag | `DueTimes.period` doubles with age, up to a quarter of it |
+
+| guess or option | built | result |
+| --- | --- | --- |
+| `DueGroups.commitsOf` reads the whole backlog for each request | no | It does, but it was not among a profile's top 30 methods at a lag of 50 s |
+| Go down several levels by hints, and climb once for them all | yes, dropped | About 15% fewer round trips in large jobs, and none in small ones |
+| Count all that the candidates refer to, as an upper bound | no | One parent pointer or cross link makes that the live graph |
+| More quick sweeps at once | no | Not tried. The collectors used under half a core each, but more sweeps would block one another more |
+
+- **What it costs.** Up to 32,768 remembered objects in each leading copy. A lag above 8 s may be overstated by up to a third.
+- **Tests.** `CountCostTest`: 20 deletions 40 levels down took 833 requests for rows, and now at most 200. Five minutes of work that was handed on took 68 sweeps, and now at most 30.
+  No test shows the larger budget or the retries.
+- **Still open.** The walk down climbs to the root anew for each level, so a counted sweep takes several times the round trips of a plain one, and more as the graph deepens.
+  `CountCostTest.theLevelsBelowADeletionShareOneClimb` is expected to fail: one deletion takes 203 requests.

@@ -5,6 +5,10 @@ import static winnow.model.Ids.ROOT;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Notice;
 
 /**
  * Counting for the sweep limit reads the everyday orphans of many commits in shared round trips.
@@ -14,7 +18,7 @@ class CountCostTest {
 
   private final Scene scene = new Scene();
   private final long[] folders = scene.plant(ROOT, 200, 3, false);
-  private long reads;
+  private long requests;
 
   /** When the deletions fall due, a later commit has cut each attachment off. */
   @Test
@@ -26,7 +30,7 @@ class CountCostTest {
       share.link(documents[i], attachments[i]);
     }
     share.commit();
-    beginCounting();
+    beginCounting("GetAbove");
 
     for (int i = 0; i < DOCUMENTS; i++) {
       scene.edit().unlink(folder(i, 0), documents[i]).commit();
@@ -37,6 +41,74 @@ class CountCostTest {
     }
 
     assertGoneInFewReads();
+  }
+
+  /** Moves make a graph deeper as it ages. Each deletion here has a sweep of its own. */
+  @Test
+  void sweepsThatFollowOneAnotherShareTheirClimbToTheRoot() {
+    long folder = ROOT;
+    for (int depth = 0; depth < 40; depth++) {
+      folder = scene.plant(folder, 1, 1, false)[0];
+    }
+    long[] documents = LongStream.generate(scene::nearId).limit(20).toArray();
+    for (long document : documents) {
+      scene.edit().link(folder, document).link(document, folder).commit();
+    }
+    beginCounting("GetAbove");
+
+    for (long document : documents) {
+      scene.edit().unlink(folder, document).commit();
+      scene.world.runFor(SmallLedger.GRACE_MS / 10);
+    }
+    scene.settle();
+
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(documents.length);
+    assertThat(requests).as("requests for rows").isBetween(1L, 200L);
+  }
+
+  /** With a sweep for each 2 s of the lag, the further behind it was, the slower it went. */
+  @Test
+  void fiveMinutesOfWorkThatWasHandedOnTakeFewSweeps() {
+    long[] documents = LongStream.generate(scene::nearId).limit(150).toArray();
+    for (long document : documents) {
+      scene.edit().link(ROOT, document).link(document).commit();
+      scene.world.runFor(2_000);
+    }
+    beginCounting("Classify");
+
+    scene.ledger.append(new Notice.Pause("so that they are all taken at once"));
+    for (long document : documents) {
+      scene.ledger.append(new CollectorRecord.Suspect(IdSet.of(document)));
+    }
+    scene.world.runFor(1_000);
+    scene.ledger.append(new Notice.Resume());
+    scene.settle();
+
+    assertThat(requests).as("sweeps").isBetween(1L, 30L);
+  }
+
+  /** A save keeps the document's 12 parts, and each refers to a live object 16 levels down. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/count-slowed-everyday-sweeps.md",
+      withExceptions = AssertionError.class)
+  void theLevelsBelowADeletionShareOneClimb() {
+    long[] parts = LongStream.generate(scene::nearId).limit(12).toArray();
+    long document = scene.nearId();
+    Scene.Edit edit = scene.edit();
+    for (int i = 0; i < parts.length; i++) {
+      long[] branch = scene.plant(ROOT, 16, 1, false);
+      edit.link(i == 0 ? document : parts[i - 1], parts[i]).link(parts[i], branch[15]);
+    }
+    edit.link(ROOT, document).commit();
+    beginCounting("GetAbove");
+
+    scene.edit().unlink(ROOT, document).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+    scene.edit().link(parts[0]).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS - 500);
+
+    assertThat(requests).as("requests for rows").isLessThan(120);
   }
 
   private long[] createIn(int offset) {
@@ -53,7 +125,7 @@ class CountCostTest {
     return folders[folders.length - 1 - (document + offset) % (folders.length / 2)];
   }
 
-  private void beginCounting() {
+  private void beginCounting(String request) {
     scene.settle();
     scene.ledger.limitMayBind = true;
     scene
@@ -62,8 +134,8 @@ class CountCostTest {
         .watch(
             message -> {
               if (message.reply() == null
-                  && message.request().getClass().getSimpleName().equals("GetAbove")) {
-                reads++;
+                  && message.request().getClass().getSimpleName().equals(request)) {
+                requests++;
               }
             });
   }
@@ -72,6 +144,6 @@ class CountCostTest {
     scene.settle();
 
     assertThat(scene.graph.reclaimed().size()).isEqualTo(2 * DOCUMENTS);
-    assertThat(reads).as("requests for rows").isBetween(1L, (long) DOCUMENTS);
+    assertThat(requests).as("requests for rows").isBetween(1L, (long) DOCUMENTS);
   }
 }

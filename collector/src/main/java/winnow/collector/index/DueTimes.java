@@ -14,6 +14,8 @@ public final class DueTimes {
    */
   private static final long ALIKE_MS = 2_000;
 
+  private static final long LENGTHS_AN_AGE = 4;
+
   private static final byte[] KEY = Keys.of('t');
   private static final Codec<FloorHistory.Saved> CODEC = Codec.of(FloorHistory.Saved.class);
 
@@ -29,6 +31,23 @@ public final class DueTimes {
   /** It is the same for work that may be done together. */
   public static long period(long dueMs) {
     return dueMs / ALIKE_MS;
+  }
+
+  /**
+   * The same for work that has waited until {@code nowMs}. Periods double in length with their age,
+   * so a backlog has few however old it is. None is longer than a quarter of its age, unless it is
+   * one of the shortest, so old work takes in no new work.
+   */
+  public static long period(long dueMs, long nowMs) {
+    long period = period(dueMs);
+    long start = period;
+    for (long length = 2; ; length *= 2) {
+      long wider = period - period % length;
+      if (period(nowMs) - wider < LENGTHS_AN_AGE * length) {
+        return start;
+      }
+      start = wider;
+    }
   }
 
   /**

@@ -35,7 +35,7 @@ final class JointClimb {
     IdSet cutOffLater(List<Neighbours.Above> rows);
   }
 
-  record Verdicts(IdSet reachable, IdSet detached) {}
+  record Verdicts(IdSet reachable, IdSet detached, List<Neighbours.Above> rows) {}
 
   private static final int WIDEN_EVERY = 8;
   private static final int WIDEN_BY = 4;
@@ -63,6 +63,7 @@ final class JointClimb {
   private final Graph graph;
   private final Long2ObjectOpenHashMap<Node> nodes = new Long2ObjectOpenHashMap<>();
   private final List<Node> starts = new ArrayList<>();
+  private final List<Neighbours.Above> rowsRead = new ArrayList<>();
   private final IdSet reachable = new IdSet();
 
   private JointClimb(Graph graph) {
@@ -115,6 +116,7 @@ final class JointClimb {
   private void note(Neighbours.Above row) {
     Node node = node(row.id());
     node.row = row;
+    rowsRead.add(row);
     node.referrers = graph.waysUp(row).filter(id -> !graph.isDetached(id)).toArray();
     if (LongStream.of(node.referrers).anyMatch(this::isReachable)) {
       spreadDown(List.of(node), reachable);
@@ -154,7 +156,7 @@ final class JointClimb {
     spreadDown(open.stream().filter(node -> !node.isExplored()).toList(), inDoubt);
     IdSet detached = new IdSet();
     open.forEach(node -> detached.add(node.id));
-    return new Verdicts(reachable, detached.without(inDoubt));
+    return new Verdicts(reachable, detached.without(inDoubt), rowsRead);
   }
 
   private IdSet unread() {

@@ -37,6 +37,8 @@ public final class LongPaths {
   /** For each id, a position at or after which all references of a path from the root existed. */
   private final Long2LongOpenHashMap provenAt = new Long2LongOpenHashMap();
 
+  private final ClimbedPaths climbed = new ClimbedPaths(this::provenAt);
+
   private Neighbours.Surveyed newestSurvey = Neighbours.Surveyed.NEVER;
 
   /**
@@ -44,6 +46,11 @@ public final class LongPaths {
    */
   boolean reaches(long id, long commit) {
     return id == Ids.ROOT || provenAt(id) >= commit;
+  }
+
+  /** These paths, and the everyday ones that counts have read. */
+  ClimbedPaths climbed() {
+    return climbed;
   }
 
   long provenAt(long id) {

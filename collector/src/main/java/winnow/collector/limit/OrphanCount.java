@@ -83,7 +83,10 @@ public final class OrphanCount {
       searched.addAll(next);
     }
     IdSet members = search.members();
-    long newestMet = candidatesByCommit.isEmpty() ? 0 : candidatesByCommit.lastKey();
+    if (candidatesByCommit.isEmpty()) {
+      return members.size(); // There is no commit to ask about.
+    }
+    long newestMet = candidatesByCommit.lastKey();
     Reachability graph = newestMet <= newestCommit ? first : asOf(scout.view().horizon());
     graph.countOnlyThrough(Math.max(newestMet, newestCommit));
     graph.assumeDetached(members);
@@ -241,7 +244,11 @@ public final class OrphanCount {
   private void spend(long rows) {
     scout.checkStillWanted();
     rowsRead += rows;
-    int mostRoundTrips = 2 * Reachability.HINT_STEPS + scout.limits().searching().quickRoundTrips();
+    // A job of many commits that is given up is split, and each part costs nearly as much again.
+    long mostRoundTrips =
+        2 * Reachability.HINT_STEPS
+            + scout.limits().searching().quickRoundTrips()
+            + commitsMet.size();
     if (!scout.view().background()
         && (rowsRead > scout.limits().quickRows() || ++roundTrips > mostRoundTrips)) {
       throw new Unfinished();

@@ -87,7 +87,9 @@ final class Reachability implements JointClimb.Graph {
   IdSet detachedAmong(IdSet ids) {
     for (IdSet rest = undecided(ids); !rest.isEmpty(); ) {
       IdSet batch = undecided(rest.take(neighbours.batchSize()));
+      long began = neighbours.position();
       JointClimb.Verdicts verdicts = JointClimb.run(this, batch);
+      longPaths.climbed().learn(verdicts.rows(), began);
       reachable.addAll(verdicts.reachable());
       detached.addAll(verdicts.detached());
       followHints(undecided(batch));
@@ -193,7 +195,7 @@ final class Reachability implements JointClimb.Graph {
 
   @Override
   public boolean isReachable(long id) {
-    return reachable.contains(id) || longPaths.reaches(id, pathsSince);
+    return reachable.contains(id) || longPaths.climbed().provenAt(id) >= pathsSince;
   }
 
   /** A walk that fails is not made again. One that succeeds leaves the way open for the next. */

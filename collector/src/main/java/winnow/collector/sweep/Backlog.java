@@ -70,11 +70,14 @@ final class Backlog {
     }
   }
 
-  /** What was handed on keeps its own due time, and so shares a job only with work of that time. */
+  /**
+   * What was handed on keeps its own due time, and so shares a job only with work of its period.
+   */
   private List<Job> jobs(List<CandidateQueue.Due> dues) {
     NavigableMap<Long, IdSet> byPeriod = new TreeMap<>();
+    long nowMs = dues.getLast().clockMs();
     for (CandidateQueue.Due due : dues) {
-      long period = due.wasHandedOn() ? DueTimes.period(due.sinceMs()) : Long.MAX_VALUE;
+      long period = due.wasHandedOn() ? DueTimes.period(due.sinceMs(), nowMs) : Long.MAX_VALUE;
       byPeriod.computeIfAbsent(period, _ -> new IdSet()).addAll(due.ids());
     }
     List<Job> jobs = new ArrayList<>();

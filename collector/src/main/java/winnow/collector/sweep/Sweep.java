@@ -23,6 +23,12 @@ final class Sweep {
   /** So many attempts at a job that keeps having to wait take two to three minutes. */
   private static final int TRY_ALL_EVERY = 64;
 
+  /**
+   * A counted job that another sweep blocks is tried again so often before it is split. The other
+   * has usually ended by then, and each part would take nearly as many round trips as the whole.
+   */
+  private static final int TRIES_WHOLE = 3;
+
   private final Scout scout;
   private final Job job;
   private final IdSet candidates;
@@ -177,7 +183,8 @@ final class Sweep {
     IdSet unsettled = skipped.copy();
     unsettled.addAll(waiting);
     if (!settle(free, unsettled)) {
-      return groups.size() > 1 ? job.split(groups) : List.of(job.later(candidates));
+      boolean splits = groups.size() > 1 && job.failures() >= TRIES_WHOLE;
+      return splits ? job.split(groups) : List.of(job.later(candidates));
     }
     List<Job> leftOver =
         new ArrayList<>(waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting));
