@@ -1,9 +1,14 @@
 package winnow.database.ledger.leader;
 
-import java.util.ArrayList;
+import com.google.common.collect.Comparators;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import winnow.database.ledger.state.LedgerState;
@@ -30,7 +35,11 @@ final class SetsInUse {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final LongPredicate wasReclaimed;
-  private final List<Seen> sets;
+  private final Set<Seen> sets = new LinkedHashSet<>();
+
+  /** Reports come in bursts, on the loop that decides commits, so none may look at every set. */
+  private final Map<Long, Seen> byObject = new HashMap<>();
+
   private List<Seen> logged;
   private long askedMs = Long.MIN_VALUE / 2;
   private long nextLongSearchMs;
@@ -40,7 +49,7 @@ final class SetsInUse {
     this.state = state;
     this.wasReclaimed = wasReclaimed;
     logged = state.setsInUse();
-    sets = new ArrayList<>(logged);
+    logged.forEach(this::add);
   }
 
   InUseCalls.Answer hear(InUseCalls.Report report) {
@@ -50,20 +59,42 @@ final class SetsInUse {
   }
 
   private void forgetAges(IdSet back) {
-    sets.replaceAll(
-        seen ->
-            new Seen(
-                seen.last(),
-                seen.ages().stream().filter(age -> !back.contains(age.id())).toList(),
-                seen.lastMs()));
-    sets.removeIf(seen -> seen.ages().isEmpty());
+    for (Seen seen : holding(back)) {
+      remove(seen);
+      List<Age> ages = seen.ages().stream().filter(age -> !back.contains(age.id())).toList();
+      if (!ages.isEmpty()) {
+        add(new Seen(seen.last(), ages, seen.lastMs()));
+      }
+    }
+  }
+
+  private List<Seen> holding(IdSet ids) {
+    return Arrays.stream(ids.toArray())
+        .mapToObj(byObject::get)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private void add(Seen seen) {
+    sets.add(seen);
+    seen.ages().forEach(age -> byObject.put(age.id(), seen));
+  }
+
+  private void remove(Seen seen) {
+    sets.remove(seen);
+    seen.ages().forEach(age -> byObject.remove(age.id()));
   }
 
   /** Must run often, since the leader does not remember for long what was reclaimed. */
   void forgetEnded() {
-    sets.removeIf(seen -> hasLapsed(seen.lastMs()) || wasReclaimed.test(seen.last().used()));
+    sets.stream()
+        .filter(seen -> hasLapsed(seen.lastMs()) || wasReclaimed.test(seen.last().used()))
+        .toList()
+        .forEach(this::remove);
     List<Seen> oldest =
-        sets.stream().sorted(Comparator.comparingLong(Seen::sinceMs)).limit(MOST_LOGGED).toList();
+        sets.stream()
+            .collect(Comparators.least(MOST_LOGGED, Comparator.comparingLong(Seen::sinceMs)));
     if (!oldest.equals(logged)) {
       logged = oldest;
       sequencer.append(new LedgerRecord.InUse(oldest));
@@ -90,20 +121,17 @@ final class SetsInUse {
     IdSet sample = sighting.sample();
     Map<Long, Long> sinceMs = new TreeMap<>();
     sample.forEach(id -> sinceMs.put(id, isAWindowOld ? now - windowMs() / 2 : now));
-    List<Seen> earlier =
-        sets.stream()
-            .filter(seen -> seen.ages().stream().anyMatch(age -> sample.contains(age.id())))
-            .toList();
+    List<Seen> earlier = holding(sample);
     earlier.stream()
         .filter(seen -> !wasCutAgain(seen.last(), sighting))
         .flatMap(seen -> seen.ages().stream())
         .filter(age -> sample.contains(age.id()))
         .forEach(age -> sinceMs.merge(age.id(), age.sinceMs(), Math::min));
-    sets.removeAll(earlier);
+    earlier.forEach(this::remove);
     if (sets.size() < MOST_SETS) {
       List<Age> ages =
           sinceMs.entrySet().stream().map(it -> new Age(it.getKey(), it.getValue())).toList();
-      sets.add(new Seen(sighting, ages, now));
+      add(new Seen(sighting, ages, now));
     }
   }
 
