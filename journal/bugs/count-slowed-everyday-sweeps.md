@@ -41,3 +41,11 @@ A line was logged for each counted sweep, under the same load. A partition runs 
   No test shows the larger budget or the retries.
 - **Still open.** The walk down climbs to the root anew for each level, so a counted sweep takes several times the round trips of a plain one, and more as the graph deepens.
   `CountCostTest.theLevelsBelowADeletionShareOneClimb` is expected to fail: one deletion takes 203 requests.
+- **Measured afterwards.** The fall comes later, but it still comes. These are single runs of that load on seven cores of a shared, busy machine; the first had the log lines on.
+
+  | | lag at 212 s, or just before | reclaimed by then | later |
+  | --- | --- | --- | --- |
+  | before | 131 s at 203 s | 369,000 | under 1,000 a second by 243 s |
+  | after | 6 s | 528,000 | the lag grew from 232 s on. At 404 s it was 174 s, and 125 objects went in a second |
+
+  The last fall was not traced, and no run without a limit has lasted that long. Look first at hint paths of over 64 steps, which are followed at one row a round trip: before these changes, single candidates already took over 400 calls.
