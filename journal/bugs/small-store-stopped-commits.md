@@ -7,5 +7,5 @@
 - **Not chosen.** Only calling the move off: the store stays at the edge, and the next commits fill it. A fixed threshold: nodes that share one cramped disk would never be evened. Remembering which stores were too small: an election forgets it.
 - **Measured.** On real processes, a store with 130 MiB free of 600 took 29 of 64 partitions. With 40 MiB left it went down to 19 within 6 s. No commit was refused.
 - **Cost.** Stores with unequal disks hold unequal numbers of copies. The planner runs a full round each time while a store has under three reserves free.
-- **Not covered.** A copy's size is guessed from bodies and headers, without references. If those make up most of it, and it is larger than two reserves, a move can be called off and begun again. A store that is the only one in its rack, of three, keeps its copies. Collectors are still placed by number alone.
+- **Not covered.** A copy's size is guessed from bodies and headers, without references. What followed from that is in [placement-by-room-regressions](placement-by-room-regressions.md). A store that is the only one in its rack, of three, keeps its copies. Collectors are still placed by number alone.
 - **Tests.** `SmallStoreStoriesTest`. All three failed without the fix.

@@ -39,6 +39,9 @@ public final class Planner {
 
   private boolean mayChangeUnseen;
 
+  /** For each store, how often in this term a copy proved too large for it. */
+  private final Map<String, Integer> movesCalledOff = new HashMap<>();
+
   public Planner(Roster roster, Founding founding) {
     this.roster = roster;
     this.founding = founding;
@@ -119,6 +122,7 @@ public final class Planner {
             .toList();
     Map<String, Integer> positions = new HashMap<>();
     kept.forEach(node -> positions.put(node.member().name(), positions.size()));
+    movesCalledOff.keySet().retainAll(positions.keySet());
     Topology next =
         new Topology(
             last.founded(),
@@ -170,9 +174,8 @@ public final class Planner {
     long copyBytes = role == Role.STORE ? Room.storeCopyBytes(roster.up()) : 0;
     for (Node node : nodes) {
       if (node.member().role() == role) {
-        Heartbeat heard = roster.last(node.member().name());
-        Room room = heard == null ? Room.UNKNOWN : Room.of(heard, copyBytes);
-        mayChangeUnseen |= room.full() || room.levelWith(1) < Room.PLENTY;
+        Room room = room(node, copyBytes);
+        mayChangeUnseen |= room.full() || room.fearedLevelWith(1) < Room.PLENTY;
         holders.put(
             node.member().name(),
             new Spread.Holder(node.member(), node.up(), unwanted(node), room));
@@ -202,6 +205,9 @@ public final class Planner {
         spread.replaceLost();
       }
       spread.improve();
+      holders.values().stream()
+          .filter(holder -> holder.calledOff)
+          .forEach(holder -> movesCalledOff.merge(holder.name, 1, Integer::sum));
     } else if (holders.values().stream().filter(holder -> holder.up && !holder.unwanted).count()
         >= Math.max(1, founders)) {
       spread.found();
@@ -209,6 +215,15 @@ public final class Planner {
     return partitions.stream()
         .map(copies -> copies.stream().map(holder -> holder.name).toList())
         .toList();
+  }
+
+  private Room room(Node node, long copyBytes) {
+    String name = node.member().name();
+    Heartbeat heard = roster.last(name);
+    if (heard == null) {
+      return node.up() && node.member().role() == Role.STORE ? Room.UNHEARD_STORE : Room.UNKNOWN;
+    }
+    return Room.of(heard, copyBytes, movesCalledOff.getOrDefault(name, 0));
   }
 
   /**

@@ -10,20 +10,27 @@ import winnow.model.message.Heartbeat;
  *
  * @param reserveBytes 0 if it is not known what would fit, which counts as plenty
  * @param copyBytes about what one more copy would take
+ * @param doubts each doubles the size that a copy is feared to have
  */
-record Room(boolean full, long freeBytes, long reserveBytes, long copyBytes) {
+record Room(boolean full, long freeBytes, long reserveBytes, long copyBytes, int doubts) {
   static final int PLENTY = 3;
-  static final Room UNKNOWN = new Room(false, 0, 0, 0);
+  static final Room UNKNOWN = new Room(false, 0, 0, 0, 0);
+
+  /** From here on, no copy is trusted to fit. */
+  private static final int MOST_DOUBTS = 16;
+
+  static final Room UNHEARD_STORE = new Room(false, 0, 0, 0, MOST_DOUBTS);
 
   /** Nothing says how large an index's partition is. */
-  static Room of(Heartbeat node, long storeCopyBytes) {
+  static Room of(Heartbeat node, long storeCopyBytes, int movesCalledOff) {
     return node.member().role() == Role.STORE
         ? new Room(
             node.full(),
             node.freeBytes(),
             node.counter(Heartbeat.DISK_RESERVE_BYTES),
-            storeCopyBytes)
-        : new Room(node.full(), 0, 0, 0);
+            storeCopyBytes,
+            movesCalledOff)
+        : new Room(node.full(), 0, 0, 0, 0);
   }
 
   /** Partitions share the ids evenly, so the average stands for each. */
@@ -39,6 +46,11 @@ record Room(boolean full, long freeBytes, long reserveBytes, long copyBytes) {
       }
     }
     return copies == 0 ? 0 : bytes / copies;
+  }
+
+  /** Like {@link #levelWith}, if the copies are as large as feared. */
+  int fearedLevelWith(int copies) {
+    return doubts >= MOST_DOUBTS ? 0 : levelWith(copies << doubts);
   }
 
   /** The level once so many more copies have arrived. At 0 the disk is full. */

@@ -17,13 +17,15 @@ import winnow.model.Member;
  *
  * <p>One full store stops commits, so room comes before evenness. No such move leaves its newcomer
  * with less room than its leaver has, and a store that runs short hands copies to those with far
- * more. The gap between the two rules keeps a copy from going back and forth.
+ * more. The gap between the two rules keeps a copy from going back and forth, if its size was
+ * guessed well. A store whose room is in doubt is the last choice for a copy that is lacking.
  */
 final class Spread {
   static final int COPIES = 3;
   private static final int MAX_ARRIVALS = 2;
   private static final int MAX_DEPARTURES = 2;
   private static final int FAR_MORE_ROOM = 2;
+  private static final int NOT_LOW = 2;
   private static final Comparator<Holder> BY_LOAD = Comparator.comparingInt(holder -> holder.load);
   private static final Comparator<Holder> BY_ROOM =
       Comparator.comparing(holder -> !holder.hasRoom());
@@ -47,8 +49,11 @@ final class Spread {
     }
 
     boolean isWorthMaking() {
-      return roomGained() >= 0
-          && (racksGained > 0 || (racksGained == 0 && (loadGap() > 1 || relieves())));
+      if (racksGained > 0) {
+        // Such a copy is never handed back, so it must not take its store to the edge.
+        return roomGained() >= 0 || newcomer.nextLevel() >= NOT_LOW;
+      }
+      return racksGained == 0 && roomGained() >= 0 && (loadGap() > 1 || relieves());
     }
   }
 
@@ -59,6 +64,10 @@ final class Spread {
     final boolean up;
     final boolean unwanted;
     final Room room;
+
+    /** Whether this round took back a copy that it was being given, for lack of room. */
+    boolean calledOff;
+
     private int load;
     private int leads;
     private int seconds;
@@ -81,13 +90,17 @@ final class Spread {
       return !room.full() && nextLevel() > 0;
     }
 
+    private boolean mayFitACopy() {
+      return !room.full() && room.levelWith(arrivals + 1) > 0;
+    }
+
     private int level() {
       return room.levelWith(0);
     }
 
     /** With the copies that are arriving, and one more. */
     private int nextLevel() {
-      return room.levelWith(arrivals + 1);
+      return room.fearedLevelWith(arrivals + 1);
     }
 
     private int levelToReplaceIt() {
@@ -153,7 +166,7 @@ final class Spread {
         List<Holder> wanted = wanted(partition);
         if (wanted.size() == left && (copies.size() < COPIES || isServed(partition))) {
           best(copies, wanted, BY_ROOM.thenComparing(BY_LOAD))
-              .filter(Holder::hasRoom)
+              .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFitACopy())
               .ifPresent(newcomer -> startArrival(copies, newcomer));
         }
       }
@@ -195,6 +208,9 @@ final class Spread {
     if (staying.size() == COPIES && allCaughtUp(partition, staying)) {
       countDuties(copies, -1);
       copies.retainAll(staying);
+      newcomers.stream()
+          .filter(holder -> !copies.contains(holder) && holder.isShort())
+          .forEach(holder -> holder.calledOff = true);
       shareDuties(copies);
     } else if (isServed(partition)) {
       // A newcomer that waits for another holder, or has nothing to copy from, takes up no room.
@@ -215,7 +231,9 @@ final class Spread {
       if (racks < COPIES || leaver.load - 1 > lightest || leaver.isShort()) {
         List<Holder> staying = without(copies, leaver);
         Comparator<Holder> byLevel =
-            Comparator.comparing(holder -> holder.nextLevel() < leaver.levelToReplaceIt());
+            Comparator.<Holder, Boolean>comparing(
+                    holder -> holder.nextLevel() < leaver.levelToReplaceIt())
+                .thenComparing(holder -> holder.nextLevel() < NOT_LOW);
         best(copies, staying, byLevel.thenComparing(BY_LOAD).thenComparing(BY_ROOM))
             .filter(Holder::hasRoom)
             .map(
@@ -260,6 +278,7 @@ final class Spread {
         .filter(holder -> !copies.contains(holder))
         .min(
             Comparator.<Holder, Boolean>comparing(holder -> !holder.fitsACopy())
+                .thenComparing(holder -> !holder.mayFitACopy())
                 .thenComparing(holder -> sharesRack(holder, staying))
                 .thenComparing(order));
   }

@@ -21,6 +21,7 @@ import winnow.world.World;
  * that serves. Every round checks that no copy or rack is given up too soon.
  */
 final class PlacedNodes {
+  static final long RESERVE_BYTES = 5_000;
   private static final int MOST_ROUNDS = 3_000;
   private static final int QUIET_ROUNDS = 40;
 
@@ -30,6 +31,7 @@ final class PlacedNodes {
     final Set<Integer> whole = new TreeSet<>();
     boolean up = true;
     boolean canCopy = true;
+    long diskBytes = 1L << 40;
 
     Machine(String name, Role role) {
       member = new Member(name, role, role + name, name.substring(0, 1));
@@ -38,22 +40,33 @@ final class PlacedNodes {
 
   final World world;
   final Map<String, Machine> machines = new TreeMap<>();
+  final long[] copyBytes;
   private final Role role;
-  private final Roster roster;
-  private final Planner planner;
+  private Roster roster;
+  private Planner planner;
   private final Set<String> drained = new HashSet<>();
   private Topology topology;
 
   PlacedNodes(long seed, Role role, int partitions, String... founders) {
     this.role = role;
     world = new World(seed);
-    roster = new Roster(world.host("ledger").newLoop("test"));
-    planner = new Planner(roster, new Founding(partitions, 1_000, 3, 3));
+    copyBytes = new long[partitions];
     topology = Topology.unplaced(1, partitions);
+    elect();
     add(founders);
     run(1);
     build();
     settle();
+  }
+
+  void elect() {
+    roster = new Roster(world.host("ledger-" + world.millis()).newLoop("test"));
+    planner = new Planner(roster, new Founding(topology.partitions(), 1_000, 3, 3));
+  }
+
+  void addWithDisk(String name, long bytes) {
+    add(name);
+    machines.get(name).diskBytes = bytes;
   }
 
   void add(String... names) {
@@ -149,17 +162,28 @@ final class PlacedNodes {
     if (!roster.isNameTaken(machine.member, topology)) {
       List<Heartbeat.Progress> copies =
           machine.whole.stream().map(it -> new Heartbeat.Progress(it, true, 0, 0, 0, 0)).toList();
+      long used = machine.whole.stream().mapToLong(it -> copyBytes[it]).sum();
+      long free = machine.diskBytes - used;
       roster.hear(
           new Heartbeat(
               machine.member,
               1,
               world.millis(),
               false,
-              Heartbeat.Space.AMPLE,
-              0,
+              space(free),
+              free,
               copies,
-              List.of()));
+              List.of(
+                  new Heartbeat.Counter(Heartbeat.DISK_RESERVE_BYTES, RESERVE_BYTES),
+                  new Heartbeat.Counter(Heartbeat.STORE_LIVE_BYTES, used))));
     }
+  }
+
+  private static Heartbeat.Space space(long free) {
+    if (free < RESERVE_BYTES) {
+      return Heartbeat.Space.FULL;
+    }
+    return free < 2 * RESERVE_BYTES ? Heartbeat.Space.LOW : Heartbeat.Space.AMPLE;
   }
 
   private void checkChange(int partition, List<String> before) {
