@@ -31,3 +31,18 @@ The same comparison, after the fixes to the ledger's clock, the stores' reserve 
 | CPU for each dead object, µs | 54.5, 58.5, 60.9 | 49.9, 49.7, 53.4 |
 
 Commit p99 after the window is worse in all three runs, and the stores' memory is 7% up. One first crossing took 33 s.
+
+## `78fe87b5`
+
+After the fixes to the windows' confirmation, the sets in use and full disks.
+
+| | `fd991a4` | `78fe87b5` |
+| --- | --- | --- |
+| reclaimed, s | 0.26, 0.28, 0.25 | 0.37, 0.50, 0.46 |
+| space first back, s | 1.0, 7.6, 1.5 | 2.5, 4.9, 32.3 |
+| space back to stay, s | 40.5, 46.2, 39.7 | 34.3, 31.7, 37.0 |
+| commit p99 from the detach until purged, against paused | 1.38, 2.08, 1.89 | 11.7, 35.9, 13.0 |
+| ordinary orphans, reclaimed, p99, s | 0.68, 0.75, 0.66 | 0.98, 1.33, 1.04 |
+| the ledger's resident memory, MB | 1,821 to 1,873 | 3,436 to 3,931 |
+
+Reclaiming is later by the confirmation of each window's end. The commit p99 was [a bug](bugs/sets-in-use-slowed-commits.md), which no test had shown.

@@ -22,16 +22,21 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - On a full disk: a ledger table that is too large to compact. The charge for changed pages also counts against the members' disks.
 - An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores.
 - An upgrade in the middle of a fold may leave copies at different points of it. An entry of `unheardDrains` stays if its node never returns.
+- An export or a backup trusts a copy's mark of a lost body without asking its peers again. `salvage` skips the generations beside a copy that it passes over.
+- With no sound peer, a damaged row stops its copy for 3 s at each read, and perhaps at each turn of `Scrub.spotCheck`. `Outlet`'s `withRefs` runs outside `intact`.
+- A short store keeps its copies if moving them would cost a rack. A holder whose refill does not fit begins it again twice a second. A drain may count half-arrived bytes twice.
+- The ballast allows for an open log file of 4 MiB, which a kill after a larger commit may exceed. With no room for a part, a large commit's parts stay on a collector's heap.
 
 ## Collector
 
+- A move inside a just-detached set sometimes gets a question of its own. `CountCostTest` and the shapes under a limit do not check that a count is right.
+- Under a limit, a mix of tangles that are dropped and linked again lagged 326 s, and 104 s and rising after the first fix.
 - An object that another detached set links after that set's detach counts only for the later commit.
 - A small detach that refers to a large later one may get a needless question. A relink that touches no top waits for the review's rest.
 - A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
-- `Reachability.prove` takes a round trip a link; `Shortcuts` could serve it. Candidates that are counted together for the sweep limit wait for each other.
+- Candidates that are counted together for the sweep limit wait for each other. The survey of a long live list gains less as the index grows.
 - An audit's `GetRanks`, `FindUnreleased` and `GetRefs` are cut by ids, not bytes, and `Witness` retries a refusal with no pause. 4,096 partitions have not been run.
-- Not run: a git-like history under a sweep limit; a dead tangle that points into a large live tree, whose sift reads up to 4M rows and parks other sweeps.
 - `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.
 - `reclaimLagMs` counts a wait for approval, which hides any other lag.
 - A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. The cost of `OrphanCount` for a folder of a million; long holds over heavy churn.
