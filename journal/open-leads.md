@@ -43,6 +43,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Clients and tools
 
+- A relink that overlaps its twin may return the parent's later version, and not its own TID.
 - 60 previews at once each took over 40 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`. A stopped window may keep request ids.
 - Under a mix of large calls, a gateway with 256 MiB refused all of 53 reads near the size limit. One gateway exited round a freeze with nothing in its log, perhaps by the tester's own harness.
 - The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token. A 3 MiB body hangs with `curl --http2`, but not with the JDK's client.

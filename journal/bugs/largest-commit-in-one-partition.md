@@ -19,3 +19,6 @@
 - **Still open: a needless rebuild.** With 4 partitions on starved cores, the index was built again 20 s after the restart. The code before the fix did the same with 16.
   By reading, a copy that has just opened reports that it does not serve until its first pull is answered, another copy's commit can hold their lane for longer than
   `LostIndexWatch` waits, and the report above does not cover that. It loses nothing, but starts every window again. No test shows it.
+
+An independent tester (a model) showed the needless rebuild without starved cores, three times: one collector with 16 partitions and 6 MiB free is restarted while a commit of 300,000 references waits for room.
+The lane's other copies then never serve, which `LostIndexWatch` takes for lost after 15 s. The same steps on the stories' small cluster did not rebuild within 30 s, so there is no test yet.

@@ -9,3 +9,5 @@
   So does one within a mark's spacing after it: a 6,000th of the window, and at most a minute. Once there is a second commit, the founding one counts like any other.
   If only a stalling leader slows the clock, the delay levels off after a window and the alert ends. The status still shows it.
 - **Tests.** `LostTimeStoriesTest.noWindowIsLate…`, which failed before, `aLongWindowThatOpenedJustBeforeTheStopIsLate`, and `monitoring/alerts.test.yml`.
+
+`LostTimeStoriesTest.noWindowIsLateIfNothingWasDetachedBeforeTheStop` shows what is left, and is expected to fail.

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -97,6 +98,19 @@ class LostTimeStoriesTest {
 
     story.unlink(ROOT, story.child(ROOT));
     story.world.runFor(1_000);
+    assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-windows-in-an-idle-database.md",
+      withExceptions = AssertionError.class)
+  void noWindowIsLateIfNothingWasDetachedBeforeTheStop() {
+    story.order(new Order.SetGrace(600_000));
+    story.child(ROOT);
+    stopTheLedgerFor(60_000);
+    story.world.runFor(15_000);
+
     assertThat(story.status().windowDelayMs()).isZero();
   }
 
