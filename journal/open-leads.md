@@ -30,6 +30,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 ## Collector
 
 - A move inside a just-detached set sometimes gets a question of its own. `CountCostTest` and the shapes under a limit do not check that a count is right.
+- Why counted sweeps fall behind after some minutes is not traced. Hint paths of over 64 steps take a round trip a row, and `DueGroups.commitsOf` reads the whole backlog. No mutant covers the position check of `ClimbedPaths`.
 - Under a limit, a mix of tangles that are dropped and linked again lagged 326 s, and 104 s and rising after the first fix.
 - An object that another detached set links after that set's detach counts only for the later commit.
 - A small detach that refers to a large later one may get a needless question. A relink that touches no top waits for the review's rest.
