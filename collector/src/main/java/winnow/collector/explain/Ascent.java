@@ -34,6 +34,8 @@ final class Ascent {
 
   private final ArrayDeque<Untried> untried = new ArrayDeque<>();
   private final Drops drops;
+  private final IdSet notEntered = new IdSet();
+  private final IdSet usedMeanwhile = new IdSet();
   private IdSet unread = new IdSet();
   private Fate fate = Fate.UNDECIDED;
   private long highest;
@@ -91,6 +93,16 @@ final class Ascent {
     return drops.lastFromOutside(id -> below.containsKey(id) || detached.contains(id));
   }
 
+  /** The referrers that it met and took for detached, without looking. */
+  long[] notEntered() {
+    return notEntered.toArray();
+  }
+
+  /** Those that were found and may be new: the rows above them may be older than they are. */
+  IdSet usedMeanwhile() {
+    return usedMeanwhile;
+  }
+
   /** How many objects were read. */
   long objects() {
     return objects;
@@ -144,6 +156,9 @@ final class Ascent {
     objects++;
     bytes += row.size();
     lastUse = Math.max(lastUse, row.used());
+    if (row.used() > atlas.position()) {
+      usedMeanwhile.add(row.id());
+    }
     highest = row.id();
     drops.add(row.id(), row.drop(), row.lead());
     if (row.lead() >= 0) {
@@ -171,6 +186,7 @@ final class Ascent {
       return;
     }
     if (detached.contains(id)) {
+      notEntered.add(id);
       drops.forget(Long.MAX_VALUE); // What cut that off is not looked for.
       return;
     }

@@ -47,6 +47,9 @@ final class Previewer {
   private final IdSet candidates = new IdSet();
   private final IdSet detached = new IdSet();
 
+  /** Those of {@link #detached} that may have been reachable when the preview began. */
+  private final IdSet detachedMeanwhile = new IdSet();
+
   /** As found in this round, whose candidates may have cut off what the last one found. */
   private IdSet reachable = IdSet.of(Ids.ROOT);
 
@@ -93,6 +96,9 @@ final class Previewer {
     for (int round = 1; round <= MOST_ROUNDS && !atlas.isOutOfTime(); round++) {
       stirred = false;
       IdSet fresh = gather(question, round == 1);
+      if (round > 2) {
+        fresh = thatLostAReference(fresh);
+      }
       reachable = IdSet.of(Ids.ROOT);
       for (IdSet rest = fresh.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
         examine(rest.take(CANDIDATES_AT_ONCE).without(listed));
@@ -103,6 +109,19 @@ final class Previewer {
       }
     }
     complete = false;
+  }
+
+  /** Later rounds only look for what moved behind a walk, which a new unlinked object did not. */
+  private IdSet thatLostAReference(IdSet ids) {
+    atlas.forgetPrefetched();
+    IdSet losers = new IdSet();
+    while (!ids.isEmpty()) {
+      atlas.load(ids.take(ROWS_AT_ONCE)).stream()
+          .filter(
+              row -> row.drop().parent() != LastDrop.NO_PARENT || row.drop().forgottenThrough() > 0)
+          .forEach(row -> losers.add(row.id()));
+    }
+    return losers;
   }
 
   /** The queues are read last, and late enough to hold whatever has been released meanwhile. */
@@ -331,8 +350,12 @@ final class Previewer {
       boolean whole = !atlas.mayGoOn(row.referrers());
       if (whole
           && row.drop().commit() <= beganAt
-          && Arrays.stream(row.referrers()).allMatch(detached::contains)) {
+          && Arrays.stream(row.referrers()).allMatch(detached::contains)
+          && followsFrom(row.referrers(), row.used())) {
         detached.add(row.id());
+        if (anyDetachedMeanwhile(row.referrers())) {
+          detachedMeanwhile.add(row.id());
+        }
       } else if (!detached.contains(row.id()) && !doubtful.contains(row.id())) {
         shared.add(row.id());
       }
@@ -342,11 +365,27 @@ final class Previewer {
     return rows.stream().filter(row -> detached.contains(row.id())).toList();
   }
 
+  /**
+   * Whether an object whose only holders were each found detached was an orphan too. They must have
+   * been so at one moment, at which they held it: any of them may have been linked again since.
+   */
+  private boolean followsFrom(long[] holders, long lastUse) {
+    return holders.length == 0
+        || (lastUse <= beganAt && (holders.length == 1 || !anyDetachedMeanwhile(holders)));
+  }
+
+  private boolean anyDetachedMeanwhile(long[] ids) {
+    return Arrays.stream(ids).anyMatch(detachedMeanwhile::contains);
+  }
+
   private Ascent classify(long id, IdSet notToEnter) {
     replica.loop().giveWay();
     Ascent ascent = Ascent.from(id, atlas, reachable, notToEnter);
     long readAt = notToEnter.isEmpty() ? atlas.position() : beganAt;
-    if (ascent.fate() == Fate.DETACHED && ascent.steadySince() > readAt) {
+    if (ascent.fate() == Fate.DETACHED
+        && (ascent.steadySince() > readAt
+            || ascent.usedMeanwhile().contains(id)
+            || !followsFrom(ascent.notEntered(), ascent.lastUse()))) {
       Ascent again = walkUntilSteady(id, ascent);
       note(id, again);
       return again.fate() == Fate.DETACHED && !notToEnter.isEmpty() ? ascent : again;
@@ -359,7 +398,7 @@ final class Previewer {
   private Ascent walkUntilSteady(long id, Ascent first) {
     Ascent ascent = first;
     for (int walks = 1; walks < MOST_WALKS; walks++) {
-      atlas.advanceTo(ascent.steadySince());
+      atlas.advanceTo(Math.max(ascent.steadySince(), ascent.lastUse()));
       ascent = Ascent.from(id, atlas, reachable, new IdSet());
       if (ascent.fate() != Fate.DETACHED || ascent.steadySince() <= atlas.position()) {
         return ascent;
@@ -373,7 +412,11 @@ final class Previewer {
     if (ascent.fate() == Fate.REACHABLE) {
       Arrays.stream(ascent.path()).forEach(reachable::add);
     } else if (ascent.fate() == Fate.DETACHED) {
-      detached.addAll(ascent.found());
+      detached.addAll(ascent.found().without(ascent.usedMeanwhile()));
+      detached.add(id);
+      if (ascent.steadySince() > beganAt || anyDetachedMeanwhile(ascent.notEntered())) {
+        detachedMeanwhile.addAll(ascent.found());
+      }
     } else {
       doubtful.add(id);
     }

@@ -5,6 +5,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.message.ExplainCalls.Pending;
@@ -58,14 +59,79 @@ class MovingPreviewStoriesTest {
     assertThat(objects(pending)).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aDocumentThatIsAddedToARelinkedFolderIsNotCounted(int readsBefore) {
+    long folder = story.child(ROOT);
+    long inner = story.child(story.child(story.child(folder)));
+    long document = story.newId();
+    story.unlink(ROOT, folder);
+
+    Pending pending =
+        previewAround(
+            readsBefore,
+            () ->
+                story.commit(
+                    draft -> draft.link(ROOT, folder).create(document).link(inner, document)));
+
+    assertThat(pending.complete()).isTrue();
+    assertThat(objects(pending)).isLessThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void anImageOfTwoFoldersThatAreDetachedInTurnIsNotCounted(int readsBefore) {
+    long first = story.child(ROOT);
+    long second = story.child(ROOT);
+    long image = story.child(first);
+    story.commit(draft -> draft.link(second, image));
+    story.unlink(ROOT, first);
+
+    Pending pending =
+        previewAround(
+            readsBefore, () -> story.commit(draft -> draft.link(ROOT, first).unlink(ROOT, second)));
+
+    assertThat(pending.complete()).isTrue();
+    assertThat(objects(pending)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void uploadsThatAreSavedAgainAndAgainLeaveThePreviewComplete() {
+    story.unlink(ROOT, story.child(ROOT));
+    List<Long> uploads = new ArrayList<>();
+
+    Pending pending =
+        previewAround(
+            "Queued",
+            0,
+            () -> {
+              for (int saves = 0; saves < 80; saves++) {
+                long upload = story.newId();
+                story.commit(
+                    draft -> {
+                      uploads.forEach(draft::write);
+                      draft.create(upload);
+                    });
+                uploads.add(upload);
+                story.world.runFor(READ_MS / 4);
+              }
+            });
+
+    assertThat(pending.complete()).isTrue();
+  }
+
   private Pending previewAround(int readsBefore, Runnable commits) {
+    return previewAround("Describe", readsBefore, commits);
+  }
+
+  private Pending previewAround(String slowCall, int readsBefore, Runnable commits) {
     story
         .world
         .wires()
         .delay(
             message ->
                 message.reply() != null
-                        && message.request().getClass().getSimpleName().equals("Describe")
+                        && message.request().getClass().getSimpleName().equals(slowCall)
                     ? READ_MS
                     : 0);
     List<Pending> answers = new ArrayList<>();
