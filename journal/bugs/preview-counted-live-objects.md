@@ -12,4 +12,4 @@
 - **Wrong guesses.** The forced recovery in the seed, and the oracle's bound: neither had a part in it. A second walk alone did not mend the first case, because it read the folder's row from the cache again. A new object has no drop, so nothing had told the walk that its rows were stale.
 - **Rejected, by reasoning.** Asking that no row on the walk be newer than its start: a detached set that is being written would never be settled.
 - **What it costs.** One more walk up for each counted object that is used during the preview. Not timed.
-- **Tests.** `MovingPreviewStoriesTest.aDocumentThatIsAddedToARelinkedFolderIsNotCounted` and `anImageOfTwoFoldersThatAreDetachedInTurnIsNotCounted`. Each failed before in three of its six gaps, and the seed passed with this fix alone.
+- **Tests.** `MovingPreviewStoriesTest.aDocumentThatIsAddedToARelinkedFolderIsNotCounted` and `anImageOfTwoFoldersThatAreDetachedInTurnIsNotCounted`. Each failed before in three of its six gaps. The seed passes.

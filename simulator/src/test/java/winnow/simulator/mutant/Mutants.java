@@ -83,7 +83,6 @@ final class Mutants {
   /** The ledger's part in sweeps. */
   private static final List<Mutant> SEALS =
       List.of(
-          new Mutant("newest_evidence", never(GATE, "execute.evidenceAt() != set.newestRecord()")),
           new Mutant("hold_lease", never(GATE, "loop.millis() - sweep.heardAtMs >= leaseMs")),
           new Mutant(
               "holds",

@@ -440,6 +440,12 @@ final class ToldMutants {
               "aDrainedStoreIsNotFilledAgainUntilItsFolderIsEmptied",
               "copies on the drained store"),
           new Told(
+              new Mutant(
+                  "newest_evidence", never(GATE, "execute.evidenceAt() != set.newestRecord()")),
+              "SealStoriesTest",
+              "aLateExecuteDeletesNothingUnderALaterSeal",
+              "reachable"),
+          new Told(
               new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
               "SealStoriesTest",
               "aLateRepeatOfASealHoldsUpNoCommit",

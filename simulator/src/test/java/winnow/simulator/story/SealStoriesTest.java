@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
 
 /** Sweeps whose Execute is lost, so that their seal stands until it lapses. */
@@ -43,6 +44,28 @@ class SealStoriesTest {
     assertThat(millisOf(() -> story.unlink(spared, member)))
         .as("the wait of an unlink")
         .isGreaterThan(SweepStep.SEAL_MS / 2);
+  }
+
+  @Test
+  void aLateExecuteDeletesNothingUnderALaterSeal() {
+    long orphan = story.child(ROOT);
+    story.unlink(ROOT, orphan);
+    long sweep = sealAndLoseTheRest().sweep();
+    long evidenceAt = newestRecordOf(sweep);
+    story.link(ROOT, orphan);
+    story.forge(new SweepStep(sweep, new SweepStep.Seal(newestRecordOf(sweep))));
+
+    Outcome late = story.forge(new SweepStep(sweep, new SweepStep.Execute(1, 0, evidenceAt)));
+
+    assertThat(late)
+        .as("the answer to a late Execute")
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.STALE));
+  }
+
+  private long newestRecordOf(long sweep) {
+    return ((Outcome.Accepted) story.forge(new SweepStep(sweep, new SweepStep.Renew(0)))).tid();
   }
 
   /** Returns the request for the seal. From then on the ledger hears no collector's steps. */
