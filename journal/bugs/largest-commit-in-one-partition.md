@@ -16,9 +16,14 @@
   The report before a large share has no test.
 - **Measured** with the fix, on real processes with one ledger member. In one partition, byte arrays level off at 270 MB, and the highest sample of live data was 308 MB.
   With 1 and 4 partitions the collector was killed in the middle of the commit, and with 2 after it. No node ran out of heap.
-- **Still open: a needless rebuild.** With 4 partitions on starved cores, the index was built again 20 s after the restart. The code before the fix did the same with 16.
-  By reading, a copy that has just opened reports that it does not serve until its first pull is answered, another copy's commit can hold their lane for longer than
-  `LostIndexWatch` waits, and the report above does not cover that. It loses nothing, but starts every window again. No test shows it.
 
-An independent tester (a model) showed the needless rebuild without starved cores, three times: one collector with 16 partitions and 6 MiB free is restarted while a commit of 300,000 references waits for room.
-The lane's other copies then never serve, which `LostIndexWatch` takes for lost after 15 s. The same steps on the stories' small cluster did not rebuild within 30 s, so there is no test yet.
+## A needless rebuild after a restart
+
+- **Found by** a model on starved cores, and then by an independent tester (a model), three times: a collector with 16 partitions and 6 MiB free is restarted while a commit of 300,000 references waits for room.
+- **How it showed.** The intact index was built again some 20 s later. That loses nothing, but starts every window again.
+- **Cause.** A copy that had just opened reported that it did not serve until its first pull was applied. Another copy's commit can hold their lane for longer than `LostIndexWatch` waits.
+- **Fix.** A whole index copy reports no progress until the log has confirmed it, as while it is being opened. A copy that cannot go on says so when it stops, and that report stands when it is opened again.
+- **Rejected.** A flag for "opening" in the report: a lost copy is opened again every few seconds, so the flag would keep resetting the watch's count. The same silence for stores: their reports count for the lag of purging.
+- **Cost.** A wiped copy whose lane is held up is noticed only once that lane goes on.
+- **Test.** `RebuildStoriesTest.copiesThatWaitForTheirFirstRecordsAreNotTakenForALostIndex` delays the pulls, and fails without the fix. The tester's script passed with the fix, in one run.
+  The tester's own steps caused no rebuild on the stories' small cluster, even with one lane and a tiny heap, so they are not a story.

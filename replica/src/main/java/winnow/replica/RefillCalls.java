@@ -12,6 +12,11 @@ public final class RefillCalls {
 
   private RefillCalls() {}
 
+  /** Asks whether the copy's last attempt ran out of disk room, and another would too. */
+  public record AskRoom(int partition) implements Request<Room> {}
+
+  public record Room(boolean lacking) {}
+
   public record Begin(int partition, long marker) implements Request<Session> {}
 
   public record Session(long id) {}

@@ -80,13 +80,15 @@ public final class Bootstrap {
       Limits limits,
       BooleanSupplier seed) {
     Turn turn = new Turn(loop, network, cluster, self);
+    RoomWait room = new RoomWait(loop, network, cluster);
     loop.repeat(
         CHECK_MS,
         () -> {
           Optional<Progress> from = turn.take();
           if (from.isPresent()) {
             var deputy = turn.others().stream().findFirst();
-            turn.end(new Bootstrap(loop, network, cluster, limits, from.get(), deputy).run(seed));
+            turn.end(
+                new Bootstrap(loop, network, cluster, limits, from.get(), deputy).run(seed, room));
           }
         });
   }
@@ -115,7 +117,7 @@ public final class Bootstrap {
   }
 
   /** Returns whether the deputy has taken the build over. */
-  private boolean run(BooleanSupplier seed) {
+  private boolean run(BooleanSupplier seed, RoomWait room) {
     String how = receivers.isEmpty() ? "building" : "going on with building";
     LOG.info("{} the index from the stores, as of TID {}", how, marker);
     try {
@@ -130,9 +132,13 @@ public final class Bootstrap {
       requireTheBuild();
       cluster.submit(new LedgerRecord.Rebuilt(marker));
       LOG.info("the index is built");
+      room.reset();
     } catch (Unavailable e) {
       LOG.warn(
           "building the index {}: {}", takenOver ? "has moved" : "starts again", e.getMessage());
+      if (!takenOver) {
+        room.after(marker);
+      }
     }
     ended = true;
     return takenOver;

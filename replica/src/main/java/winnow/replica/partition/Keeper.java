@@ -16,10 +16,10 @@ import winnow.model.message.Upkeep;
 import winnow.replica.RefillCalls;
 import winnow.replica.partition.LocalReplica.Stop;
 import winnow.replica.partition.Siblings.Sibling;
+import winnow.replica.refill.Shortage;
 import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
-import winnow.runtime.Gauge;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -48,7 +48,7 @@ final class Keeper<S> {
   private final Disk disk;
   private final int partition;
   private final Siblings siblings;
-  private final Gauge withoutRoom;
+  private final Shortage shortage;
   private @Nullable LocalReplica<S> replica;
   private @Nullable Refill refill;
   private long placedAt;
@@ -65,7 +65,7 @@ final class Keeper<S> {
     this.disk = lane.host().disk();
     this.partition = partition;
     this.siblings = new Siblings(lane, partition);
-    this.withoutRoom = new Gauge(lane.host().counters(), Heartbeat.BUILDS_WITHOUT_ROOM);
+    this.shortage = new Shortage(disk, lane.host().counters());
   }
 
   static <S> Keeper<S> start(Lane<S> lane, int partition, Runnable onDeleted) {
@@ -78,8 +78,11 @@ final class Keeper<S> {
               lane.network().serve(RefillCalls.Finish.class, partition, keeper::finishRefill);
           Network.Binding locations =
               lane.network().serve(RoutingCalls.Locate.class, partition, _ -> keeper.locate());
+          Network.Binding rooms =
+              lane.network().serve(RefillCalls.AskRoom.class, partition, _ -> keeper.room());
           keeper.run();
-          keeper.withoutRoom.show(0);
+          keeper.shortage.end();
+          rooms.close();
           locations.close();
           keeper.abandonRefill();
           refills.close();
@@ -161,7 +164,7 @@ final class Keeper<S> {
       }
       opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
       if (opened != null) {
-        withoutRoom.show(0);
+        shortage.end();
       }
     }
     if (lane.topology().contradicts(place())) {
@@ -355,6 +358,10 @@ final class Keeper<S> {
     return null;
   }
 
+  private RefillCalls.Room room() {
+    return new RefillCalls.Room(shortage.lasts());
+  }
+
   /** Only a copy that has been rebuilt is ever at or past the marker. */
   private RefillCalls.Session beginRefill(RefillCalls.Begin request) {
     long reached =
@@ -407,12 +414,13 @@ final class Keeper<S> {
       return null;
     }
     reportNotServing(running.marker());
+    long freeBytes = disk.freeBytes();
     Folder.Opened built = running.run(placedAt);
     if (running.equals(refill)) {
       refill = null;
     }
     if (running.ranOutOfRoom()) {
-      withoutRoom.show(1);
+      shortage.note(freeBytes);
     }
     damaged &= built == null;
     return built;

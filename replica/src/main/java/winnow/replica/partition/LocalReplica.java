@@ -251,6 +251,11 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   private void report() {
     lane.membership().report(partition(), place());
+    // An index copy that says it does not serve is taken for lost, and this one does not know yet.
+    // Its first records may be long in coming, as when another copy of the lane waits for room.
+    if (lane.role() == Role.COLLECTOR && !confirmed && isWhole()) {
+      return;
+    }
     lane.membership()
         .report(
             new Heartbeat.Progress(
@@ -315,7 +320,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     return shareBytes > 0 && shareBytes > unsavedLimit() / LARGE_SHARES_A_LIMIT;
   }
 
-  /** The share may take so long that a copy which had just opened would be taken for lost. */
+  /** The share may take so long that a copy which was opened again would be taken for lost. */
   @Override
   public boolean tryBegin() {
     confirmed = true;

@@ -30,6 +30,7 @@ import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.replica.RefillCalls;
 import winnow.replica.ReplicaTuning;
+import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
@@ -136,7 +137,7 @@ class RebuildStoriesTest {
 
   @Test
   void aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish() {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     String first =
         story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member().name();
     List<String> hinters = new ArrayList<>();
@@ -172,7 +173,7 @@ class RebuildStoriesTest {
 
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */
   private void assertOneBuildThoughItsCoordinatorDiesAfter(long afterMs) {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     List<String> hinters = new ArrayList<>();
     story.world.wires().watch(message -> noteHinter(message, hinters));
     story
@@ -228,7 +229,7 @@ class RebuildStoriesTest {
   /** As after an upgrade, when every collector converts its rows at once. */
   @Test
   void copiesThatAreSlowToOpenAreNotTakenForALostIndex() {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
     collectors.forEach(node -> node.machine().setSlowestOffload(300_000));
 
@@ -246,8 +247,21 @@ class RebuildStoriesTest {
   }
 
   @Test
+  void copiesThatWaitForTheirFirstRecordsAreNotTakenForALostIndex() {
+    List<Long> attempts = story.watchBuildAttempts();
+    story.world.wires().delay(message -> isIndexPull(message) ? 40_000 : 0);
+
+    story.restart(story.fleet.nodes(Role.COLLECTOR));
+    story.world.runFor(30_000);
+    story.world.wires().delay(_ -> 0);
+
+    story.settle();
+    assertThat(attempts).isEmpty();
+  }
+
+  @Test
   void aSlowBuildIsNotTakenForALostIndex() {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     slowTheSlices(40_000);
 
     story.order(new Order.Rebuild());
@@ -259,7 +273,7 @@ class RebuildStoriesTest {
 
   @Test
   void aCoordinatorThatLooksDownForSomeSecondsKeepsItsBuild() {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     slowTheSlices(30_000);
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof Notice.Rebuild);
@@ -285,7 +299,7 @@ class RebuildStoriesTest {
   @ParameterizedTest
   @ValueSource(classes = {RefillCalls.Begin.class, RefillCalls.Add.class})
   void aBuildOutlastsCallsThatFailFourTimes(Class<?> call) {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     long lostUntil = story.world.millis() + 42_000;
     story
         .world
@@ -339,7 +353,7 @@ class RebuildStoriesTest {
             standard.following(),
             standard.folding()));
     story.restart(story.fleet.nodes(Role.STORE));
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     int[] refused = {0};
     story
         .world
@@ -363,7 +377,7 @@ class RebuildStoriesTest {
 
   @Test
   void aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone() {
-    List<Long> attempts = watchAttempts();
+    List<Long> attempts = story.watchBuildAttempts();
     Set<Object> lost = new HashSet<>();
     story
         .world
@@ -409,15 +423,8 @@ class RebuildStoriesTest {
     assertThat(audit.await().missedOrphans()).isZero();
   }
 
-  private List<Long> watchAttempts() {
-    List<Long> attempts = new ArrayList<>();
-    story.oracle.watch(
-        entry -> {
-          if (entry.record() instanceof Notice.Rebuild) {
-            attempts.add(entry.tid());
-          }
-        });
-    return attempts;
+  private static boolean isIndexPull(Wires.Message message) {
+    return message.request() instanceof StreamCalls.Pull pull && pull.audience() == Role.COLLECTOR;
   }
 
   private void slowTheSlices(long millis) {

@@ -247,12 +247,7 @@ class SpaceStoriesTest {
 
   @Test
   void theStatusNamesADiskThatIsNotFullButTooSmallForABuildUntilThereIsRoom() {
-    linkedObjects(i -> i % 16 == 0, 0);
-    List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
-    for (Node node : collectors) {
-      node.machine().disk().setTotalBytes(2 << 20);
-      node.machine().disk().fill(130_000);
-    }
+    List<Node> collectors = leaveTooLittleForABuild();
     story.order(new Order.Rebuild());
     story.world.runFor(10_000);
 
@@ -263,6 +258,22 @@ class SpaceStoriesTest {
     }
     assertHealthyOnceThereIsRoom(collectors);
     assertThat(story.status().blockers()).noneMatch(it -> it.contains("disk"));
+  }
+
+  /** It goes on trying now and then, since the room may have been short only for a moment. */
+  @Test
+  void aBuildWithoutRoomIsSeldomTriedAgainUntilThereIsMore() {
+    List<Node> collectors = leaveTooLittleForABuild();
+    List<Long> attempts = story.watchBuildAttempts();
+    story.order(new Order.Rebuild());
+    story.world.runFor(300_000);
+
+    assertThat(attempts).hasSizeBetween(2, 4);
+    int before = attempts.size();
+    story.order(new Order.Rebuild());
+    story.world.runFor(30_000);
+    assertThat(attempts).hasSize(before + 1);
+    assertHealthyOnceThereIsRoom(collectors);
   }
 
   @Test
@@ -303,6 +314,16 @@ class SpaceStoriesTest {
     assertThat(full.machine().disk().isFull()).isTrue();
     story.tryOnce(story.transaction(100_000, draft -> draft.create(more).link(ROOT, more)));
     assertThat(story.present(more)).containsExactly(more);
+  }
+
+  private List<Node> leaveTooLittleForABuild() {
+    linkedObjects(i -> i % 16 == 0, 0);
+    List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
+    for (Node node : collectors) {
+      node.machine().disk().setTotalBytes(2 << 20);
+      node.machine().disk().fill(130_000);
+    }
+    return collectors;
   }
 
   private void assertHealthyOnceThereIsRoom(List<Node> nodes) {

@@ -1,5 +1,6 @@
 package winnow.simulator.story;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import winnow.database.gateway.Api;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Notice;
 import winnow.model.message.Order;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -201,6 +203,18 @@ final class Story {
     boolean[] seen = {false};
     oracle.watch(entry -> seen[0] |= wanted.test(entry.record()));
     world.runUntil(() -> seen[0]);
+  }
+
+  /** The marker of each attempt to build the index from now on. */
+  List<Long> watchBuildAttempts() {
+    List<Long> attempts = new ArrayList<>();
+    oracle.watch(
+        entry -> {
+          if (entry.record() instanceof Notice.Rebuild) {
+            attempts.add(entry.tid());
+          }
+        });
+    return attempts;
   }
 
   void runUntilFloorPasses(long tid) {

@@ -8,6 +8,7 @@ import winnow.database.placement.Planner;
 import winnow.database.placement.Roster;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 
 /** Notices an index partition that has no copy left. */
@@ -65,10 +66,21 @@ final class LostIndexWatch {
                         : roster.absentMs(name) >= Planner.DEAD_MS);
   }
 
-  /** A copy reports nothing while it is being opened, which after an upgrade can take hours. */
+  /** A copy reports nothing until it is open and has heard from the log, which can take hours. */
   private boolean saysItHasNone(String name, int partition) {
     Progress progress = roster.progress(name, partition);
-    return progress != null && !progress.serving() && !isBeingBuilt(progress);
+    return progress != null
+        && !progress.serving()
+        && !isBeingBuilt(progress)
+        && !awaitsRoomForABuild(name);
+  }
+
+  /** The build's coordinator decides when to try again. */
+  private boolean awaitsRoomForABuild(String name) {
+    Heartbeat last = roster.last(name);
+    return state.rebuild().wanted()
+        && last != null
+        && last.counter(Heartbeat.BUILDS_WITHOUT_ROOM) > 0;
   }
 
   /** Such a copy pins the log at the marker, which it has not reached. */
