@@ -65,7 +65,8 @@ public record Pass(long after, long tid, long nextId, PositionsSeen seen) {
         courier.askAnyCopy(
             new BulkCalls.GetObjects(partition, after, tid, BulkCalls.Stripe.ALL, from, true));
     seen.add(page.position());
-    return page;
+    SecondOpinion checked = SecondOpinion.on(courier, partition, page.versions(), page.lost());
+    return new BulkCalls.Objects(checked.versions(), page.next(), page.position(), checked.lost());
   }
 
   /**

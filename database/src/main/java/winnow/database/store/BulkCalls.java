@@ -75,7 +75,24 @@ public final class BulkCalls {
   }
 
   /** {@code checksum} is the CRC-32C that the body was committed with. Backups store this. */
-  public record Version(Item item, long version, int checksum) {}
+  public record Version(Item item, long version, int checksum) {
+    /**
+     * Whether an answer with these versions and lost objects gives this one's body as lost. An
+     * object may also have a version there that was written as empty, with a checksum of 0.
+     */
+    public boolean isLost(List<Version> versions, IdSet lost) {
+      long id = item.id();
+      return lost.contains(id)
+          && isEmpty()
+          && (checksum != 0
+              || versions.stream()
+                  .noneMatch(it -> it.item.id() == id && it.isEmpty() && it.checksum != 0));
+    }
+
+    private boolean isEmpty() {
+      return item.body().length == 0;
+    }
+  }
 
   /**
    * Some of a partition's objects, or none.

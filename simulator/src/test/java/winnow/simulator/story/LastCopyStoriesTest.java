@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.Limits;
+import winnow.database.backup.Courier;
+import winnow.database.store.BulkCalls;
 import winnow.model.Role;
+import winnow.model.message.StoreCalls;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Exported;
+import winnow.simulator.workload.Exporter;
 import winnow.world.MemoryDisk;
 
 /** Data that a store no longer serves is all that is left of something. */
@@ -26,6 +31,40 @@ class LastCopyStoriesTest {
   @Test
   void aStoreWhosePartitionHasMovedBringsBackTheLastSoundBody() {
     returnWithTheLastSoundBody(4, NODE_IS_REPLACED_MS);
+  }
+
+  @Test
+  void anExportHasABodyThatTwoCopiesHaveGivenUpAndTheThirdBringsBack() {
+    Story story = story(3);
+    story.folder(20, BODY_BYTES);
+    story.world.runFor(10_000);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    Node away = stores.getFirst();
+    away.machine().crash();
+    for (Node other : stores.subList(1, 3)) {
+      other.machine().disk().damage(segments(other).getFirst(), 10 * BODY_BYTES);
+    }
+    story.world.runFor(NODE_IS_REPLACED_MS);
+    assertThat(story.status().lostBodies()).isEqualTo(1);
+
+    // The two have yet to get an answer from it, and it serves no export itself.
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.request() instanceof StoreCalls.FetchBody
+                    ? it.from().startsWith("store") && it.to().startsWith("store")
+                    : it.request() instanceof BulkCalls.GetObjects
+                        && it.from().equals("visitor")
+                        && it.to().equals(away.name()));
+    away.start();
+    story.world.runFor(30_000);
+    Courier courier = Exporter.visitor(story.fleet);
+    Exported export = story.world.call(courier.loop(), () -> Exporter.take(courier, _ -> {}));
+
+    assertThat(export.lost().toArray()).isEmpty();
+    export.check(story.oracle);
   }
 
   @Test

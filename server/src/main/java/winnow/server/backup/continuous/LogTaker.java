@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import winnow.database.backup.SecondOpinion;
 import winnow.database.backup.TransferFailure;
 import winnow.database.feed.ChangePage;
 import winnow.database.feed.FeedCalls;
@@ -168,8 +169,11 @@ record LogTaker(Visit cluster, BackupFolder folder, Consumer<String> notes) {
               new BulkCalls.GetWritten(
                   partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
       seen.add(answer.position());
-      file.add(new Piece.Versions(answer.versions(), answer.lost(), 0));
-      Backup.noteLost(answer.lost(), notes);
+      SecondOpinion checked =
+          cluster.call(
+              courier -> SecondOpinion.on(courier, partition, answer.versions(), answer.lost()));
+      file.add(new Piece.Versions(checked.versions(), checked.lost(), 0));
+      Backup.noteLost(checked.lost(), notes);
       wanted.ids().removeElements(0, answer.answered());
       wanted.tids().removeElements(0, answer.answered());
     }

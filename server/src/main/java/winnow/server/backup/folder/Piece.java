@@ -17,18 +17,8 @@ public sealed interface Piece {
    */
   @Tag(1)
   record Versions(List<BulkCalls.Version> versions, IdSet lost, long next) implements Piece {
-    /** An object may also have a version here that was written as empty, with a checksum of 0. */
     public boolean isLost(BulkCalls.Version version) {
-      long id = version.item().id();
-      return lost.contains(id)
-          && isEmpty(version)
-          && (version.checksum() != 0
-              || versions.stream()
-                  .noneMatch(it -> it.item().id() == id && isEmpty(it) && it.checksum() != 0));
-    }
-
-    private static boolean isEmpty(BulkCalls.Version version) {
-      return version.item().body().length == 0;
+      return version.isLost(versions, lost);
     }
   }
 
