@@ -1,16 +1,19 @@
-# `salvage` gave up a body without saying that an earlier one was whole
+# `salvage` left behind a body that two stores had whole
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). The second case was found by reading the code.
 
-**How it showed.** Only the furthest of three killed stores had a document's last save, and that body was damaged. The file had it as lost, and nothing said that the other two folders give a whole state at an earlier TID.
-
-**Cause.** Only copies of that very version were looked for.
-
-**Fix.** It looks for an earlier version too, and names the folders to leave out. The file still has the body as lost, and the exit code is 1.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Only the furthest of three killed stores had a document's last save, and that body was damaged. The file had it as lost, and nothing had the body before it | Only copies of that very version were looked for | The newest earlier body that is whole, in any generation of the same history, goes into `FILE.earlier.jsonl`. The export still has the object as lost, and the exit code is 1 |
+| A body was given as lost although an older generation had that very version | Generations were looked for only beside the copies that were chosen | Every readable generation on every disk supplies bodies, which are checked against the snapshot's header |
 
 | option | why not |
 | --- | --- |
-| Go back to the earlier TID by itself, as for a damaged table | It would drop acknowledged commits to every other object, for one body. With both files the operator has all that survived |
-| Put the earlier body in the newer snapshot | The file would hold a state that never was |
+| Name the folders to leave out | The first fix. A folder may also have the only copy of another partition, and an operator who removed the folders lost the body |
+| Go back to the earlier TID by itself, as for a damaged table | It would drop acknowledged commits to every other object, for one body |
+| Put the earlier body in the newer snapshot | A restore would serve a state that never was. The tester's script asks for this or the option above, so it still fails as written |
+| Give the earlier version's own references | Writing them back would detach what was linked since |
 
-**Test.** `SalvageStoriesTest.aDamagedStoreIsNamedIfOnlyItHasALostVersionAndAnotherHasTheOneBefore`.
+**Cost.** Each lost object is looked up twice more.
+
+**Tests.** `SalvageStoriesTest`: `ifOnlyADamagedStoreHasAVersionTheOneBeforeIsKeptApart` and `soDoesOneBesideACopyThatIsPassedOver`.

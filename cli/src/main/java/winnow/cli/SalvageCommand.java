@@ -41,11 +41,14 @@ final class SalvageCommand implements Runnable {
             + "Later commits are NOT in the file; the furthest store had got %,d ms further.%n",
         result.objects(), result.tid(), (result.newestTid() - result.tid()) / 1000);
     out.flush();
-    if (!result.hiding().isEmpty()) {
-      err.println(
-          "Some lost bodies have an earlier version whole in stores that stopped sooner. For that earlier state, without the commits since, salvage to another file and leave out "
-              + result.hiding());
-    }
+    result
+        .earlier()
+        .ifPresent(
+            file ->
+                err.println(
+                    "Objects whose body is lost, with an earlier body that is whole, are in "
+                        + file
+                        + ". After the import, write back those that you want."));
     ExportTarget.failIfBodiesAreLost(result.lost());
   }
 }

@@ -2,13 +2,13 @@ package winnow.database.backup;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.SavedObjects;
 import winnow.model.IdLine;
@@ -43,7 +43,6 @@ public final class Remains {
 
   private final Consumer<Damaged> onDamage;
   private final IdSet lost = new IdSet();
-  private final Set<Disk> hidingEarlierBodies = new HashSet<>();
 
   /** For each partition, the copies that hold the snapshot, newest first. */
   private final List<List<SavedCopy>> copies;
@@ -51,7 +50,7 @@ public final class Remains {
   /** Likewise all copies. One that stopped a moment earlier still has nearly every body. */
   private final List<List<SavedCopy>> found;
 
-  /** For each partition, the generations that were not yet deleted, or not yet finished. */
+  /** For each partition, all other generations: old, unfinished, or passed over. */
   private final List<List<SavedCopy>> spares;
 
   private final long founded;
@@ -60,10 +59,12 @@ public final class Remains {
 
   /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public Remains(List<Disk> stores, Consumer<Damaged> onDamage) {
-    List<List<SavedCopy>> found = byPartition(open(stores, onDamage), stores);
+    List<SavedCopy> opened = open(stores, onDamage);
+    List<List<SavedCopy>> found =
+        byPartition(SavedHistories.chooseOne(opened, stores, onDamage), stores);
     this(
         found,
-        found.stream().map(Remains::otherGenerations).toList(),
+        found.stream().map(own -> sparesBeside(own, stores, opened)).toList(),
         stores.stream().flatMap(Origin::founded).findAny().orElse(0L),
         onDamage,
         0);
@@ -91,16 +92,18 @@ public final class Remains {
       throw new TransferFailure(
           "these stores belong to different databases; leave out any that was started empty after the ledger was lost");
     }
-    List<SavedCopy> opened =
-        stores.stream()
-            .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
-            .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
-            .toList();
-    return SavedHistories.chooseOne(opened, stores, onDamage);
+    return stores.stream()
+        .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
+        .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
+        .toList();
   }
 
-  private static List<SavedCopy> otherGenerations(List<SavedCopy> copies) {
-    return copies.stream().flatMap(copy -> copy.openOtherGenerations().stream()).toList();
+  private static List<SavedCopy> sparesBeside(
+      List<SavedCopy> own, List<Disk> stores, List<SavedCopy> opened) {
+    return stores.stream()
+        .flatMap(disk -> SavedCopy.generations(disk, own.getFirst().partition(), opened).stream())
+        .filter(generation -> !own.contains(generation))
+        .toList();
   }
 
   /** The folders of earlier releases do not say how many partitions there are. */
@@ -127,11 +130,14 @@ public final class Remains {
         throw new TransferFailure("no copy gives " + problem + "; give every store's folder");
       }
       onDamage.accept(new Damaged(problem));
+      SavedCopy passedOver = copies.get(e.partition).getFirst();
       List<List<SavedCopy>> others = new ArrayList<>(found);
-      others.set(
+      others.set(e.partition, own.stream().filter(copy -> !copy.equals(passedOver)).toList());
+      List<List<SavedCopy>> moreSpares = new ArrayList<>(spares);
+      moreSpares.set(
           e.partition,
-          own.stream().filter(copy -> !copy.equals(copies.get(e.partition).getFirst())).toList());
-      return new Remains(others, spares, founded, onDamage, newestTid).read(reader);
+          Stream.concat(spares.get(e.partition).stream(), Stream.of(passedOver)).toList());
+      return new Remains(others, moreSpares, founded, onDamage, newestTid).read(reader);
     }
   }
 
@@ -141,11 +147,41 @@ public final class Remains {
   }
 
   /**
-   * The stores that alone have a {@link #lost} version, while another has an earlier one whole. To
-   * go back to that would lose other commits, so the choice is the operator's.
+   * Hands over each {@link #lost} object with the newest earlier body that a copy of the same
+   * history has whole, if any. It keeps the snapshot's references, so that writing it back detaches
+   * nothing. To go back to a snapshot that has the body would lose other commits.
    */
-  public Set<Disk> hidingEarlierBodies() {
-    return hidingEarlierBodies;
+  public void readEarlierBodies(Consumer<Item> receiver) {
+    lost.byPartition(copies.size())
+        .forEach((partition, ids) -> readEarlierBodies(partition, ids, receiver));
+  }
+
+  private void readEarlierBodies(int partition, IdSet ids, Consumer<Item> receiver) {
+    SavedCopy newest = found.get(partition).getFirst();
+    List<SavedObjects> sources =
+        openSound(
+            generations(partition)
+                .filter(copy -> newest.continues(copy) || copy.continues(newest))
+                .toList());
+    try {
+      read(
+          partition,
+          ids,
+          items -> items.forEach(item -> withEarlierBody(item, sources).ifPresent(receiver)));
+    } finally {
+      sources.forEach(SavedObjects::close);
+    }
+  }
+
+  private Optional<Item> withEarlierBody(Item item, List<SavedObjects> sources) {
+    return sources.stream()
+        .flatMap(source -> source.newestWhole(item.id(), tid).stream())
+        .max(Comparator.comparingLong(body -> body.which().version()))
+        .map(newest -> new Item(item.id(), item.refs(), newest.body()));
+  }
+
+  private Stream<SavedCopy> generations(int partition) {
+    return Stream.concat(found.get(partition).stream(), spares.get(partition).stream());
   }
 
   public long tid() {
@@ -215,9 +251,7 @@ public final class Remains {
   /** Where one copy is damaged, the next goes on. */
   private void read(int partition, IdSet ids, Consumer<List<Item>> receiver) {
     List<SavedObjects> sources = openSound(copies.get(partition));
-    List<SavedObjects> current = openSound(found.get(partition));
-    List<SavedObjects> bodies = new ArrayList<>(current);
-    bodies.addAll(openSound(spares.get(partition)));
+    List<SavedObjects> bodies = openSound(generations(partition).toList());
     try {
       List<Item> items = new ArrayList<>();
       long bytes = 0;
@@ -231,9 +265,6 @@ public final class Remains {
             fromAny(
                 partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
         bytes += items.getLast().bytes();
-        if (lost.contains(id) && current.stream().anyMatch(it -> it.hasEarlierBody(id, tid))) {
-          copies.get(partition).forEach(copy -> hidingEarlierBodies.add(copy.disk()));
-        }
       }
       receiver.accept(items);
     } finally {

@@ -2,6 +2,7 @@ package winnow.database.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
@@ -48,14 +49,21 @@ public final class SavedObjects implements AutoCloseable {
     return new BulkCalls.Item(id, refs, new byte[0]);
   }
 
-  /** Whether the copy stopped before the snapshot, and had the object's body whole then. */
-  public boolean hasEarlierBody(long id, long snapshot) {
+  /** The newest version up to the snapshot whose body this copy has whole. */
+  public Optional<RescueCalls.Found> newestWhole(long id, long snapshot) {
     try {
-      Header header = copy.position() < snapshot ? headerAt(id, copy.position()) : null;
-      return header != null && soundBody(id, header.version()) != null;
+      Header header = headerAt(id, snapshot);
+      for (; header != null; header = headerAt(id, header.version() - 1)) {
+        byte[] body = soundBody(id, header.version());
+        if (body != null) {
+          return Optional.of(
+              new RescueCalls.Found(new RescueCalls.Wanted(id, header.version()), body));
+        }
+      }
     } catch (Damaged e) {
-      return false;
+      // Another copy may have it.
     }
+    return Optional.empty();
   }
 
   /** The id at which the ledger went on after an import, or 0 if the copy cannot tell. */

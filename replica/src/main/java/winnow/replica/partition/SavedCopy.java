@@ -36,25 +36,32 @@ public record SavedCopy(
         .toList();
   }
 
-  /** Blocks. Opens the partition's other generations on this disk, which may lack any object. */
-  public List<SavedCopy> openOtherGenerations() {
-    List<SavedCopy> others = new ArrayList<>();
+  /**
+   * Blocks. Every generation of a partition on this disk that can be read. Any may lack any object.
+   *
+   * @param open copies that are not to be opened a second time
+   */
+  public static List<SavedCopy> generations(Disk disk, int partition, List<SavedCopy> open) {
+    List<SavedCopy> generations = new ArrayList<>();
     for (Folder folder : Folder.all(disk, partition)) {
       try {
-        if (!folder.files().equals(files)) {
-          folder.open().map(SavedCopy::of).ifPresent(others::add);
-        }
+        open.stream()
+            .filter(copy -> copy.disk.equals(disk) && copy.files.equals(folder.files()))
+            .findAny()
+            .or(() -> folder.open().flatMap(it -> unlessDamaged(it, _ -> {}).findAny()))
+            .ifPresent(generations::add);
       } catch (Damaged e) {
         // Without its rows, nothing says which bytes are whose.
       }
     }
-    return others;
+    return generations;
   }
 
   private static Stream<SavedCopy> unlessDamaged(Folder.Opened opened, Consumer<Damaged> onDamage) {
     try {
       return Stream.of(of(opened));
     } catch (Damaged damage) {
+      opened.table().close();
       onDamage.accept(damage);
       return Stream.empty();
     }

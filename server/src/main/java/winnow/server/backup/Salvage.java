@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import winnow.database.backup.Remains;
 import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
@@ -23,9 +23,10 @@ public final class Salvage {
    * Commits after {@code tid} are left out; some store had reached {@code newestTid}.
    *
    * @param lost objects whose body is damaged in every copy, and is marked as lost
-   * @param hiding the stores without which some of those would come back as they were earlier
+   * @param earlier the file with earlier bodies of those, if a store had any whole
    */
-  public record Result(long tid, long newestTid, long objects, IdSet lost, List<Path> hiding) {}
+  public record Result(
+      long tid, long newestTid, long objects, IdSet lost, Optional<Path> earlier) {}
 
   private Salvage() {}
 
@@ -47,20 +48,43 @@ public final class Salvage {
               throw new TransferFailure(
                   "salvage must begin again without that copy, which a pipe does not allow; write to a file");
             }
-            Function<Disk, Path> folderOf = disk -> stores.get(disks.indexOf(disk));
-            return ExportFile.write(path, binary, progress, file -> fill(file, attempt, folderOf));
+            long objects = ExportFile.write(path, binary, progress, file -> fill(file, attempt));
+            return new Result(
+                attempt.tid(),
+                attempt.newestTid(),
+                objects,
+                attempt.lost(),
+                writeEarlierBodies(attempt, path));
           });
     } catch (IOException e) {
       throw new TransferFailure("cannot close a store's folder: " + e);
     }
   }
 
-  private static Result fill(ExportFile file, Remains remains, Function<Disk, Path> folderOf) {
+  private static long fill(ExportFile file, Remains remains) {
     file.start(remains.tid(), 0);
     remains.readObjects(items -> file.addObjects(items, remains.lost()));
     remains.readReclaimed(file::addReclaimed);
     file.later(remains.tid(), remains.idOnTheLine(file.highestId()));
-    List<Path> hiding = remains.hidingEarlierBodies().stream().map(folderOf).sorted().toList();
-    return new Result(remains.tid(), remains.newestTid(), file.objects(), remains.lost(), hiding);
+    return file.objects();
+  }
+
+  /** The file lies beside the export, or in the working folder if that went to a pipe. */
+  private static Optional<Path> writeEarlierBodies(Remains remains, Path export) {
+    IdSet found = new IdSet();
+    remains.readEarlierBodies(item -> found.add(item.id()));
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    Path path =
+        Path.of((Folders.isFile(export) ? export : "salvage-" + remains.tid()) + ".earlier.jsonl");
+    return ExportFile.write(
+        path,
+        false,
+        (_, _, _) -> {},
+        file -> {
+          remains.readEarlierBodies(item -> file.addObjects(List.of(item), new IdSet()));
+          return Optional.of(path);
+        });
   }
 }

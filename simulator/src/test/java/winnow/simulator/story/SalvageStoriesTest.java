@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.database.backup.Remains;
+import winnow.database.store.BulkCalls.Item;
 import winnow.database.store.Kinds;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -94,18 +95,10 @@ class SalvageStoriesTest {
 
   @Test
   void anOlderGenerationStillSuppliesABody() {
-    Node store = story.fleet.node("store-1");
     Map<Long, String> present = presentOnceSaved();
-    store.machine().crash();
-    MemoryDisk disk = store.machine().disk();
-    int partition = Ids.partition(folder[1], Story.PARTITIONS);
-    disk.openFile("partitions/" + partition + "/1/damaged").close();
-    // The old generation stays until the new one has said which bodies it lacks.
-    story.world.wires().drop(it -> it.request() instanceof RescueCalls.ListDamaged);
-    store.start();
-    story.world.runFor(3 * UNTIL_SAVED_MS);
-    stop("store-1");
-    List<String> newer = disk.files("partitions/" + partition + "/2");
+    String partition = partitionOf(folder[1]);
+    MemoryDisk disk = stopWithTwoGenerations("store-1", partition);
+    List<String> newer = disk.files(partition + "/2");
     assertThat(newer).isNotEmpty();
     newer.forEach(file -> disk.damage(file, 100));
 
@@ -113,9 +106,26 @@ class SalvageStoriesTest {
   }
 
   @Test
-  void aDamagedStoreIsNamedIfOnlyItHasALostVersionAndAnotherHasTheOneBefore() {
+  void soDoesOneBesideACopyThatIsPassedOver() {
+    Map<Long, String> present = presentOnceSaved();
+    String partition = partitionOf(folder[1]);
+    MemoryDisk passedOver = stopWithTwoGenerations("store-1", partition);
+    passedOver.damageRows(partition + "/2/rows", 'S');
+    MemoryDisk damaged = stop("store-2");
+    damaged.files(partition).forEach(file -> damaged.damage(file, 100));
+    List<Damaged> reported = new ArrayList<>();
+
+    Remains remains = new Remains(List.of(passedOver, damaged), reported::add);
+
+    assertThat(reported).hasSize(1);
+    assertThat(objects(remains)).isEqualTo(present);
+  }
+
+  @Test
+  void ifOnlyADamagedStoreHasAVersionTheOneBeforeIsKeptApart() {
     story.order(new Order.SetGrace(600_000));
-    presentOnceSaved();
+    story.commit(3_000, draft -> draft.write(folder[1]));
+    Map<Long, String> before = presentOnceSaved();
     MemoryDisk early = stop("store-2");
     story.commit(3_000, draft -> draft.write(folder[1]));
     presentOnceSaved();
@@ -130,7 +140,9 @@ class SalvageStoriesTest {
     objects(remains);
 
     assertThat(remains.lost()).isEqualTo(IdSet.of(folder[1]));
-    assertThat(remains.hidingEarlierBodies()).containsExactly(damaged);
+    List<Item> earlier = new ArrayList<>();
+    remains.readEarlierBodies(earlier::add);
+    assertThat(earlier).map(SalvageStoriesTest::describe).containsExactly(before.get(folder[1]));
   }
 
   @Test
@@ -197,6 +209,21 @@ class SalvageStoriesTest {
     return present;
   }
 
+  private static String partitionOf(long id) {
+    return "partitions/" + Ids.partition(id, Story.PARTITIONS);
+  }
+
+  private MemoryDisk stopWithTwoGenerations(String name, String partition) {
+    Node store = story.fleet.node(name);
+    store.machine().crash();
+    store.machine().disk().openFile(partition + "/1/damaged").close();
+    // The old generation stays until the new one has said which bodies it lacks.
+    story.world.wires().drop(it -> it.request() instanceof RescueCalls.ListDamaged);
+    store.start();
+    story.world.runFor(3 * UNTIL_SAVED_MS);
+    return stop(name);
+  }
+
   private MemoryDisk stop(String store) {
     story.fleet.node(store).retire();
     return story.fleet.node(store).machine().disk();
@@ -210,12 +237,11 @@ class SalvageStoriesTest {
 
   private static Map<Long, String> objects(Remains remains) {
     Map<Long, String> found = new TreeMap<>();
-    remains.readObjects(
-        items ->
-            items.forEach(
-                item ->
-                    found.put(
-                        item.id(), Arrays.toString(item.refs()) + Arrays.toString(item.body()))));
+    remains.readObjects(items -> items.forEach(item -> found.put(item.id(), describe(item))));
     return found;
+  }
+
+  private static String describe(Item item) {
+    return Arrays.toString(item.refs()) + Arrays.toString(item.body());
   }
 }
