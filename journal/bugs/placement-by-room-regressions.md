@@ -7,9 +7,12 @@
 | The only store of a third rack had under three reserves free, and got no copy | A move that gains a rack also had to keep the room | It needs only leave the newcomer two reserves. No move loses a rack, so the copy stays |
 | A partition above the average size was copied to a small store and dropped, every few seconds. A larger one filled the store each time | The size is a guess, and nothing remembered that it was wrong | Each call-off doubles the size assumed for that store |
 | After an election, a store that had died with the leader was given copies that did not fit | A store not yet heard counted as roomy | It takes only copies that a partition lacks, and is the last choice for them |
+| The first try at a large partition still filled a small store for a moment | Every copy was taken to be of the average size | Each copy's heartbeat has its size, and placement goes by the largest report for that partition |
+| A third rack whose store would be left under two reserves got no copy, and the status said nothing | Nothing looked | The status names that store. It now also takes those partitions that are small enough |
 
 - **Not chosen.** Gaining a rack whenever the copy fits at all: the store ends at the edge, cannot hand the copy back, and the next commits fill it. Remembering the size that a copy reached: other data that fills the disk for a moment would bar the store. A pause after a call-off: the store fills again after each pause.
 - **Measured** on real processes. The third rack got 8 of 8 partitions. The large partition was tried once in 45 s, not 10 times. Two elections gave the dead store nothing. With a partition of 50 MiB among three of 20, the one try filled the store and 1 commit was refused, where 6 had been.
 - **Cost.** After a call-off a store may hold fewer copies than would fit, until an election or until it has more room.
-- **Still open.** The first try at a copy that is larger than guessed can still fill the store for a moment, and so can one try for each doubling that the guess is short by. That needs each partition's real size in the heartbeat. An election forgets the doublings. A third rack whose store would be left under two reserves gets no copy from roomier stores, and the status does not say so.
-- **Tests.** `PlacementByRoomTest`. `aCopyThatWouldFillAStoreIsNotEvenTried` is expected to fail. The others failed without the fix.
+- **Limits.** The size counts live bodies and 32 bytes for each header, and leaves out references and old versions' rows. If those make a copy much larger, a try can still fill the store for a moment; the doubling remains for that, and an election forgets it.
+  A rack that lacks room does not make the status unhealthy, since every partition has three copies.
+- **Tests.** `PlacementByRoomTest`. `aCopyThatWouldFillAStoreIsNotEvenTried` was expected to fail until sizes were reported. `withAnySizesAndDisksPlacementEndsAndFillsNoStore` and `PlacementEndsTest` passed 4,000 seeds each.

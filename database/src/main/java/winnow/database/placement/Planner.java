@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.Founding;
+import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.Topology.Node;
@@ -69,6 +73,30 @@ public final class Planner {
             + " other "
             + role.word()
             + "s are up, and three copies need three; add one first";
+  }
+
+  /**
+   * The open stores whose rack lacks a partition that has two copies on one rack, and no move under
+   * way.
+   */
+  public static Stream<String> storesOnUnusedRacks(Topology topology) {
+    List<Set<String>> tooFew =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(partition -> topology.copies(Role.STORE, partition))
+            .filter(copies -> copies.size() == Spread.COPIES)
+            .map(
+                copies ->
+                    copies.stream()
+                        .map(it -> Spread.rackOf(it.member()))
+                        .collect(Collectors.toSet()))
+            .filter(racks -> racks.size() < Spread.COPIES)
+            .distinct()
+            .toList();
+    return topology.nodes(Role.STORE).stream()
+        .filter(node -> node.up() && !node.draining())
+        .map(Node::member)
+        .filter(store -> tooFew.stream().anyMatch(racks -> !racks.contains(Spread.rackOf(store))))
+        .map(Member::name);
   }
 
   /**
@@ -171,11 +199,12 @@ public final class Planner {
   private List<List<String>> place(
       Topology last, Role role, int founders, Collection<Node> nodes, long clockMs) {
     Map<String, Spread.Holder> holders = new TreeMap<>();
-    long copyBytes = role == Role.STORE ? Room.storeCopyBytes(roster.up()) : 0;
+    long[] copyBytes = copyBytes(last, role);
+    long largest = LongStream.of(copyBytes).max().orElse(0);
     for (Node node : nodes) {
       if (node.member().role() == role) {
-        Room room = room(node, copyBytes);
-        mayChangeUnseen |= room.full() || room.fearedLevelWith(1) < Room.PLENTY;
+        Room room = room(node);
+        mayChangeUnseen |= room.full() || room.fearedLevelWith(largest) < Room.PLENTY;
         holders.put(
             node.member().name(),
             new Spread.Holder(node.member(), node.up(), unwanted(node), room));
@@ -192,6 +221,7 @@ public final class Planner {
         new Spread(
             holders.values(),
             partitions,
+            copyBytes,
             (name, partition) -> {
               mayChangeUnseen = true;
               return roster.serves(name, partition);
@@ -217,13 +247,27 @@ public final class Planner {
         .toList();
   }
 
-  private Room room(Node node, long copyBytes) {
+  /** What a new copy of each partition would take. The average stands for one not yet reported. */
+  private long[] copyBytes(Topology topology, Role role) {
+    List<OptionalLong> reported =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(
+                partition ->
+                    roster.serving(topology, role, partition).stream()
+                        .mapToLong(copy -> copy.upkeep().bytes())
+                        .max())
+            .toList();
+    long average = (long) reported.stream().flatMapToLong(OptionalLong::stream).average().orElse(0);
+    return reported.stream().mapToLong(bytes -> bytes.orElse(average)).toArray();
+  }
+
+  private Room room(Node node) {
     String name = node.member().name();
     Heartbeat heard = roster.last(name);
     if (heard == null) {
       return node.up() && node.member().role() == Role.STORE ? Room.UNHEARD_STORE : Room.UNKNOWN;
     }
-    return Room.of(heard, copyBytes, movesCalledOff.getOrDefault(name, 0));
+    return Room.of(heard, movesCalledOff.getOrDefault(name, 0));
   }
 
   /**

@@ -1,6 +1,7 @@
 package winnow.database.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,8 +18,9 @@ import winnow.model.Member;
  *
  * <p>One full store stops commits, so room comes before evenness. No such move leaves its newcomer
  * with less room than its leaver has, and a store that runs short hands copies to those with far
- * more. The gap between the two rules keeps a copy from going back and forth, if its size was
- * guessed well. A store whose room is in doubt is the last choice for a copy that is lacking.
+ * more. The gap between the two rules keeps a copy from going back and forth, if it takes the space
+ * that its holders report. A store whose room is in doubt is the last choice for a copy that is
+ * lacking.
  */
 final class Spread {
   static final int COPIES = 3;
@@ -27,21 +29,19 @@ final class Spread {
   private static final int FAR_MORE_ROOM = 2;
   private static final int NOT_LOW = 2;
   private static final Comparator<Holder> BY_LOAD = Comparator.comparingInt(holder -> holder.load);
-  private static final Comparator<Holder> BY_ROOM =
-      Comparator.comparing(holder -> !holder.hasRoom());
 
   /** A question about a node's copy of a partition. */
   interface CopyTest {
     boolean test(String node, int partition);
   }
 
-  private record Move(Holder leaver, Holder newcomer, long racksGained) {
+  private record Move(Holder leaver, Holder newcomer, long bytes, long racksGained) {
     int loadGap() {
       return leaver.load - newcomer.load;
     }
 
     int roomGained() {
-      return newcomer.nextLevel() - leaver.level();
+      return newcomer.nextLevel(bytes) - leaver.level();
     }
 
     boolean relieves() {
@@ -51,7 +51,7 @@ final class Spread {
     boolean isWorthMaking() {
       if (racksGained > 0) {
         // Such a copy is never handed back, so it must not take its store to the edge.
-        return roomGained() >= 0 || newcomer.nextLevel() >= NOT_LOW;
+        return roomGained() >= 0 || newcomer.nextLevel(bytes) >= NOT_LOW;
       }
       return racksGained == 0 && roomGained() >= 0 && (loadGap() > 1 || relieves());
     }
@@ -72,35 +72,41 @@ final class Spread {
     private int leads;
     private int seconds;
     private int arrivals;
+    private long arrivingBytes;
     private int departures;
 
     Holder(Member member, boolean up, boolean unwanted, Room room) {
       name = member.name();
-      rack = member.rack().isEmpty() ? "node " + name : member.rack();
+      rack = rackOf(member);
       this.up = up;
       this.unwanted = unwanted;
       this.room = room;
     }
 
-    private boolean hasRoom() {
-      return arrivals < MAX_ARRIVALS && fitsACopy();
+    private boolean hasRoom(long bytes) {
+      return arrivals < MAX_ARRIVALS && fits(bytes);
     }
 
-    private boolean fitsACopy() {
-      return !room.full() && nextLevel() > 0;
+    private boolean fits(long bytes) {
+      return !room.full() && nextLevel(bytes) > 0;
     }
 
-    private boolean mayFitACopy() {
-      return !room.full() && room.levelWith(arrivals + 1) > 0;
+    private boolean mayFit(long bytes) {
+      return !room.full() && room.levelWith(arrivingBytes + bytes) > 0;
+    }
+
+    private void expect(long bytes) {
+      arrivals++;
+      arrivingBytes += bytes;
     }
 
     private int level() {
       return room.levelWith(0);
     }
 
-    /** With the copies that are arriving, and one more. */
-    private int nextLevel() {
-      return room.fearedLevelWith(arrivals + 1);
+    /** With the copies that are arriving, and one more of this size. */
+    private int nextLevel(long bytes) {
+      return room.fearedLevelWith(arrivingBytes + bytes);
     }
 
     private int levelToReplaceIt() {
@@ -114,6 +120,8 @@ final class Spread {
 
   private final List<Holder> open;
   private final List<List<Holder>> partitions;
+  private final long[] copyBytes;
+  private final long smallestBytes;
   private final CopyTest serves;
   private final CopyTest caughtUp;
 
@@ -121,10 +129,13 @@ final class Spread {
   Spread(
       Collection<Holder> holders,
       List<List<Holder>> partitions,
+      long[] copyBytes,
       CopyTest serves,
       CopyTest caughtUp) {
     open = holders.stream().filter(holder -> holder.up && !holder.unwanted).toList();
     this.partitions = partitions;
+    this.copyBytes = copyBytes;
+    smallestBytes = Arrays.stream(copyBytes).min().orElse(0);
     this.serves = serves;
     this.caughtUp = caughtUp;
     for (List<Holder> copies : partitions) {
@@ -133,11 +144,15 @@ final class Spread {
     }
   }
 
+  static String rackOf(Member member) {
+    return member.rack().isEmpty() ? "node " + member.name() : member.rack();
+  }
+
   /** Places a new database's partitions, all at once. */
   void found() {
     for (List<Holder> copies : partitions) {
       while (copies.size() < Math.min(COPIES, open.size())) {
-        add(copies, best(copies, copies, BY_LOAD).orElseThrow());
+        add(copies, best(copies, copies, 0, BY_LOAD).orElseThrow());
       }
       shareDuties(copies);
     }
@@ -150,7 +165,7 @@ final class Spread {
   void replaceLost() {
     for (List<Holder> copies : partitions) {
       if (copies.stream().allMatch(holder -> holder.unwanted && !holder.up)) {
-        best(copies, List.of(), BY_LOAD).ifPresent(newcomer -> add(copies, newcomer));
+        best(copies, List.of(), 0, BY_LOAD).ifPresent(newcomer -> add(copies, newcomer));
       }
     }
   }
@@ -165,9 +180,10 @@ final class Spread {
         List<Holder> copies = partitions.get(partition);
         List<Holder> wanted = wanted(partition);
         if (wanted.size() == left && (copies.size() < COPIES || isServed(partition))) {
-          best(copies, wanted, BY_ROOM.thenComparing(BY_LOAD))
-              .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFitACopy())
-              .ifPresent(newcomer -> startArrival(copies, newcomer));
+          long bytes = copyBytes[partition];
+          best(copies, wanted, bytes, byRoom(bytes).thenComparing(BY_LOAD))
+              .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFit(bytes))
+              .ifPresent(newcomer -> startArrival(copies, newcomer, bytes));
         }
       }
     }
@@ -175,10 +191,10 @@ final class Spread {
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Holder> copies = partitions.get(partition);
       if (copies.size() == COPIES && wanted(partition).size() == COPIES) {
-        Optional<Move> move = bestMove(copies, lightest);
+        Optional<Move> move = bestMove(copies, copyBytes[partition], lightest);
         if (move.isPresent() && allCaughtUp(partition, copies)) {
           startDeparture(move.get().leaver());
-          startArrival(copies, move.get().newcomer());
+          startArrival(copies, move.get().newcomer(), copyBytes[partition]);
           lightest = lightestWithRoom();
         }
       }
@@ -187,7 +203,7 @@ final class Spread {
 
   private int lightestWithRoom() {
     return open.stream()
-        .filter(Holder::hasRoom)
+        .filter(holder -> holder.hasRoom(smallestBytes))
         .mapToInt(holder -> holder.load)
         .min()
         .orElse(Integer.MAX_VALUE);
@@ -216,7 +232,7 @@ final class Spread {
       // A newcomer that waits for another holder, or has nothing to copy from, takes up no room.
       newcomers.stream()
           .filter(holder -> !caughtUp.test(holder.name, partition))
-          .forEach(holder -> holder.arrivals++);
+          .forEach(holder -> holder.expect(copyBytes[partition]));
     }
   }
 
@@ -224,7 +240,7 @@ final class Spread {
    * The move that gains a rack, or else keeps the racks and relieves a disk, or evens the load
    * most.
    */
-  private Optional<Move> bestMove(List<Holder> copies, int lightest) {
+  private Optional<Move> bestMove(List<Holder> copies, long bytes, int lightest) {
     long racks = racks(copies);
     List<Move> moves = new ArrayList<>();
     for (Holder leaver : copies) {
@@ -232,15 +248,16 @@ final class Spread {
         List<Holder> staying = without(copies, leaver);
         Comparator<Holder> byLevel =
             Comparator.<Holder, Boolean>comparing(
-                    holder -> holder.nextLevel() < leaver.levelToReplaceIt())
-                .thenComparing(holder -> holder.nextLevel() < NOT_LOW);
-        best(copies, staying, byLevel.thenComparing(BY_LOAD).thenComparing(BY_ROOM))
-            .filter(Holder::hasRoom)
+                    holder -> holder.nextLevel(bytes) < leaver.levelToReplaceIt())
+                .thenComparing(holder -> holder.nextLevel(bytes) < NOT_LOW);
+        best(copies, staying, bytes, byLevel.thenComparing(BY_LOAD).thenComparing(byRoom(bytes)))
+            .filter(holder -> holder.hasRoom(bytes))
             .map(
                 newcomer ->
                     new Move(
                         leaver,
                         newcomer,
+                        bytes,
                         racks(staying) + (sharesRack(newcomer, staying) ? 0 : 1) - racks))
             .filter(Move::isWorthMaking)
             .ifPresent(moves::add);
@@ -258,9 +275,13 @@ final class Spread {
     leaver.departures++;
   }
 
-  private static void startArrival(List<Holder> copies, Holder newcomer) {
+  private static void startArrival(List<Holder> copies, Holder newcomer, long bytes) {
     add(copies, newcomer);
-    newcomer.arrivals++;
+    newcomer.expect(bytes);
+  }
+
+  private static Comparator<Holder> byRoom(long bytes) {
+    return Comparator.comparing(holder -> !holder.hasRoom(bytes));
   }
 
   private static void add(List<Holder> copies, Holder newcomer) {
@@ -273,12 +294,12 @@ final class Spread {
    * node that it would not fit comes last: it would never finish the copy, and would stop commits.
    */
   private Optional<Holder> best(
-      List<Holder> copies, List<Holder> staying, Comparator<Holder> order) {
+      List<Holder> copies, List<Holder> staying, long bytes, Comparator<Holder> order) {
     return open.stream()
         .filter(holder -> !copies.contains(holder))
         .min(
-            Comparator.<Holder, Boolean>comparing(holder -> !holder.fitsACopy())
-                .thenComparing(holder -> !holder.mayFitACopy())
+            Comparator.<Holder, Boolean>comparing(holder -> !holder.fits(bytes))
+                .thenComparing(holder -> !holder.mayFit(bytes))
                 .thenComparing(holder -> sharesRack(holder, staying))
                 .thenComparing(order));
   }

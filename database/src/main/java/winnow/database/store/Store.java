@@ -19,7 +19,6 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
-import winnow.model.message.Heartbeat;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
@@ -60,8 +59,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
     outlet = new Outlet(replica, contents, bodies);
     compaction = new Compaction(replica, contents, purge);
     files = new FileCheck(replica, contents);
-    objects = new Gauge(replica.counters(), Heartbeat.STORE_OBJECTS);
-    liveBytes = new Gauge(replica.counters(), Heartbeat.STORE_LIVE_BYTES);
+    objects = new Gauge(replica.counters(), "store_objects");
+    liveBytes = new Gauge(replica.counters(), "store_live_bytes");
     showTotals();
   }
 
@@ -155,7 +154,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
         contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : erasedMs(),
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
-        damage.someLostIds());
+        damage.someLostIds(),
+        contents.totals().liveBytes + contents.totals().objects * Totals.HEADER_BYTES);
   }
 
   @Override

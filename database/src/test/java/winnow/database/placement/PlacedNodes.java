@@ -14,6 +14,7 @@ import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Upkeep;
 import winnow.world.World;
 
 /**
@@ -41,6 +42,10 @@ final class PlacedNodes {
   final World world;
   final Map<String, Machine> machines = new TreeMap<>();
   final long[] copyBytes;
+
+  /** What a copy takes beyond this, as in its table, its holders do not report. */
+  long mostReportedBytes = Long.MAX_VALUE;
+
   private final Role role;
   private Roster roster;
   private Planner planner;
@@ -114,8 +119,16 @@ final class PlacedNodes {
     return partitions().filter(partition -> holders(partition).contains(name)).count();
   }
 
+  long freeBytes(Machine machine) {
+    return machine.diskBytes - machine.whole.stream().mapToLong(it -> copyBytes[it]).sum();
+  }
+
   List<Member> listed() {
     return topology.nodes().stream().map(Topology.Node::member).toList();
+  }
+
+  List<String> storesOnUnusedRacks() {
+    return Planner.storesOnUnusedRacks(topology).toList();
   }
 
   static long racks(List<String> names) {
@@ -160,10 +173,8 @@ final class PlacedNodes {
       }
     }
     if (!roster.isNameTaken(machine.member, topology)) {
-      List<Heartbeat.Progress> copies =
-          machine.whole.stream().map(it -> new Heartbeat.Progress(it, true, 0, 0, 0, 0)).toList();
-      long used = machine.whole.stream().mapToLong(it -> copyBytes[it]).sum();
-      long free = machine.diskBytes - used;
+      List<Heartbeat.Progress> copies = machine.whole.stream().map(this::progress).toList();
+      long free = freeBytes(machine);
       roster.hear(
           new Heartbeat(
               machine.member,
@@ -173,10 +184,14 @@ final class PlacedNodes {
               space(free),
               free,
               copies,
-              List.of(
-                  new Heartbeat.Counter(Heartbeat.DISK_RESERVE_BYTES, RESERVE_BYTES),
-                  new Heartbeat.Counter(Heartbeat.STORE_LIVE_BYTES, used))));
+              List.of(new Heartbeat.Counter(Heartbeat.DISK_RESERVE_BYTES, RESERVE_BYTES))));
     }
+  }
+
+  private Heartbeat.Progress progress(int partition) {
+    long bytes = Math.min(copyBytes[partition], mostReportedBytes);
+    Upkeep upkeep = new Upkeep(Upkeep.UNKNOWN, false, 0, new long[0], bytes);
+    return new Heartbeat.Progress(partition, true, 0, 0, 0, 0, 0, upkeep);
   }
 
   private static Heartbeat.Space space(long free) {

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.database.placement.PlacedNodes.RESERVE_BYTES;
 
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 
 class PlacementByRoomTest {
@@ -26,6 +27,7 @@ class PlacementByRoomTest {
   void aCopyThatIsLargerThanGuessedIsNotMovedForEver(long bytes) {
     var nodes = stores(4, 20_000, "a", "b", "c");
     nodes.copyBytes[0] = bytes;
+    nodes.mostReportedBytes = 20_000;
     nodes.addWithDisk("d", 39_000);
     nodes.settle();
     assertThat(nodes.holders(0)).doesNotContain("d");
@@ -39,6 +41,7 @@ class PlacementByRoomTest {
   void aStoreWhoseMoveWasCalledOffStillTakesLostCopies() {
     var nodes = stores(4, 20_000, "a", "b", "c");
     nodes.copyBytes[0] = 30_000;
+    nodes.mostReportedBytes = 20_000;
     nodes.addWithDisk("d", 39_000);
     nodes.settle();
 
@@ -62,9 +65,6 @@ class PlacementByRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/placement-by-room-regressions.md",
-      withExceptions = AssertionError.class)
   void aCopyThatWouldFillAStoreIsNotEvenTried() {
     var nodes = stores(4, 20_000, "a", "b", "c");
     nodes.copyBytes[0] = 36_000;
@@ -72,6 +72,46 @@ class PlacementByRoomTest {
     nodes.run(1);
 
     assertThat(nodes.holders(0)).doesNotContain("d");
+  }
+
+  @Test
+  void aThirdRackThatLacksRoomTakesTheSmallCopiesAndIsNamedUntilItHasAll() {
+    var nodes = stores(4, 10, "a1", "a2", "b1");
+    nodes.copyBytes[0] = 36_000;
+    assertThat(nodes.storesOnUnusedRacks()).isEmpty();
+
+    nodes.addWithDisk("c1", 3 * RESERVE_BYTES);
+    nodes.settle();
+    assertThat(nodes.load("c1")).isEqualTo(3);
+    assertThat(nodes.storesOnUnusedRacks()).containsExactly("c1");
+
+    nodes.machines.get("c1").diskBytes = 1_000_000;
+    nodes.settle();
+    assertThat(nodes.storesOnUnusedRacks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("winnow.database.placement.PlacementEndsTest#seeds")
+  void withAnySizesAndDisksPlacementEndsAndFillsNoStore(int seed) {
+    var nodes = stores(1 << (seed % 6), 0, "a", "b", "c");
+    RandomGenerator random = nodes.world.random();
+    Arrays.setAll(nodes.copyBytes, _ -> random.nextLong(10L << random.nextInt(13)));
+    long all = Arrays.stream(nodes.copyBytes).sum();
+    nodes
+        .machines
+        .values()
+        .forEach(it -> it.diskBytes = all + random.nextLong(1, 5) * RESERVE_BYTES);
+    int racks = random.nextInt(1, 6);
+    for (int step = random.nextInt(8); step >= 0; step--) {
+      nodes.addWithDisk(
+          (char) ('a' + random.nextInt(racks)) + "-" + step,
+          RESERVE_BYTES + random.nextLong(all + 4 * RESERVE_BYTES));
+      for (int round = random.nextInt(30); round > 0; round--) {
+        nodes.run(1);
+        assertThat(nodes.machines.values()).allMatch(it -> nodes.freeBytes(it) >= RESERVE_BYTES);
+      }
+    }
+    nodes.settle();
   }
 
   private static PlacedNodes stores(int partitions, long copyBytes, String... names) {

@@ -25,7 +25,8 @@ class SpreadTest {
     List<List<Spread.Holder>> partitions =
         Stream.<List<Spread.Holder>>generate(ArrayList::new).limit(count).toList();
 
-    new Spread(holders, partitions, (_, _) -> true, (_, _) -> true).found();
+    new Spread(holders, partitions, new long[partitions.size()], (_, _) -> true, (_, _) -> true)
+        .found();
 
     for (int place = 0; place < 2; place++) {
       Multiset<Spread.Holder> duties = HashMultiset.create();

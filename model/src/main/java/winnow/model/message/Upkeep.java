@@ -9,21 +9,23 @@ package winnow.model.message;
  *     to replace a damaged table
  * @param lostBodies how many bodies are damaged here and in every other copy
  * @param lostIds the first few of the objects that those belong to
+ * @param bytes about what the bodies and their headers would take in a new copy
  */
-public record Upkeep(long erasedMs, boolean unchecked, long lostBodies, long[] lostIds) {
+public record Upkeep(
+    long erasedMs, boolean unchecked, long lostBodies, long[] lostIds, long bytes) {
   public static final long UNKNOWN = 0;
 
   /** For a copy that keeps no bodies, or is not open. */
-  public static final Upkeep NONE = new Upkeep(UNKNOWN, false, 0, new long[0]);
+  public static final Upkeep NONE = new Upkeep(UNKNOWN, false, 0, new long[0], 0);
 
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 
   public Upkeep asUnchecked() {
-    return new Upkeep(erasedMs, true, lostBodies, lostIds);
+    return new Upkeep(erasedMs, true, lostBodies, lostIds, bytes);
   }
 
   public Upkeep withErasureUnknown() {
-    return new Upkeep(UNKNOWN, unchecked, lostBodies, lostIds);
+    return new Upkeep(UNKNOWN, unchecked, lostBodies, lostIds, bytes);
   }
 }

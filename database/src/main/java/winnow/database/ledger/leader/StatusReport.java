@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.database.ledger.state.LedgerState;
+import winnow.database.placement.Planner;
 import winnow.database.placement.Roster;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -83,6 +84,9 @@ final class StatusReport {
       blockers.add(
           "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
     }
+    note(
+        "some partitions have two copies on one rack, until these stores have the room and the time to take them",
+        Planner.storesOnUnusedRacks(topology));
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();
