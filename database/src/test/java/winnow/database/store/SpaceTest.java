@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.DataFile;
 import winnow.runtime.Promise;
@@ -61,6 +62,21 @@ class SpaceTest {
     assertThat(rewritten).isLessThan(before);
     stores.world.runFor(600_000);
     assertThat(stores.counter("store_rewritten_bytes")).isEqualTo(rewritten);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/specks-keep-their-space.md",
+      withExceptions = AssertionError.class)
+  void soDoTheyInALargerPartitionWithinTenMinutesOrTheLagShows() {
+    stores.fill(200_000, 200);
+    long before = stores.fileBytes();
+    log.reclaim(LongStream.range(0, 200_000).filter(id -> id % 50 == 0));
+    stores.settle();
+    stores.world.runFor(600_000);
+
+    boolean lags = stores.replica().store.settledMs() < stores.replica().time().clockMs();
+    assertThat(lags || before - stores.fileBytes() > 4_000 * 200 * 3 / 4).isTrue();
   }
 
   @Test
