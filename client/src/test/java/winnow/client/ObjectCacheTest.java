@@ -121,6 +121,17 @@ class ObjectCacheTest {
     assertThat(cache.read(1).getVersion()).isEqualTo(LOST + 2);
   }
 
+  @Test
+  void anObjectIsPresentAgainAfterARecoveryThatLostOnlyItsSweep() {
+    gateway.state = StoredObject.State.RECLAIMED;
+    assertThat(cache.read(2).getState()).isEqualTo(StoredObject.State.RECLAIMED);
+
+    gateway.state = StoredObject.State.PRESENT;
+    cache.sync();
+
+    assertThat(cache.read(2).getState()).isEqualTo(StoredObject.State.PRESENT);
+  }
+
   private static ChangesReply change(long tid, long written) {
     return ChangesReply.newBuilder()
         .setTid(tid)
@@ -133,11 +144,12 @@ class ObjectCacheTest {
     final BlockingQueue<StreamObserver<ChangesReply>> streams = new LinkedBlockingQueue<>();
     volatile long newest = LOST;
     volatile long lost = -1;
+    volatile StoredObject.State state = StoredObject.State.PRESENT;
 
     @Override
     public void read(ReadRequest request, StreamObserver<ReadReply> caller) {
       ReadReply.Builder reply = ReadReply.newBuilder().setTid(newest);
-      request.getIdsList().forEach(id -> reply.addObjectsBuilder().setId(id).setVersion(newest));
+      request.getIdsList().forEach(id -> reply.addObjectsBuilder().setId(id).setVersion(newest).setState(state));
       answer(request.getAt(), reply.build(), caller);
     }
 

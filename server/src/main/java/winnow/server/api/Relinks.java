@@ -50,7 +50,8 @@ final class Relinks {
   private static long append(Database database, String requestId, long id, long parentId) {
     StoreCalls.Stored parent = read(database, parentId);
     if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
-      return parent.version();
+      // Another attempt may have made it since this one began, and the parent been saved again.
+      return database.committedAt(requestId).orElse(parent.version());
     }
     long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
     Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());

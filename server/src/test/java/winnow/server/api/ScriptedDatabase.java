@@ -48,10 +48,12 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile List<ExplainCalls.Subtree> subtrees = List.of();
   volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
   volatile long windowLeftMs;
+  volatile Runnable beforeRead = () -> {};
   volatile Status status = status(0, true, "", List.of(), List.of());
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final Map<Long, StoreCalls.Stored> objects = new HashMap<>();
+  private final Map<String, Long> tids = new HashMap<>();
   private volatile Promise<Boolean> gate = Promise.of(true);
   private volatile Promise<Boolean> bodiesGate = Promise.of(true);
   private long nextId = Ids.FIRST;
@@ -163,6 +165,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
     enter();
+    beforeRead.run();
     if (storesAreDown && ids.length > 0) {
       throw new Refusal(Refusal.Code.UNAVAILABLE, "no store");
     }
@@ -203,7 +206,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     if (commitsAreRefused) {
       throw new Refusal(Refusal.Code.UNAVAILABLE, "the stores are behind");
     }
-    tid++;
+    tids.put(transaction.requestId(), ++tid);
     for (Api.Put put : transaction.writes()) {
       objects.put(
           put.id(),
@@ -214,9 +217,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public OptionalLong committedAt(String requestId) {
-    return commits.stream().anyMatch(commit -> commit.requestId().equals(requestId))
-        ? OptionalLong.of(tid)
-        : OptionalLong.empty();
+    Long made = tids.get(requestId);
+    return made == null ? OptionalLong.empty() : OptionalLong.of(made);
   }
 
   /** Echoes its arguments. */

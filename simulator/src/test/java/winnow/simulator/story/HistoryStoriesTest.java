@@ -326,6 +326,39 @@ class HistoryStoriesTest {
     assertThat(ids.isDone()).as("ids were given").isFalse();
   }
 
+  @Test
+  void theFeedDoesNotGoOnInADatabaseThatWasWipedAndFoundedAgain() {
+    begin(1, 0);
+    long old = rewriteOften();
+    story.fleet.nodes().forEach(Node::wipe);
+    emptyTheLedger();
+    folder[1] = ROOT;
+    rewind.ask(this::increment);
+
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 0)));
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 1_000)));
+  }
+
+  @Test
+  void aRecoveryThatLosesOnlyASweepBringsObjectsBackAndTheFeedSaysNothing() {
+    story = new Story();
+    rewind = new Rewind(story);
+    folder = story.folder(4, 100);
+    story.order(new Order.Pause("until the copy is made"));
+    long last = story.unlink(ROOT, folder[0]);
+    rewind.copyLedger("store-3");
+    story.order(new Order.Resume());
+    story.world.runFor(20_000);
+    assertThat(rewind.ask(this::counter).state()).isEqualTo(StoreCalls.State.RECLAIMED);
+
+    rewind.loseLedger();
+    rewind.forceRecovery();
+
+    assertThat(rewind.ask(this::counter).state()).isEqualTo(StoreCalls.State.PRESENT);
+    assertThat(rewind.ask(gateway -> gateway.changes(last, 10, 0)).commits())
+        .allMatch(commit -> commit.written().length == 0);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aRequestThatAnEmptyMemberHoldsIsNotAnsweredFromItsNewDatabase(int relays) {

@@ -1,0 +1,52 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import winnow.database.gateway.Api;
+import winnow.model.message.Order;
+
+class RelinksTest {
+  private static final long PARENT = 60;
+  private static final long CHILD = 70;
+
+  @AutoClose private final ScriptedDatabase database = new ScriptedDatabase();
+  private final Order.Ticket ticket = database.newTicket();
+
+  @Test
+  void anAttemptThatItsTwinOvertakesGivesTheTwinsTid() {
+    saveParent();
+    AtomicLong twin = new AtomicLong();
+    database.beforeRead =
+        () -> {
+          database.beforeRead = () -> {};
+          twin.set(link());
+          saveParent(CHILD);
+        };
+
+    long tid = link();
+
+    assertThat(tid).isEqualTo(twin.get());
+  }
+
+  @Test
+  void aReferenceThatIsThereAlreadyGivesTheParentsVersion() {
+    long version = saveParent(CHILD);
+
+    assertThat(link()).isEqualTo(version);
+    assertThat(database.commits).hasSize(1);
+  }
+
+  private long link() {
+    return Relinks.link(database, Optional.of(ticket), CHILD, PARENT);
+  }
+
+  private long saveParent(long... refs) {
+    var put = new Api.Put(PARENT, 0, refs, new byte[0]);
+    return database.commit(new Api.Transaction("save", List.of(put), List.of()));
+  }
+}
