@@ -426,6 +426,24 @@ class ContinuousBackupTest {
     assertThat(command(restore).out()).contains("Restored");
   }
 
+  @Test
+  void aSubtreeIsLinkedUnderAParentThatIsSavedBetweenAnyTwoCalls() throws IOException {
+    long top = reclaimedAfterABackup();
+    long parent = child(0, "busy");
+    var subtree = new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), top);
+    try (var editor = new Interloper(live.access().gateways().getFirst());
+        WinnowClient behind =
+            WinnowClient.builder(List.of(editor.url()), live.access().token())
+                .timeout(Duration.ofMinutes(1))
+                .connect()) {
+      Graft graft = new Graft(behind, subtree);
+
+      graft.linkUnder(parent, false, () -> editor.beforeEachMessage(() -> rewrite(parent, "new")));
+
+      assertThat(client.read(parent).getRefsList()).containsExactly(graft.newId(top));
+    }
+  }
+
   private long reclaimedAfterABackup() {
     long top = child(0, "folder");
     backUpOnce();

@@ -291,7 +291,9 @@ public final class ObjectCache implements AutoCloseable {
 
   /** A recovery may lose a sweep and no commit, and the feed would not tell. */
   private synchronized void fill(Entry entry, StoredObject object) {
-    if (object.getState() != StoredObject.State.RECLAIMED && entry.object == null && entry.equals(entries.get(object.getId()))) {
+    if (object.getState() != StoredObject.State.RECLAIMED
+        && entry.object == null
+        && entry.equals(entries.get(object.getId()))) {
       entry.object = object;
       entry.bytes += object.getSerializedSize();
       bytes += object.getSerializedSize();

@@ -127,8 +127,19 @@ public final class Operator {
 
   /** Undoes a detach. Returns the TID of a version of the parent that refers to the object. */
   public long relink(long id, long parent) {
-    RelinkRequest request = RelinkRequest.newBuilder().setId(id).setUnder(parent).build();
-    return call(OperatorGrpc.getRelinkMethod(), withTicket(request)).getTid();
+    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent));
+  }
+
+  /** The same, but {@code INVALID} if the parent has another restored copy of the original. */
+  public long linkOnlyCopy(long id, long parent, long original) {
+    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent).setOnlyCopyOf(original));
+  }
+
+  /** A gateway gives up on a busy parent after some tries. */
+  private long relink(RelinkRequest.Builder link) {
+    RelinkRequest request = withTicket(link.build());
+    return Conflicts.retry(
+        gateways.timeout(), () -> call(OperatorGrpc.getRelinkMethod(), request).getTid());
   }
 
   private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {

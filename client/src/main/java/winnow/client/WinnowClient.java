@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +16,6 @@ import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
-import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.ReadReply;
@@ -38,8 +36,6 @@ import winnow.v1.WinnowGrpc;
 public final class WinnowClient implements AutoCloseable {
   /** What a transaction's work returned, and the TID at which it took effect. */
   public record Committed<T>(T value, long tid) {}
-
-  private static final long MAX_CONFLICT_PAUSE_MS = 200;
 
   private final Gateways gateways;
   private final IdSupply ids;
@@ -159,21 +155,13 @@ public final class WinnowClient implements AutoCloseable {
    * snapshot, until the timeout, so the work must have no other effect.
    */
   public <T> Committed<T> transact(Function<Transaction, T> work) {
-    long start = System.nanoTime();
-    for (long ceilingMs = 2; ; ceilingMs = Math.min(2 * ceilingMs, MAX_CONFLICT_PAUSE_MS)) {
-      Transaction transaction = new Transaction(this);
-      try {
-        T value = work.apply(transaction);
-        return new Committed<>(value, transaction.commit());
-      } catch (WinnowException e) {
-        boolean stale =
-            e.error() == Failure.Error.CONFLICT || e.error() == Failure.Error.SNAPSHOT_TOO_OLD;
-        if (!stale || System.nanoTime() - start > gateways.timeout().toNanos()) {
-          throw e;
-        }
-      }
-      Gateways.pause(ThreadLocalRandom.current().nextLong(ceilingMs));
-    }
+    return Conflicts.retry(
+        gateways.timeout(),
+        () -> {
+          Transaction transaction = new Transaction(this);
+          T value = work.apply(transaction);
+          return new Committed<>(value, transaction.commit());
+        });
   }
 
   /** {@link #transact} for work that returns nothing. Returns the TID. */

@@ -149,7 +149,9 @@ class ObjectCacheTest {
     @Override
     public void read(ReadRequest request, StreamObserver<ReadReply> caller) {
       ReadReply.Builder reply = ReadReply.newBuilder().setTid(newest);
-      request.getIdsList().forEach(id -> reply.addObjectsBuilder().setId(id).setVersion(newest).setState(state));
+      request
+          .getIdsList()
+          .forEach(id -> reply.addObjectsBuilder().setId(id).setVersion(newest).setState(state));
       answer(request.getAt(), reply.build(), caller);
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import winnow.database.backup.CopyMark;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.model.message.AuditCalls;
@@ -151,6 +152,10 @@ final class OperatorCalls {
     if (id == parent) {
       throw Rejection.invalid("a reference to itself cannot keep object " + id);
     }
+    Optional<CopyMark> onlyCopy =
+        request.hasOnlyCopyOf()
+            ? Optional.of(new CopyMark(inRange(request.getOnlyCopyOf(), "onlyCopyOf")))
+            : Optional.empty();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return relinkMemory.reserve(
         Api.MAX_READ_BYTES,
@@ -158,7 +163,7 @@ final class OperatorCalls {
             lanes.run(
                 database ->
                     CommitReply.newBuilder()
-                        .setTid(Relinks.link(database, ticket, id, parent))
+                        .setTid(Relinks.link(database, ticket, id, parent, onlyCopy))
                         .build()));
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import winnow.database.backup.CopyMark;
 import winnow.database.gateway.Api;
 import winnow.database.gateway.Database;
 import winnow.database.gateway.Refusal;
@@ -20,8 +21,17 @@ final class Relinks {
 
   private Relinks() {}
 
-  /** In a fiber. Returns a version of the parent that refers to the object. */
-  static long link(Database database, Optional<Order.Ticket> brought, long id, long parentId) {
+  /**
+   * In a fiber. Returns a version of the parent that refers to the object.
+   *
+   * @param onlyCopy a mark that no other child of the parent may have
+   */
+  static long link(
+      Database database,
+      Optional<Order.Ticket> brought,
+      long id,
+      long parentId,
+      Optional<CopyMark> onlyCopy) {
     Order.Ticket now = database.newTicket();
     Order.Ticket ticket = brought.orElse(now);
     // It would never grow too old, and so outlast the ledger's memory of its request id.
@@ -35,7 +45,7 @@ final class Relinks {
     OptionalLong made = database.committedAt(requestId);
     for (int tries = 1; made.isEmpty(); tries++) {
       try {
-        return append(database, requestId, id, parentId);
+        return append(database, requestId, id, parentId, onlyCopy);
       } catch (Refusal refusal) {
         // Another attempt may have been made meanwhile.
         made = database.committedAt(requestId);
@@ -47,15 +57,32 @@ final class Relinks {
     return made.getAsLong();
   }
 
-  private static long append(Database database, String requestId, long id, long parentId) {
+  private static long append(
+      Database database, String requestId, long id, long parentId, Optional<CopyMark> onlyCopy) {
     StoreCalls.Stored parent = read(database, parentId);
     if (Arrays.stream(parent.refs()).anyMatch(ref -> ref == id)) {
       // Another attempt may have made it since this one began, and the parent been saved again.
       return database.committedAt(requestId).orElse(parent.version());
     }
+    onlyCopy.ifPresent(mark -> requireNoCopy(database, parent, mark));
     long[] refs = LongStream.concat(Arrays.stream(parent.refs()), LongStream.of(id)).toArray();
     Api.Put put = new Api.Put(parentId, parent.version(), refs, parent.body());
     return database.commit(new Api.Transaction(requestId, List.of(put), List.of()));
+  }
+
+  private static void requireNoCopy(Database database, StoreCalls.Stored parent, CopyMark mark) {
+    OptionalLong copy =
+        mark.findAmong(
+            parent.refs(),
+            ids ->
+                database.versions(ids, 0).objects().stream()
+                    .allMatch(object -> object.state() == StoreCalls.State.ABSENT));
+    if (copy.isPresent()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "%d already refers to another copy, %d".formatted(parent.id(), copy.getAsLong()),
+          copy.getAsLong());
+    }
   }
 
   private static StoreCalls.Stored read(Database database, long parentId) {

@@ -42,7 +42,7 @@ class RelinksTest {
   }
 
   private long link() {
-    return Relinks.link(database, Optional.of(ticket), CHILD, PARENT);
+    return Relinks.link(database, Optional.of(ticket), CHILD, PARENT, Optional.empty());
   }
 
   private long saveParent(long... refs) {

@@ -1,7 +1,7 @@
 package winnow.server.backup.continuous;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.database.backup.CopyMark;
 import winnow.database.backup.TransferFailure;
-import winnow.database.gateway.Api;
 import winnow.database.ledger.CommitMemory;
 import winnow.database.store.BulkCalls;
 import winnow.v1.AddHoldRequest;
@@ -31,9 +31,7 @@ import winnow.v1.Write;
  * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
  * until then. If this is interrupted, the hold lapses and they go like any orphans.
  *
- * <p>The new top's id is one whose low bits follow from the old id, and whose neighbours stay
- * unused. So a later run can tell that the parent has a copy, whatever has been written to that
- * since.
+ * <p>The new top's id has a {@link CopyMark}, so a later run can tell that the parent has a copy.
  */
 public final class Graft {
   /** So many empty objects fit every node's memory. */
@@ -42,11 +40,6 @@ public final class Graft {
   private static final Duration HOLD = Duration.ofSeconds(30);
 
   private static final Duration HOLD_FOR_A_RELINK = Duration.ofMinutes(10);
-
-  /** On each side of the new top. An application uses its ids one after another. */
-  private static final int UNUSED_IDS = 16;
-
-  private static final long MARK_BITS = (1 << 24) - 1;
 
   private final WinnowClient client;
   private final Subtree subtree;
@@ -68,25 +61,21 @@ public final class Graft {
 
   /** Throws if the parent refers to what an earlier run made of the old top. */
   public static void requireNoCopy(WinnowClient client, StoredObject parent, long oldTop) {
-    for (long child : parent.getRefsList()) {
-      if (child > oldTop && (child & MARK_BITS) == markOf(oldTop) && standsAlone(client, child)) {
-        throw new TransferFailure(
-            ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
-                    + " more was linked. If you want another copy, add --again")
-                .formatted(parent.getId(), child, oldTop));
-      }
+    OptionalLong copy =
+        new CopyMark(oldTop)
+            .findAmong(Longs.toArray(parent.getRefsList()), ids -> areAllAbsent(client, ids));
+    if (copy.isPresent()) {
+      throw new TransferFailure(
+          ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
+                  + " more was linked. If you want another copy, add --again")
+              .formatted(parent.getId(), copy.getAsLong(), oldTop));
     }
   }
 
-  private static boolean standsAlone(WinnowClient client, long id) {
-    ReadRequest.Builder around = ReadRequest.newBuilder();
-    LongStream.rangeClosed(1, UNUSED_IDS).forEach(by -> around.addIds(id - by).addIds(id + by));
-    return client.versions(around.build()).getObjectsList().stream()
+  private static boolean areAllAbsent(WinnowClient client, long[] ids) {
+    ReadRequest request = ReadRequest.newBuilder().addAllIds(Longs.asList(ids)).build();
+    return client.versions(request).getObjectsList().stream()
         .allMatch(object -> object.getState() == StoredObject.State.ABSENT);
-  }
-
-  private static long markOf(long oldTop) {
-    return HashCommon.murmurHash3(oldTop) & MARK_BITS;
   }
 
   /**
@@ -133,22 +122,21 @@ public final class Graft {
     return tid.getAsLong();
   }
 
-  /** One transaction, so that of two runs only one links, however late its commit arrives. */
+  /** The gateway checks and links at once, so of two runs only one links, however late it is. */
   private OptionalLong tryToLink(long parent, boolean again) {
     try {
       return OptionalLong.of(
-          client.update(
-              tx -> {
-                if (!again) {
-                  requireNoCopy(client, tx.read(parent), subtree.top);
-                }
-                tx.link(parent, newTop);
-              }));
+          again
+              ? client.operator().relink(newTop, parent)
+              : client.operator().linkOnlyCopy(newTop, parent, subtree.top));
     } catch (WinnowException e) {
-      if (e.error() != Failure.Error.CONFLICT) {
-        throw e;
+      if (e.error() == Failure.Error.CONFLICT) {
+        return OptionalLong.empty();
       }
-      return OptionalLong.empty();
+      if (e.error() == Failure.Error.INVALID && !again) {
+        requireNoCopy(client, client.read(parent), subtree.top);
+      }
+      throw e;
     }
   }
 
@@ -173,18 +161,8 @@ public final class Graft {
     }
   }
 
-  private long allocateMarked() {
-    while (true) {
-      long first = client.allocate(Api.MAX_IDS);
-      long offset = (markOf(subtree.top) - first) & MARK_BITS;
-      if (UNUSED_IDS <= offset && offset < Api.MAX_IDS - UNUSED_IDS) {
-        return first + offset;
-      }
-    }
-  }
-
   private void createEmpty() {
-    newTop = allocateMarked();
+    newTop = new CopyMark(subtree.top).newId(count -> client.allocate((int) count));
     for (int done = 0; done < oldIds.length; done += WRITES_A_COMMIT) {
       int count = Math.min(WRITES_A_COMMIT, oldIds.length - done);
       firstIds.add(client.allocate(count));
