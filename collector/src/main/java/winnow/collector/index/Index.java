@@ -255,8 +255,10 @@ public final class Index {
     if (isQueued) {
       row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
     }
-    boolean isLinkedFromOlder = !use.creates() && use.via() != use.id() && !use.viaIsNewborn();
-    rows.put(isLinkedFromOlder ? row.withDrop(row.drop().asRegained()) : row);
+    if (!use.creates() && use.via() != use.id()) {
+      row = row.withDrop(row.drop().linkedAt(tid, use.via(), use.viaIsNewborn()));
+    }
+    rows.put(row);
   }
 
   private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {

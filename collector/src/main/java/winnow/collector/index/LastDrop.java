@@ -13,6 +13,8 @@ import winnow.model.codec.Encoder;
  * @param hintedAt the referrer that is its first hint, or was last, has been one since this TID at
  *     the latest; 0 if it has been one for as long as the row has existed
  * @param regained whether that commit or a later one has linked it from an older object
+ * @param link the last that it got in a later commit than that, from an older object or as its
+ *     first since the drop
  */
 public record LastDrop(
     long commit,
@@ -20,19 +22,28 @@ public record LastDrop(
     long forgottenThrough,
     long releasedDue,
     long hintedAt,
-    boolean regained) {
+    boolean regained,
+    Link link) {
+  /** A reference that the referrer did not hold before the commit. */
+  public record Link(long commit, long referrer) {
+    public static final Link NONE = new Link(0, NO_PARENT);
+  }
+
   public static final long NO_PARENT = -1;
   public static final LastDrop NONE = new LastDrop(0, NO_PARENT, 0);
 
+  private static final int REGAINED = 1;
+  private static final int HAS_LINK = 2;
+
   public LastDrop(long commit, long parent, long forgottenThrough) {
-    this(commit, parent, forgottenThrough, 0, 0, false);
+    this(commit, parent, forgottenThrough, 0, 0, false, Link.NONE);
   }
 
   /** It keeps the first of the parents that the commit dropped it from, and forgets the others. */
   LastDrop replacedBy(long laterCommit, long[] parents) {
     long forgotten = parents.length > 1 ? laterCommit : Math.max(commit, forgottenThrough);
-    return new LastDrop(
-        laterCommit, parents.length > 0 ? parents[0] : NO_PARENT, forgotten, 0, hintedAt, false);
+    long first = parents.length > 0 ? parents[0] : NO_PARENT;
+    return new LastDrop(laterCommit, first, forgotten, 0, hintedAt, false, Link.NONE);
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
@@ -43,27 +54,41 @@ public record LastDrop(
         Math.max(floor, forgottenThrough),
         Math.max(due, releasedDue),
         hintedAt,
-        regained);
+        regained,
+        link);
   }
 
   LastDrop withHintAt(long tid) {
-    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid, regained);
+    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid, regained, link);
   }
 
-  LastDrop asRegained() {
-    return new LastDrop(commit, parent, forgottenThrough, releasedDue, hintedAt, commit != 0);
+  /** Most newborn referrers are new versions that share the object, and are not worth noting. */
+  LastDrop linkedAt(long tid, long referrer, boolean isNewborn) {
+    boolean isFirstSinceDrop = commit != 0 && !regained && link.commit() == 0;
+    return new LastDrop(
+        commit,
+        parent,
+        forgottenThrough,
+        releasedDue,
+        hintedAt,
+        regained || (commit != 0 && !isNewborn),
+        tid > commit && (!isNewborn || isFirstSinceDrop) ? new Link(tid, referrer) : link);
   }
 
   void write(Encoder out, long id, long used) {
     out.signed(commit - used).signed(parent - id).number(forgottenThrough);
-    if (releasedDue != 0 || hintedAt != 0 || regained) {
+    int flags = (regained ? REGAINED : 0) | (link.commit() == 0 ? 0 : HAS_LINK);
+    if (releasedDue != 0 || hintedAt != 0 || flags != 0) {
       out.signed(forgottenThrough - releasedDue);
     }
-    if (hintedAt != 0 || regained) {
+    if (hintedAt != 0 || flags != 0) {
       out.number(used - hintedAt);
     }
-    if (regained) {
-      out.number(1);
+    if (flags != 0) {
+      out.number(flags);
+    }
+    if ((flags & HAS_LINK) != 0) {
+      out.number(used - link.commit()).signed(link.referrer() - id);
     }
   }
 
@@ -74,7 +99,9 @@ public record LastDrop(
     long forgotten = in.number();
     long releasedDue = in.remaining() > after ? forgotten - in.signed() : 0;
     long hintedAt = in.remaining() > after ? used - in.number() : 0;
-    boolean regained = in.remaining() > after && in.number() == 1;
-    return new LastDrop(commit, parent, forgotten, releasedDue, hintedAt, regained);
+    long flags = in.remaining() > after ? in.number() : 0;
+    Link link = (flags & HAS_LINK) == 0 ? Link.NONE : new Link(used - in.number(), id + in.signed());
+    return new LastDrop(
+        commit, parent, forgotten, releasedDue, hintedAt, (flags & REGAINED) != 0, link);
   }
 }

@@ -49,6 +49,7 @@ public final class OrphanCount {
   /** The search's members, and what is detached beside and below them. */
   private IdSet orphans = new IdSet();
 
+  private final Reattached reattached;
   private long rowsRead;
   private long roundTrips;
 
@@ -58,11 +59,13 @@ public final class OrphanCount {
     this.search = search;
     this.terms = terms;
     neighbours = new Neighbours(scout, this::spend);
+    reattached = new Reattached(neighbours);
   }
 
   /**
    * Searches from the candidates, then from all others of the commits whose candidates are
-   * detached, and so on. Returns how many orphans these commits have together.
+   * detached, and so on. Returns how many orphans these commits have together, with those that
+   * were linked again before anyone was asked.
    *
    * @param newestCommit of those that the candidates are owed to
    */
@@ -75,6 +78,8 @@ public final class OrphanCount {
     first.countOnlyThrough(newestCommit);
     first.assumeDetached(search.members());
     IdSet detached = first.detachedAmong(candidates);
+    // The commit's other candidates may be counted only after these have left the queue.
+    detached.addAll(reattached.entriesAmong(candidates.without(detached), search.members()));
     IdSet searched = candidates.copy();
     for (IdSet next = widen(detached, searched);
         !next.isEmpty();
@@ -91,9 +96,16 @@ public final class OrphanCount {
     graph.countOnlyThrough(Math.max(newestMet, newestCommit));
     graph.assumeDetached(members);
     searched.addAll(search.survivors());
-    orphans = neighbours.descend(searched, ids -> graph.detachedAmong(ids.without(members)));
+    IdSet met = new IdSet();
+    orphans =
+        neighbours.descend(
+            searched,
+            ids -> {
+              met.addAll(ids);
+              return graph.detachedAmong(ids.without(members));
+            });
     orphans.addAll(members);
-    return orphans.size();
+    return orphans.size() + countReattached(met.without(orphans));
   }
 
   /** What the log lacks about the commits that are past the limit, or have been asked about. */
@@ -108,18 +120,19 @@ public final class OrphanCount {
     for (Map.Entry<Long, IdSet> entry : candidatesByCommit.entrySet()) {
       long commit = entry.getKey();
       Optional<Question> standing = terms.standing(commit);
-      if (orphans.size() <= terms.limit() && standing.isEmpty()) {
+      if (orphans.size() + reattached.size() <= terms.limit() && standing.isEmpty()) {
         continue;
       }
       IdSet own = orphansOf(commit, entry.getValue().and(orphans), asked);
       IdSet tops = entry.getValue().and(own);
       IdSet newTops = tops.without(standing.map(Question::tops).orElseGet(IdSet::new));
+      long objects = own.size() + (standing.isEmpty() ? reattached.of(commit, entry.getValue(), own) : 0);
       boolean isNews =
           standing
               .map(old -> !own.isEmpty() && (!newTops.isEmpty() || old.objects() != own.size()))
-              .orElse(own.size() > terms.limit());
+              .orElse(objects > terms.limit());
       if (isNews) {
-        asks.add(new AskApproval(commit, own.size(), newTops));
+        asks.add(new AskApproval(commit, objects, newTops));
         asked.merge(
             commit,
             new Asked(own.size(), tops),
@@ -150,6 +163,25 @@ public final class OrphanCount {
     }
     Causes queued = Causes.of(search.queuedMembers().and(members), scout);
     return (queued.byCommit().isEmpty() ? Causes.of(members, scout) : queued).main();
+  }
+
+  /** It matters only to a commit that has an orphan left, and no question yet. */
+  private long countReattached(IdSet alive) {
+    IdSet edge = alive.copy();
+    IdSet ofUnasked = new IdSet();
+    long oldest = Long.MAX_VALUE;
+    for (Map.Entry<Long, IdSet> entry : candidatesByCommit.entrySet()) {
+      edge.removeAll(entry.getValue());
+      if (entry.getValue().intersects(orphans) && terms.standing(entry.getKey()).isEmpty()) {
+        ofUnasked.addAll(entry.getValue());
+        oldest = Math.min(oldest, entry.getKey());
+      }
+    }
+    if (ofUnasked.isEmpty()) {
+      return 0;
+    }
+    edge.addAll(ofUnasked.and(alive));
+    return reattached.count(edge, oldest, orphans);
   }
 
   /** Returns the candidates that are still to be searched, of the commits that are newly met. */

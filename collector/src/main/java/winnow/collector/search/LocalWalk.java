@@ -232,10 +232,11 @@ final class LocalWalk {
     if (row == null && id != Ids.ROOT) {
       row = reading.findIfAnalysed(id);
     }
-    if (row == null || row.lead() == Ids.ROOT) {
+    // The count for the sweep limit must hear of what may have been linked again.
+    if (row == null || (row.lead() == Ids.ROOT && row.drop().link().commit() == 0)) {
       return;
     }
-    if (Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+    if (row.lead() == Ids.ROOT || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
       shared.put(id, row);
       return;
     }

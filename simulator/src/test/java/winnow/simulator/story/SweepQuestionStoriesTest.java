@@ -40,9 +40,6 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/relink-before-the-count.md",
-      withExceptions = AssertionError.class)
   void aRelinkBeforeTheFirstCountLetsNothingGo() {
     story.order(new Order.SetSweepLimit(10));
     long[] tops = folders(3, 4);
@@ -51,6 +48,95 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     story.link(ROOT, tops[0]);
 
     assertWaiting(dropped, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneOfAnInnerFolder(boolean underTheRoot) {
+    long home = underTheRoot ? ROOT : story.child(ROOT);
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    long dropped = story.unlink(ROOT, project[0]);
+
+    story.link(home, project[1]);
+
+    assertWaiting(dropped, 8);
+  }
+
+  @Test
+  void norDoesOneOfATreeWithParentPointersIntoANewFolder() {
+    long[] first = story.treeWithParentPointers(200, 100);
+    long[] second = story.treeWithParentPointers(8, 2);
+    story.order(new Order.SetSweepLimit(205));
+    long dropped = drop(ROOT, new long[] {first[0], second[0]});
+
+    long[] home = story.newIds(1);
+    story.commit(draft -> draft.create(home).link(ROOT, home[0]).link(home[0], first[0]));
+
+    assertWaiting(dropped, 8);
+  }
+
+  @Test
+  void norDoesOneDuringAPause() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] tops = folders(3, 4);
+    story.order(new Order.Pause("an accident"));
+    long dropped = drop(ROOT, tops);
+
+    story.link(ROOT, tops[0]);
+    story.link(ROOT, tops[1]);
+    assertWaiting(dropped, 5);
+    story.order(new Order.Resume());
+
+    assertWaiting(dropped, 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/relink-before-the-count.md",
+      withExceptions = AssertionError.class)
+  void norDoesAMoveOutOfTheDetachedSet() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    long dropped = story.unlink(ROOT, project[0]);
+
+    story.commit(draft -> draft.unlink(project[0], project[1]).link(ROOT, project[1]));
+
+    assertWaiting(dropped, 8);
+  }
+
+  @Test
+  void aCutAndPasteWithinTheLimitIsNotAskedAbout() {
+    story.order(new Order.SetSweepLimit(15));
+    long[] tops = folders(3, 4);
+    story.folder(20, 1);
+    drop(ROOT, tops);
+
+    story.link(ROOT, tops[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(tops)).containsExactly(tops[0]);
+    assertThat(waiting()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasNeverDetachedDoesNotCountForBeingLinkedLater(boolean losesItsOldParent) {
+    long[] shelves = {story.child(ROOT), story.child(ROOT)};
+    long[] large = story.folder(20, 1);
+    long note = story.child(ROOT);
+    story.commit(draft -> draft.unlink(ROOT, large[0]).link(shelves[0], large[0]).link(note, large[0]));
+    story.order(new Order.SetSweepLimit(10));
+    story.unlink(ROOT, note);
+
+    story.link(shelves[1], large[0]);
+    if (losesItsOldParent) {
+      story.unlink(ROOT, shelves[0]);
+    }
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(note)).isEmpty();
+    assertThat(waiting()).isEmpty();
   }
 
   @Test
