@@ -12,5 +12,6 @@
 | Queue the waiting candidates anew now and then | They would be owed to their last use, and no longer to their commit. A million tops would be logged each time |
 
 - **What it costs.** One field in the record. While a question stands, up to one record for each waiting ticket whenever the cursor is saved.
-- **Left.** `reclaimLagMs` counts the wait for approval, so it hides the lag of other orphans.
+- **Not a bug.** `reclaimLagMs` counts the wait for approval, as it does a pause. It is the oldest wait, so it is never below another orphan's, and leaving this one out would show no lag while due orphans stay.
+  `theLagCountsTheWaitForAnAnswerAndNoLonger` holds it to that.
 - **Tests.** In `StandingQuestionStoriesTest`: `candidatesThatAreSettledWhileAQuestionStandsAreNotSweptAgain` and `…DoNotFillAPreview`. Both failed before. The oracle checks the new record as it checks the cursor.

@@ -1,13 +1,23 @@
-# Open: what a partial relink leaves before the first count goes without approval
+# Partly open: what a partial relink left before the first count went without approval
 
 - **Found by** reading, and then shown in the simulator.
-- **How it shows.** Under a limit of 10, one commit detaches 15 objects, and 5 are linked again at once. Nobody is asked, and the other 10 go when their window ends. No more than the limit is ever lost that way.
-- **Cause.** The count reads the graph as it is. The first comes a tenth into the window, or at its end for a set of under 4,096 objects and during a pause.
+- **How it showed.** Under a limit of 10, one commit detached 15 objects, and 5 were linked again at once. Nobody was asked, and the other 10 went. The manual says that an operator may relink "at any pace".
+- **Cause.** The count read the graph as it is. The first comes a tenth into the window, or at its end for a set of under 4,096 objects and during a pause.
+- **Fix.** A row remembers its last link. For a commit that has an orphan left and no question, `Reattached` looks at its live candidates and at its orphans' live referents.
+  One that was linked later, and from whose other referrers no hint leads to the root, counts with all that hangs only from it. Such a candidate also makes its own sweep count the commit, before it leaves the queue.
+  The question's next count shows only what is left.
 
-| option | verdict, by reasoning; none was built |
+| option | verdict |
 | --- | --- |
-| Also count what hangs from the commit's tops that were linked since | Each cut and paste of a large folder that also frees one small object would walk the live folder, and that orphan would miss its ten minutes. It also misses a relink below a top |
-| Count in the graph as it was at the commit | The index does not date references, and the stores have pruned that state when the commit is due |
+| Count whatever is not known to have been reachable at the commit | By reasoning: each commit to a copy-on-write tree would walk the live tree, and ask |
+| Count in the graph as it was at the commit | The stores have pruned that state when the commit is due |
 | Count at once | It only shortens the gap, and every cut would be walked before its paste |
+| Stop the walk at the limit | Written, and taken out: one commit's walk could use up the allowance of another in the same job |
+| **Date one reference in each row** | Built |
 
-- **Test.** `SweepQuestionStoriesTest.aRelinkBeforeTheFirstCountLetsNothingGo`, which is expected to fail.
+- **What it costs.** Nothing was timed. A row that is linked after its creation grows. While the limit can bind, a count reads each live candidate and survivor once more, and follows up to 8 hints for 64 steps from those that have a dated link.
+  A commit that cuts a large folder and also orphans something has that folder walked after its paste. The orphan waits for the walk, which shows as lag, and for approval if the folder is past the limit.
+- **Open.** Before the first count, a part is still missed if it is moved out of the set (which drops the reference that leads to it), gets two new links, is moved again after its paste, or is reached again only through the parent pointers of an inner object.
+  No more than the limit is ever lost that way. A whole fix needs a date on every reference, and the dropped references of a whole window.
+- **Tests.** In `SweepQuestionStoriesTest`: `aRelinkBeforeTheFirstCountLetsNothingGo` and `norDoesOne…`, which failed before; `aCutAndPasteWithinTheLimitIsNotAskedAbout` and `whatWasNeverDetached…` against asking too much;
+  and `norDoesAMoveOutOfTheDetachedSet`, which is expected to fail.

@@ -100,7 +100,8 @@ public record LastDrop(
     long releasedDue = in.remaining() > after ? forgotten - in.signed() : 0;
     long hintedAt = in.remaining() > after ? used - in.number() : 0;
     long flags = in.remaining() > after ? in.number() : 0;
-    Link link = (flags & HAS_LINK) == 0 ? Link.NONE : new Link(used - in.number(), id + in.signed());
+    Link link =
+        (flags & HAS_LINK) == 0 ? Link.NONE : new Link(used - in.number(), id + in.signed());
     return new LastDrop(
         commit, parent, forgotten, releasedDue, hintedAt, (flags & REGAINED) != 0, link);
   }

@@ -64,8 +64,8 @@ public final class OrphanCount {
 
   /**
    * Searches from the candidates, then from all others of the commits whose candidates are
-   * detached, and so on. Returns how many orphans these commits have together, with those that
-   * were linked again before anyone was asked.
+   * detached, and so on. Returns how many orphans these commits have together, with those that were
+   * linked again before anyone was asked.
    *
    * @param newestCommit of those that the candidates are owed to
    */
@@ -126,7 +126,8 @@ public final class OrphanCount {
       IdSet own = orphansOf(commit, entry.getValue().and(orphans), asked);
       IdSet tops = entry.getValue().and(own);
       IdSet newTops = tops.without(standing.map(Question::tops).orElseGet(IdSet::new));
-      long objects = own.size() + (standing.isEmpty() ? reattached.of(commit, entry.getValue(), own) : 0);
+      long objects =
+          own.size() + (standing.isEmpty() ? reattached.of(commit, entry.getValue(), own) : 0);
       boolean isNews =
           standing
               .map(old -> !own.isEmpty() && (!newTops.isEmpty() || old.objects() != own.size()))

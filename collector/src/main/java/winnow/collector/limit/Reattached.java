@@ -106,12 +106,16 @@ final class Reattached {
     for (int step = 0; step < Reachability.HINT_STEPS && !going.isEmpty(); step++) {
       going = step(going);
     }
-    going.stream().filter(walk -> !orphans.contains(walk.at())).forEach(walk -> linkedAt.remove(walk.from()));
+    going.stream()
+        .filter(walk -> !orphans.contains(walk.at()))
+        .forEach(walk -> linkedAt.remove(walk.from()));
   }
 
   /** Returns the walks that go on. */
   private List<Walk> step(List<Walk> walks) {
-    walks.stream().filter(walk -> walk.at() == Ids.ROOT).forEach(walk -> linkedAt.remove(walk.from()));
+    walks.stream()
+        .filter(walk -> walk.at() == Ids.ROOT)
+        .forEach(walk -> linkedAt.remove(walk.from()));
     List<Walk> open = walks.stream().filter(walk -> linkedAt.containsKey(walk.from())).toList();
     if (open.isEmpty()) {
       return open;

@@ -16,8 +16,8 @@ import winnow.model.Member;
  * @param healthy every ledger member and every copy of every partition is up and caught up
  * @param pauses oldest first; reclaiming is paused while there is one
  * @param windowStopped why the window's clock stands still, or nothing
- * @param windowDelayMs how much longer than the window the oldest orphans have had to wait, because
- *     the clock stood still or ran slow
+ * @param windowDelayMs how much longer than the window the oldest orphans and replaced versions
+ *     have had to wait, because the clock stood still or ran slow
  * @param windowsRestarted the index is being built, or was built less than a window ago
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life

@@ -7,10 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
 import winnow.simulator.cluster.Node;
 
 /** The log's clock misses the time with no leader. The lags of work that was due do not. */
@@ -101,17 +101,46 @@ class LostTimeStoriesTest {
     assertThat(story.status().windowDelayMs()).isZero();
   }
 
+  /** It detaches nothing, but the body that it replaces is erased only when its window ends. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-windows-in-an-idle-database.md",
-      withExceptions = AssertionError.class)
-  void noWindowIsLateIfNothingWasDetachedBeforeTheStop() {
-    story.order(new Order.SetGrace(600_000));
-    story.child(ROOT);
-    stopTheLedgerFor(60_000);
+  void theWindowOfAnOverwriteIsLate() {
+    story.order(new Order.SetGrace(30_000));
+    long[] document = {story.child(ROOT)};
+    long old = story.commit(draft -> draft.write(document[0]));
+    story.world.runFor(40_000);
+    story.commit(draft -> draft.write(document[0]));
+    stopTheLedgerFor(600_000);
     story.world.runFor(15_000);
 
+    assertThat(story.ask(() -> story.client.read(document, old)).objects())
+        .extracting(StoreCalls.Stored::version)
+        .containsExactly(old);
+    assertThat(story.status().windowDelayMs()).isBetween(600_000L, 610_000L);
+  }
+
+  @Test
+  void theFoundingCommitHasNoWindowToBeLate() {
+    story.order(new Order.SetGrace(600_000));
+    stopTheLedgerFor(60_000);
+    story.world.runFor(15_000);
+    story.child(ROOT);
+    story.world.runFor(1_000);
+
     assertThat(story.status().windowDelayMs()).isZero();
+  }
+
+  @Test
+  void aLongWindowThatOpensJustAfterTheStopIsNotLate() {
+    story.runUntilFloorPasses(story.child(ROOT));
+    story.order(new Order.SetGrace(86_400_000));
+    stopTheLedgerFor(60_000);
+    story.status(); // As `up` does. It has the stop logged.
+    story.child(ROOT);
+
+    for (int look = 0; look < 4; look++) {
+      story.world.runFor(8_000);
+      assertThat(story.status().windowDelayMs()).isLessThan(10_000);
+    }
   }
 
   @Test

@@ -43,6 +43,21 @@ class StandingQuestionStoriesTest extends SweepLimitStories {
     assertThat(pending.subtrees()).extracting(Subtree::top).containsExactly(top);
   }
 
+  @Test
+  void theLagCountsTheWaitForAnAnswerAndNoLonger() {
+    story.order(new Order.SetSweepLimit(10));
+    long dropped = story.unlink(ROOT, story.folder(20, 1)[0]);
+    story.runUntilFloorPasses(dropped);
+    assertWaiting(dropped, 21);
+    assertThat(story.status().reclaimLagMs())
+        .isBetween(LONG_ENOUGH_MS - 2_000, LONG_ENOUGH_MS + 2_000);
+
+    story.order(new Order.Approve(dropped));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().reclaimLagMs()).isLessThan(1_000);
+  }
+
   private void askAndThenSettleManyCandidates(long top) {
     story.order(new Order.SetSweepLimit(10));
     long[] shared = story.folder(400, 1);

@@ -125,7 +125,8 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     long[] shelves = {story.child(ROOT), story.child(ROOT)};
     long[] large = story.folder(20, 1);
     long note = story.child(ROOT);
-    story.commit(draft -> draft.unlink(ROOT, large[0]).link(shelves[0], large[0]).link(note, large[0]));
+    story.commit(
+        draft -> draft.unlink(ROOT, large[0]).link(shelves[0], large[0]).link(note, large[0]));
     story.order(new Order.SetSweepLimit(10));
     story.unlink(ROOT, note);
 

@@ -31,7 +31,8 @@ public final class GraceClock {
   /**
    * Everything through {@code tid} was committed by {@code clockMs} of the window's clock.
    *
-   * @param uncountedMs the time that the window's clock had left out by the tick at {@code tid}
+   * @param uncountedMs the time that the window's clock had left out by the tick at {@code tid}, or
+   *     by a later one that came before the next commit
    */
   record Mark(long clockMs, long tid, long lastCommit, @Since(2) long uncountedMs) {}
 
@@ -56,8 +57,9 @@ public final class GraceClock {
       long commitBeforeTick,
       List<Mark> marks,
       @Since(2) long excusedUntilMs,
-      @Since(3) List<LostTime.Gap> gaps) {
-    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of());
+      @Since(3) List<LostTime.Gap> gaps,
+      @Since(3) long foundingCommit) {
+    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of(), 0);
   }
 
   private final ArrayDeque<Mark> marks;
@@ -68,6 +70,9 @@ public final class GraceClock {
   private long commitBeforeTick;
   private long excusedUntilMs;
 
+  /** It replaces nothing and orphans nothing, so nothing waits for its window. */
+  private long foundingCommit;
+
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
     lost = new LostTime(saved.gaps());
@@ -76,6 +81,7 @@ public final class GraceClock {
     tickTid = saved.tickTid();
     commitBeforeTick = saved.commitBeforeTick();
     excusedUntilMs = saved.excusedUntilMs();
+    foundingCommit = saved.foundingCommit();
   }
 
   /** Why a window cannot have this length, or nothing if it can. */
@@ -148,12 +154,13 @@ public final class GraceClock {
       return 0;
     }
     for (Mark mark : marks) {
-      if (!expired(mark, time.windowClockMs()) && mark.lastCommit() > before.lastCommit()) {
+      if (!expired(mark, time.windowClockMs())
+          && mark.lastCommit() > Math.max(before.lastCommit(), foundingCommit)) {
         break;
       }
       before = mark;
     }
-    return commitBeforeTick > before.lastCommit()
+    return commitBeforeTick > Math.max(before.lastCommit(), foundingCommit)
         ? time.stoppedMs() + time.lostMs() - before.uncountedMs()
         : 0;
   }
@@ -211,6 +218,10 @@ public final class GraceClock {
         .orElse(0);
   }
 
+  void foundedBy(long commit) {
+    foundingCommit = commit;
+  }
+
   void setGrace(long graceMs) {
     this.graceMs = graceMs;
   }
@@ -221,6 +232,12 @@ public final class GraceClock {
     long now = tick.windowClockMs();
     if (marks.isEmpty() || now - marks.getLast().clockMs() >= Math.max(1, spacing)) {
       marks.add(new Mark(now, tickTid, commitBeforeTick, time.stoppedMs() + time.lostMs()));
+    }
+    if (lastCommit == Math.max(marks.getLast().lastCommit(), foundingCommit)) {
+      Mark last = marks.removeLast();
+      marks.add(
+          new Mark(
+              last.clockMs(), last.tid(), last.lastCommit(), tick.stoppedMs() + tick.lostMs()));
     }
     if (time.held() || tick.held()) {
       excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedMs(settledMs));
@@ -253,7 +270,14 @@ public final class GraceClock {
 
   Saved save() {
     return new Saved(
-        graceMs, time, tickTid, commitBeforeTick, List.copyOf(marks), excusedUntilMs, lost.save());
+        graceMs,
+        time,
+        tickTid,
+        commitBeforeTick,
+        List.copyOf(marks),
+        excusedUntilMs,
+        lost.save(),
+        foundingCommit);
   }
 
   private boolean expired(Mark mark, long now) {

@@ -230,6 +230,9 @@ public final class LedgerState {
       handovers.apply(position, entry.record(), openSets);
       switch (entry.record()) {
         case Commit commit -> {
+          if (lastCommit == 0) {
+            clock.foundedBy(position);
+          }
           lastCommit = position;
           totals =
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
@@ -356,9 +359,8 @@ public final class LedgerState {
                 Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
   }
 
-  /** As {@link GraceClock#delayMs}, but 0 while the founding commit is all that there is. */
   public long windowDelayMs() {
-    return totals.commits() <= 1 && lastImport.tid() == 0 ? 0 : clock.delayMs();
+    return clock.delayMs();
   }
 
   /** Whether orphans wait because a new index counts every object as used when it was built. */
