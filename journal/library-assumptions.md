@@ -124,7 +124,7 @@ the ledger and of a table. The rows inside a table are not fuzzed: RocksDB's che
 
 ## Left as it is
 
-- Ratis waits only 3 s for its log writer when it closes. An fsync that hangs longer, just as a member reopens its log, was not tried.
+- Ratis waits only 3 s for its log writer when it closes. With an fsync that hung for 8 s, the close still did not return before it, and the log opened again whole (`DiskTroubleTest`).
 - A gateway sends no pings, so a client that loses power holds one of its 20,000 connections for up to an hour.
 
 Each procedure in the runbook was followed on a local cluster ([operator-trials.md](operator-trials.md)). An index mismatch and a replica mismatch

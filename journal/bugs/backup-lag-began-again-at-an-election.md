@@ -10,6 +10,6 @@
 
 **Other options.** Showing the one that is furthest behind: a single run to a scratch folder would raise the alert for ever. Logging only some reports: after the last, a new leader would show a lag for a backup that has every commit.
 
-**Cost.** Four small records a second for each backup. A backup that is given up for good keeps its alert raised, where an election used to end it. A second backup that stops does not show while the first runs.
+**Cost.** Four small records a second for each backup. A backup that is given up for good keeps its alert raised [until it is forgotten](retired-backup-lagged-for-ever.md). A second backup that stops does not show while the first runs.
 
 **Test.** `TransferStoriesTest.theStatusShowsTheFurthestBackupAndItsLagOutlivesAnElection`.

@@ -9,4 +9,4 @@
 - **Options.** Feeding new copies from relays only moves the reading. Starting all lanes together would make each wait for the slowest.
 - **Cost.** For a minute, the kept stretches can really fill their sixteenth of the heap.
 - **Not known.** Whether this was the whole cause of the slow commits. No fleet was at hand, and no commit was timed. A log whose pieces do not fit is still read once for each lane.
-- **Test.** `OldStretchesTest`.
+- **Test.** `OldStretchesTest`. `RebuildCostStoriesTest.noCommitWaitsForARebuild` shows, on a small graph, that no step of a commit waits for a build. A slowdown for want of CPU or disk has no test.

@@ -13,6 +13,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
+import winnow.cli.operator.ForgetBackupsCommand;
 import winnow.cli.operator.GraceCommand;
 import winnow.cli.operator.HoldCommand;
 import winnow.cli.operator.PauseCommand;
@@ -53,6 +54,7 @@ import winnow.server.node.Durations;
       DrainCommand.class,
       ForceRecoveryCommand.class,
       BackupCommand.class,
+      ForgetBackupsCommand.class,
       RestoreCommand.class,
       RestoreSubtreeCommand.class,
       ImportCommand.class,

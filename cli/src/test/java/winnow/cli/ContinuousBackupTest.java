@@ -444,6 +444,17 @@ class ContinuousBackupTest {
     }
   }
 
+  @Test
+  void aRetiredBackupCanBeTakenOutOfTheStatus() {
+    backUpOnce();
+    child(0, "later");
+    assertThat(client.status().getBackupLagMs()).isPositive();
+
+    assertThat(command("forget-backups", "--dir", dir()).exitCode()).isZero();
+
+    assertThat(client.status().getBackupLagMs()).isZero();
+  }
+
   private long reclaimedAfterABackup() {
     long top = child(0, "folder");
     backUpOnce();

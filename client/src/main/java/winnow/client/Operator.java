@@ -9,6 +9,7 @@ import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.Done;
 import winnow.v1.DrainRequest;
+import winnow.v1.ForgetBackupsRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
 import winnow.v1.OperatorGrpc;
@@ -64,6 +65,11 @@ public final class Operator {
   public long resume(long pause) {
     return order(
         OperatorGrpc.getResumeMethod(), ResumeRequest.newBuilder().setPause(pause).build());
+  }
+
+  /** Takes the backups that have stopped out of the status. One that runs reports again. */
+  public long forgetBackups() {
+    return order(OperatorGrpc.getForgetBackupsMethod(), ForgetBackupsRequest.getDefaultInstance());
   }
 
   /** Starts building the index afresh from the stores. The status says when it is done. */

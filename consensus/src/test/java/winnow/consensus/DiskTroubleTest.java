@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -113,6 +114,33 @@ class DiskTroubleTest {
       }
       members.awaitAgreement();
     }
+  }
+
+  /** Ratis waits only 3 s for its writer, which must not outlive the log that it writes. */
+  @Test
+  void aLogThatIsClosedWhileAnFsyncHangsOpensAgainWhole() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int slow = members.follower();
+      List<Path> files = List.of(members.segments(slow).getLast());
+      try (var _ = Strace.inject("fdatasync", "delay_enter=8s", files)) {
+        members.commit("while it hangs");
+        members.await("the fsync to begin", DiskTroubleTest::aLogIsBeingSynced);
+
+        members.stop(slow);
+
+        assertThat(aLogIsBeingSynced()).isFalse();
+      }
+      members.start(slow);
+      members.commit("afterwards");
+      members.awaitAgreement();
+    }
+  }
+
+  private static boolean aLogIsBeingSynced() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(thread -> thread.getKey().getName().contains("SegmentedRaftLogWorker"))
+        .flatMap(thread -> Arrays.stream(thread.getValue()))
+        .anyMatch(frame -> frame.getMethodName().equals("force"));
   }
 
   /** The file that is open now, and the one that an entry of a later term would start. */

@@ -133,6 +133,10 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(97)
   record BackedUp(long backup, long tid, long position) implements LedgerRecord {}
 
+  /** Drops every backup's last report. */
+  @Tag(104)
+  record ForgetBackups() implements LedgerRecord {}
+
   /**
    * The first record after a forced recovery. Its TID is above {@code aboveTid}, and ids go on from
    * {@code nextId}, so that none from the lost part of the log is given again.

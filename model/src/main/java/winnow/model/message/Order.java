@@ -78,4 +78,8 @@ public sealed interface Order {
   /** Builds the index afresh from the stores. */
   @Tag(8)
   record Rebuild() implements Order {}
+
+  /** Takes the backups that have stopped out of the status. One that runs reports again. */
+  @Tag(9)
+  record ForgetBackups() implements Order {}
 }

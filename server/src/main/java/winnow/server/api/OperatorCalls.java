@@ -55,6 +55,7 @@ final class OperatorCalls {
             OperatorGrpc.getResumeMethod(),
             resume -> new Order.Resume(inRange(resume.getPause(), "pause"))),
         order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
+        order(OperatorGrpc.getForgetBackupsMethod(), _ -> new Order.ForgetBackups()),
         order(
             OperatorGrpc.getAddHoldMethod(),
             hold ->

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.database.backup.Courier;
 import winnow.database.backup.Remains;
@@ -337,6 +338,21 @@ class HistoryStoriesTest {
 
     assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 0)));
     assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 1_000)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/feed-takes-a-tid-of-a-parallel-cluster.md",
+      withExceptions = AssertionError.class)
+  void norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan() {
+    begin(1, 0);
+    story.world.runFor(20_000);
+    long foreign = story.commit(draft -> draft.write(folder[1]));
+    begin(2, 0);
+    story.world.runFor(40_000);
+    story.child(ROOT);
+
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(foreign, 10, 0)));
   }
 
   @Test

@@ -367,6 +367,21 @@ class TransferStoriesTest {
     assertThat(story.status().backup().tid()).isEqualTo(early);
   }
 
+  @Test
+  void aRetiredBackupStaysForgottenUntilItReportsAgain() {
+    long early = story.child(Story.ROOT);
+    report(1, early);
+    story.child(Story.ROOT);
+
+    story.order(new Order.ForgetBackups());
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    assertThat(story.status().backup().lagMs()).isZero();
+    assertThat(story.status().backup().tid()).isZero();
+
+    report(1, early);
+    assertThat(story.status().backup().lagMs()).isPositive();
+  }
+
   private void report(long backup, long tid) {
     call(
         () ->

@@ -178,6 +178,9 @@ final class Orders {
             "began a rebuild",
             () -> sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
       }
+      case Order.ForgetBackups _ ->
+          Change.ofSetting(
+              "forgot the backups", () -> sequencer.append(new LedgerRecord.ForgetBackups()));
       case Order.Drain(String node) -> {
         requireNone(Planner.objectionToDraining(state.topology(), node));
         yield Change.ofSetting("drained " + node, () -> steward.drain(node));

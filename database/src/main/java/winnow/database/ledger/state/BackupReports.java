@@ -33,6 +33,10 @@ public final class BackupReports {
     }
   }
 
+  void forget() {
+    reports.clear();
+  }
+
   List<BackedUp> save() {
     return List.copyOf(reports);
   }

@@ -315,6 +315,7 @@ public final class LedgerState {
       }
       case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
       case LedgerRecord.BackedUp report -> backups.apply(report);
+      case LedgerRecord.ForgetBackups _ -> backups.forget();
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
