@@ -8,4 +8,12 @@
   Counting each top by itself would let such a folder go unasked, so they wait. A fix must read the window's commits back from the stores' old versions.
 - **Considered since, and not built.** Carrying the old index's queue over the build: it does nothing when that index is lost or wrong, which is when most builds happen. Asking only if one top alone is past the limit:
   that lets an emptied folder go. The present error only ever asks too much.
-- **Tests.** In `SweepQuestionStoriesTest`: `aQuestionOutlivesARebuildAndHoldsUpNothingElse`, and `smallDetachesThatARebuildOvertakesNeedNoApproval`, which is expected to fail.
+- **Built, and not kept.** The build's audit read every replaced version in the stores' checkpoints, grouped the garbage by the commit that dropped it, and queued each group under a record of its own, which then counted as a commit.
+  A commit with a parent that is garbage too stayed with the rest. In the simulator, the three small detaches then went unasked, and the other stories of a rebuild passed. But:
+  - It failed open. Under a limit of 10, a commit dropped 9 objects and created 9 unlinked, and all 18 went unasked. Creation leaves no replaced version, so that needs a second source.
+  - With a build that took two windows it changed nothing, since the versions were pruned before the audit. At the default limit of 500 million objects, a build is likely to outlast a window of minutes.
+  - By reasoning: it logs a record for each commit of the window, and starts those windows at the audit and not at the build's beginning.
+
+  The next attempt should send drops and creations with the graph, from the build's own checkpoint. Even that cannot help orphans that were already due, as after a pause or with the index lost:
+  the stores and the log then keep nothing that tells ten small commits from one large one, so asking is the only safe answer.
+- **Tests.** In `SweepQuestionStoriesTest`: `aQuestionOutlivesARebuildAndHoldsUpNothingElse`, `aRebuildDoesNotPartWhatOneCommitDroppedFromWhatItLeftUnlinked`, and `smallDetachesThatARebuildOvertakesNeedNoApproval`, which is expected to fail.

@@ -527,6 +527,23 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  void aRebuildDoesNotPartWhatOneCommitDroppedFromWhatItLeftUnlinked() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] folder = story.folder(8, 1);
+    long[] upload = story.newIds(9);
+    story.commit(
+        draft -> {
+          draft.create(upload).unlink(ROOT, folder[0]);
+          Arrays.stream(upload).skip(1).forEach(id -> draft.link(upload[0], id));
+        });
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(18L);
+  }
+
+  @Test
   void whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted() {
     story.order(new Order.SetSweepLimit(150));
     long[] chain = chain(100);
