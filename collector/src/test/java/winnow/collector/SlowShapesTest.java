@@ -160,6 +160,28 @@ class SlowShapesTest {
     assertGoneInRoundTrips(links.length / 4, older[0]);
   }
 
+  /** The list's lowering has claimed the way up from the document that the ring refers to. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 200})
+  void aRingThatRefersDeepIntoAListThatIsGivenNewRanks(int size) {
+    scene.ledger.limitMayBind = true;
+    long moved = scene.plant(holder, 1, 1, false)[0];
+    long top = scene.plant(holder, 1, 1, false)[0];
+    long[] ring = chain(top, size, 1);
+    long document = scene.plant(ring[size / 2], 1, 1, false)[0];
+    long[] links = chain(20_000, 1);
+    long end = links[links.length - 1];
+    scene.edit().link(ring[size - 1], ring[0]).link(end, moved, document).commit();
+    scene.settle();
+    delayRequests();
+    scene.edit().unlink(holder, moved).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + links.length / 2 * HOP_MS);
+
+    scene.edit().unlink(holder, top).commit();
+
+    assertNoneLeftAfterRoundTrips(links.length / 2);
+  }
+
   /** The same commit leaves the documents hanging from the far end of the list. */
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
@@ -314,10 +336,14 @@ class SlowShapesTest {
     assertThat(scene.counter("safety_alarms") + scene.counter("index_rows_missing")).isZero();
   }
 
-  /** Each link is in another block than the last, and refers to the next {@code ahead}. */
   private long[] chain(int count, int ahead) {
+    return chain(holder, count, ahead);
+  }
+
+  /** Each link is in another block than the last, and refers to the next {@code ahead}. */
+  private long[] chain(long parent, int count, int ahead) {
     long[] links = LongStream.generate(scene::farId).limit(count).toArray();
-    Scene.Edit edit = scene.edit().link(holder, links[0]);
+    Scene.Edit edit = scene.edit().link(parent, links[0]);
     for (int i = 0; i < count; i++) {
       edit.link(links[i], Arrays.copyOfRange(links, i + 1, Math.min(count, i + 1 + ahead)));
     }

@@ -71,10 +71,14 @@ public final class LongPaths {
   /**
    * The same, but it gives up in a tangle, and where a survey has reached nothing, as on a long
    * dead chain.
+   *
+   * @param dead objects that it does not enter, since so long a dead end would make it give up
    */
-  boolean findSoon(long start, long commit, Neighbours neighbours) {
+  boolean findSoon(long start, long commit, Neighbours neighbours, IdSet dead) {
+    IdSet entered = IdSet.of(start);
     return reaches(start, commit)
-        || new Walk(start, commit, neighbours).run(IdSet.of(start)::add, true);
+        || new Walk(start, commit, neighbours)
+            .run(id -> !dead.contains(id) && entered.add(id), true);
   }
 
   Neighbours.Surveyed newestSurvey() {

@@ -71,7 +71,7 @@ public final class OrphanCount {
    */
   public long run(IdSet candidates, long newestCommit) {
     long pathsSince = Math.min(newestCommit, neighbours.position());
-    search.beginCounting(id -> longPaths.findSoon(id, pathsSince, neighbours));
+    search.beginCounting(id -> longPaths.findSoon(id, pathsSince, neighbours, search.members()));
     decide(candidates);
     search.skipReachable(); // The candidates that it goes on to are other jobs' to settle.
     Reachability first = asOf(scout.view().horizon());

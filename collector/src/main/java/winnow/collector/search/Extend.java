@@ -196,6 +196,10 @@ final class Extend {
     if (verdict == Climb.Verdict.TANGLED && !Sift.run(scout, findings, IdSet.of(id))) {
       Climb.referent(scout, findings, id, false, false);
     }
+    // The claim may be on a live list, which a sift reaches from below. Its lowering takes minutes.
+    if (mustYield() && findings.doubtsClaims) {
+      findings.metAClaim = Climb.referent(scout, findings, id, false, true) == Climb.Verdict.PARKED;
+    }
     vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
   }
 

@@ -58,6 +58,9 @@ final class Findings {
   /** Whether it ends at a referent that an older sweep has claimed, and that may be dead. */
   boolean yields;
 
+  /** Whether it first tries to decide that referent alone, by a climb or by a proof. */
+  boolean doubtsClaims;
+
   /** Whether it has met such a referent. */
   boolean metAClaim;
 

@@ -66,8 +66,13 @@ public final class Search {
     findings.skipsReachable = true;
   }
 
-  /** From now on it is not decided if it must leave out a referent for an older sweep's claim. */
-  public void yieldToOlderSweeps() {
+  /**
+   * From now on it is not decided if it must leave out a referent for an older sweep's claim.
+   *
+   * @param doubtsClaims whether it first spends a walk on deciding that referent alone
+   */
+  public void yieldToOlderSweeps(boolean doubtsClaims) {
+    findings.doubtsClaims = doubtsClaims;
     findings.yields = true;
   }
 

@@ -23,6 +23,9 @@ final class Sweep {
   /** So many attempts at a job that keeps having to wait take two to three minutes. */
   private static final int TRY_ALL_EVERY = 64;
 
+  /** Most claims are on the dead, where a walk toward the root is wasted. */
+  private static final int DOUBT_CLAIMS_EVERY = 4;
+
   /**
    * A counted job that another sweep blocks is tried again so often before it is split. The other
    * has usually ended by then, and each part would take nearly as many round trips as the whole.
@@ -140,7 +143,7 @@ final class Sweep {
     }
     // The count would walk all that the search left to an older sweep, and far more slowly.
     if (!triesAll()) {
-      search.yieldToOlderSweeps();
+      search.yieldToOlderSweeps((job.failures() + 1) % DOUBT_CLAIMS_EVERY == 0);
     }
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
