@@ -12,14 +12,15 @@ import winnow.model.message.ExplainCalls.Detachment;
 
 /**
  * Picks, from the references that an object's ancestors have lost, the one that cut it off: the
- * newest whose holder is not an ancestor too. If a newer one may have been forgotten, it picks
- * none.
+ * newest whose holder is not an ancestor too. If a newer one may have been forgotten, it picks the
+ * newest {@linkplain LastDrop#cut cut} that still stands, if there is one.
  *
  * <p>An object that was moved into a detached set becomes an ancestor of it through its parent
  * pointer. Its move cut off only itself and what hangs from it.
  */
 final class Drops {
   private final List<Detachment> seen = new ArrayList<>();
+  private final List<Detachment> cuts = new ArrayList<>();
   private final IdSet movedIn = new IdSet();
   private long forgottenThrough;
   private long forgottenInRows;
@@ -53,6 +54,9 @@ final class Drops {
       Cause cause = drop.parent() == LastDrop.NO_PARENT ? Cause.NEVER_LINKED : Cause.DROPPED;
       seen.add(new Detachment(cause, id, drop.parent(), drop.commit()));
     }
+    if (drop.cut().commit() != 0) {
+      cuts.add(new Detachment(Cause.DROPPED, id, drop.cut().referrer(), drop.cut().commit()));
+    }
   }
 
   /** Something above may have been detached at any time until this TID. */
@@ -76,6 +80,15 @@ final class Drops {
             Comparator.comparing(Detachment::cause)
                 .thenComparing(each -> !movedIn.contains(each.top()))
                 .thenComparingLong(Detachment::commit))
-        .filter(newest -> newest.commit() >= forgottenThrough);
+        .filter(newest -> newest.commit() >= forgottenThrough)
+        .or(() -> newestCut(isAncestor));
+  }
+
+  /** A forgotten drop may have been what left it an orphan, so the commit may not be known. */
+  private Optional<Detachment> newestCut(LongPredicate isAncestor) {
+    return cuts.reversed().stream()
+        .filter(each -> !isAncestor.test(each.parent()))
+        .max(Comparator.comparingLong(Detachment::commit))
+        .map(cut -> cut.commit() >= forgottenThrough ? cut : cut.byAnUnknownCommit());
   }
 }

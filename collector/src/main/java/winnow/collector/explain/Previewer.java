@@ -261,8 +261,8 @@ final class Previewer {
 
     private boolean undecided;
 
-    /** Cut off no earlier than the top. Each is a top too, unless it only moved inside. */
-    private final List<Facts> cutLater = new ArrayList<>();
+    /** Cut off by themselves. Each is a top too, unless it only moved inside. */
+    private final List<Facts> otherTops = new ArrayList<>();
 
     private final IdSet setAside = new IdSet();
 
@@ -286,14 +286,29 @@ final class Previewer {
         boolean whole = edge.isEmpty() && !undecided;
         subtrees.add(new Subtree(top.how(), members.size(), bytes, top.lastUse(), whole));
       }
-      return cutLater.stream()
-          .map(
-              row ->
-                  new Top(
-                      new Detachment(
-                          Cause.DROPPED, row.id(), row.drop().parent(), row.drop().commit()),
-                      Math.max(top.lastUse(), row.used())))
+      return otherTops.stream()
+          .map(row -> new Top(detachmentOf(row), Math.max(top.lastUse(), row.used())))
           .toList();
+    }
+
+    /** Its last drop, unless that was an edit among orphans and an earlier cut still stands. */
+    private Detachment detachmentOf(Facts row) {
+      LastDrop drop = row.drop();
+      if (drop.cut().commit() == 0
+          || drop.cut().commit() == drop.commit()
+          || isReachable(drop.parent())) {
+        return new Detachment(Cause.DROPPED, row.id(), drop.parent(), drop.commit());
+      }
+      var cut = new Detachment(Cause.DROPPED, row.id(), drop.cut().referrer(), drop.cut().commit());
+      return cut.commit() >= drop.forgottenThrough() ? cut : cut.byAnUnknownCommit();
+    }
+
+    /** The top was then cut off among orphans, and is not what detached this row. */
+    private boolean wasCutOffBeforeTheTop(Facts row) {
+      return row.drop().cut().commit() != 0
+          && top.how().cause() == Cause.DROPPED
+          && !isReachable(top.how().parent())
+          && isReachable(row.drop().cut().referrer());
     }
 
     private void meet(Facts row) {
@@ -301,8 +316,8 @@ final class Previewer {
       if (row.id() != top.how().top()
           && candidates.contains(row.id())
           && row.drop().parent() != LastDrop.NO_PARENT
-          && row.drop().commit() >= cutAt) {
-        cutLater.add(row);
+          && (row.drop().commit() >= cutAt || wasCutOffBeforeTheTop(row))) {
+        otherTops.add(row);
         setAside.add(row.id());
       } else {
         add(row);
@@ -324,10 +339,14 @@ final class Previewer {
     private void takeThoseThatMovedInside() {
       for (boolean more = true; more; ) {
         List<Facts> moved =
-            cutLater.stream().filter(row -> members.contains(row.drop().parent())).toList();
+            otherTops.stream().filter(row -> members.contains(formerHolder(row))).toList();
         moved.forEach(this::add);
-        more = cutLater.removeIf(row -> members.contains(row.id()));
+        more = otherTops.removeIf(row -> members.contains(row.id()));
       }
+    }
+
+    private static long formerHolder(Facts row) {
+      return row.drop().cut().commit() == 0 ? row.drop().parent() : row.drop().cut().referrer();
     }
 
     /** A hub is easier to judge now that its referrers here are known to be detached. */
@@ -376,6 +395,10 @@ final class Previewer {
 
   private boolean anyDetachedMeanwhile(long[] ids) {
     return Arrays.stream(ids).anyMatch(detachedMeanwhile::contains);
+  }
+
+  private boolean isReachable(long id) {
+    return classify(id, detached).fate() == Fate.REACHABLE;
   }
 
   private Ascent classify(long id, IdSet notToEnter) {

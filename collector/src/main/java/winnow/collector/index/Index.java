@@ -258,7 +258,26 @@ public final class Index {
     if (!use.creates() && use.via() != use.id()) {
       row = row.withDrop(row.drop().linkedAt(tid, use.via(), use.viaIsNewborn()));
     }
-    rows.put(row);
+    rows.put(
+        isQueued || row.drop().cut().commit() != 0
+            ? row.withDrop(row.drop().withCut(cutAfter(tid, old, use)))
+            : row);
+  }
+
+  /** A link that the object returns in the same commit may be a new child's parent pointer. */
+  private static LastDrop.Link cutAfter(long tid, Row old, Use use) {
+    LastDrop.Link cut = old.drop().cut();
+    boolean isLinked = use.via() != use.id();
+    long first = old.hints().first();
+    if (Arrays.binarySearch(use.referrers().dropped(), first) >= 0
+        && (old.hints().supports() || cut.commit() == 0)) {
+      return isLinked ? LastDrop.Link.NONE : new LastDrop.Link(tid, first);
+    }
+    return isLinked
+            && !use.viaIsNewborn()
+            && Arrays.binarySearch(use.referents().added(), use.via()) < 0
+        ? LastDrop.Link.NONE
+        : cut;
   }
 
   private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {

@@ -15,6 +15,8 @@ import winnow.model.codec.Encoder;
  * @param regained whether that commit or a later one has linked it from an older object
  * @param link the last that it got in a later commit than that, from an older object or as its
  *     first since the drop
+ * @param cut the drop that took its first hint, until it is linked or found supported again. Later
+ *     drops, such as those of its children's parent pointers, leave it
  */
 public record LastDrop(
     long commit,
@@ -23,10 +25,19 @@ public record LastDrop(
     long releasedDue,
     long hintedAt,
     boolean regained,
-    Link link) {
-  /** A reference that the referrer did not hold before the commit. */
+    Link link,
+    Link cut) {
+  /** A reference that the commit gave to the referrer, or took from it. */
   public record Link(long commit, long referrer) {
     public static final Link NONE = new Link(0, NO_PARENT);
+
+    private void write(Encoder out, long id, long used) {
+      out.number(used - commit).signed(referrer - id);
+    }
+
+    private static Link read(Decoder in, long id, long used) {
+      return new Link(used - in.number(), id + in.signed());
+    }
   }
 
   public static final long NO_PARENT = -1;
@@ -34,16 +45,18 @@ public record LastDrop(
 
   private static final int REGAINED = 1;
   private static final int HAS_LINK = 2;
+  private static final int CUT_IS_LAST = 4;
+  private static final int HAS_EARLIER_CUT = 8;
 
   public LastDrop(long commit, long parent, long forgottenThrough) {
-    this(commit, parent, forgottenThrough, 0, 0, false, Link.NONE);
+    this(commit, parent, forgottenThrough, 0, 0, false, Link.NONE, Link.NONE);
   }
 
   /** It keeps the first of the parents that the commit dropped it from, and forgets the others. */
   LastDrop replacedBy(long laterCommit, long[] parents) {
     long forgotten = parents.length > 1 ? laterCommit : Math.max(commit, forgottenThrough);
     long first = parents.length > 0 ? parents[0] : NO_PARENT;
-    return new LastDrop(laterCommit, first, forgotten, 0, hintedAt, false, Link.NONE);
+    return new LastDrop(laterCommit, first, forgotten, 0, hintedAt, false, Link.NONE, cut);
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
@@ -55,11 +68,17 @@ public record LastDrop(
         Math.max(due, releasedDue),
         hintedAt,
         regained,
-        link);
+        link,
+        cut);
   }
 
   LastDrop withHintAt(long tid) {
-    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid, regained, link);
+    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid, regained, link, cut);
+  }
+
+  LastDrop withCut(Link newCut) {
+    return new LastDrop(
+        commit, parent, forgottenThrough, releasedDue, hintedAt, regained, link, newCut);
   }
 
   /** Most newborn referrers are new versions that share the object, and are not worth noting. */
@@ -72,12 +91,16 @@ public record LastDrop(
         releasedDue,
         hintedAt,
         regained || (commit != 0 && !isNewborn),
-        tid > commit && (!isNewborn || isFirstSinceDrop) ? new Link(tid, referrer) : link);
+        tid > commit && (!isNewborn || isFirstSinceDrop) ? new Link(tid, referrer) : link,
+        cut);
   }
 
   void write(Encoder out, long id, long used) {
     out.signed(commit - used).signed(parent - id).number(forgottenThrough);
     int flags = (regained ? REGAINED : 0) | (link.commit() == 0 ? 0 : HAS_LINK);
+    if (cut.commit() != 0) {
+      flags |= cut.equals(new Link(commit, parent)) ? CUT_IS_LAST : HAS_EARLIER_CUT;
+    }
     if (releasedDue != 0 || hintedAt != 0 || flags != 0) {
       out.signed(forgottenThrough - releasedDue);
     }
@@ -88,7 +111,10 @@ public record LastDrop(
       out.number(flags);
     }
     if ((flags & HAS_LINK) != 0) {
-      out.number(used - link.commit()).signed(link.referrer() - id);
+      link.write(out, id, used);
+    }
+    if ((flags & HAS_EARLIER_CUT) != 0) {
+      cut.write(out, id, used);
     }
   }
 
@@ -100,9 +126,16 @@ public record LastDrop(
     long releasedDue = in.remaining() > after ? forgotten - in.signed() : 0;
     long hintedAt = in.remaining() > after ? used - in.number() : 0;
     long flags = in.remaining() > after ? in.number() : 0;
-    Link link =
-        (flags & HAS_LINK) == 0 ? Link.NONE : new Link(used - in.number(), id + in.signed());
+    Link link = (flags & HAS_LINK) == 0 ? Link.NONE : Link.read(in, id, used);
+    Link cut = (flags & HAS_EARLIER_CUT) == 0 ? Link.NONE : Link.read(in, id, used);
     return new LastDrop(
-        commit, parent, forgotten, releasedDue, hintedAt, (flags & REGAINED) != 0, link);
+        commit,
+        parent,
+        forgotten,
+        releasedDue,
+        hintedAt,
+        (flags & REGAINED) != 0,
+        link,
+        (flags & CUT_IS_LAST) == 0 ? cut : new Link(commit, parent));
   }
 }

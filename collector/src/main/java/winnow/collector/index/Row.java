@@ -86,7 +86,8 @@ public record Row(
   /** The row with this referrer as its support. No reference to it is newer than its last use. */
   Row turnedTo(long referrer, Rank newRank) {
     Row turned = with(hints.turnedTo(referrer), newRank);
-    return hints.first() == referrer ? turned : turned.withDrop(drop.withHintAt(used));
+    LastDrop uncut = drop.withCut(LastDrop.Link.NONE);
+    return turned.withDrop(hints.first() == referrer ? uncut : uncut.withHintAt(used));
   }
 
   /** The row with only these referrers left, which must be all but {@code dropped} (ascending). */

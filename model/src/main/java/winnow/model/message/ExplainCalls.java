@@ -49,6 +49,10 @@ public final class ExplainCalls {
       return new Detachment(Cause.UNKNOWN, top, 0, 0);
     }
 
+    public Detachment byAnUnknownCommit() {
+      return new Detachment(cause, top, parent, 0);
+    }
+
     /** A drop is the cut if the root still reaches the parent. Only then is its fate asked for. */
     public Detachment judgingParent(LongFunction<Fate> fateOf) {
       return cause == Cause.DROPPED && fateOf.apply(parent) == Fate.REACHABLE

@@ -80,9 +80,11 @@ final class Explanations {
           "What cut it off is not known: %s But no path from the root to %d was found either."
               .formatted(drop(how), how.parent());
       case CUT_OFF ->
-          "Commit %s cut object %d off from its parent, %s."
+          "%s cut object %d off from its parent, %s."
               .formatted(
-                  moment(how.commit()),
+                  how.commit() == 0
+                      ? "A commit that is no longer known"
+                      : "Commit " + moment(how.commit()),
                   how.top(),
                   how.parent() == Ids.ROOT ? "the root" : "object " + how.parent());
     };
@@ -92,8 +94,11 @@ final class Explanations {
     return how.cause() == Cause.NEVER_LINKED
         ? "commit %s created object %d without a link to it."
             .formatted(moment(how.commit()), how.top())
-        : "commit %s dropped the reference from %d to %d."
-            .formatted(moment(how.commit()), how.parent(), how.top());
+        : "%s dropped the reference from %d to %d."
+            .formatted(
+                how.commit() == 0 ? "a commit" : "commit " + moment(how.commit()),
+                how.parent(),
+                how.top());
   }
 
   private String keeper(Explanation found, long windowMs) {

@@ -197,11 +197,14 @@ public final class Answers {
 
   private boolean wasDropped(ExplainCalls.Detachment cut) {
     Life parent = graph.get(cut.parent());
-    return parent
-            .at(cut.commit() - 1)
-            .filter(before -> before.refs().contains(cut.top()))
-            .isPresent()
-        && !parent.at(cut.commit()).orElseThrow().refs().contains(cut.top());
+    return cut.commit() == 0
+        ? parent.versions().stream().anyMatch(each -> dropped(parent, cut.top(), each.tid()))
+        : dropped(parent, cut.top(), cut.commit());
+  }
+
+  private static boolean dropped(Life parent, long child, long commit) {
+    return parent.at(commit - 1).filter(before -> before.refs().contains(child)).isPresent()
+        && !parent.at(commit).orElseThrow().refs().contains(child);
   }
 
   private boolean undoes(ExplainCalls.Detachment cut, long id) {
