@@ -14,6 +14,7 @@ import winnow.model.PositionsSeen;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Upkeep;
 import winnow.replica.routing.Announcement;
 import winnow.replica.routing.NameGuard;
 import winnow.replica.routing.Race;
@@ -46,6 +47,7 @@ public final class Membership {
   private final boolean joins;
   private final Map<Integer, Heartbeat.Progress> progress = new ConcurrentSkipListMap<>();
   private final Map<Integer, Position> reached = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Long> oldFilesMs = new ConcurrentSkipListMap<>();
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final Announcement<Topology> announced = new Announcement<>();
   private volatile View view;
@@ -123,6 +125,27 @@ public final class Membership {
   /** Puts a replica's progress into the heartbeats from now on. */
   public void report(Heartbeat.Progress replica) {
     progress.put(replica.partition(), replica);
+    if (replica.upkeep().erasedMs() != Upkeep.UNKNOWN) {
+      forgetOldFiles(replica.partition());
+    }
+  }
+
+  /**
+   * The disk has a copy that was saved at this time on the log's clock. The heartbeats say so until
+   * a replica tells how far the partition's files are erased, or they are gone.
+   */
+  public void reportOldFiles(int partition, long savedMs) {
+    if (savedMs != Upkeep.UNKNOWN) {
+      oldFilesMs.putIfAbsent(partition, savedMs);
+    }
+  }
+
+  public void forgetOldFiles(int partition) {
+    oldFilesMs.remove(partition);
+  }
+
+  long oldFilesMs() {
+    return oldFilesMs.values().stream().min(Long::compare).orElse(Upkeep.UNKNOWN);
   }
 
   public void stopReporting(int partition) {

@@ -65,7 +65,8 @@ final class Pulse {
                     disk.freeBytes(),
                     membership.progress(),
                     host.counters().read(),
-                    membership.seen())));
+                    membership.seen(),
+                    membership.oldFilesMs())));
     List<String> relays = membership.relays();
     for (int i = 0; i < Math.min(RELAYS_TO_TRY, relays.size()); i++) {
       int skipped = relaysSkipped;

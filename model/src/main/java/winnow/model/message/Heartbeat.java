@@ -15,6 +15,8 @@ import winnow.model.Position;
  *     copy of the log, as partition {@link Request#NODE}, serving once it is proven
  * @param seen how far the node's topology and copies have got, from which the leader learns of a
  *     history that it has lost
+ * @param oldFilesMs the log's clock when the oldest copy was saved whose files the node has opened
+ *     and cannot speak for in {@code replicas}, or {@link Upkeep#UNKNOWN} if there is none
  */
 public record Heartbeat(
     Member member,
@@ -25,7 +27,8 @@ public record Heartbeat(
     long freeBytes,
     List<Progress> replicas,
     List<Counter> counters,
-    List<Position> seen) {
+    List<Position> seen,
+    long oldFilesMs) {
   public static final long INTERVAL_MS = 250;
 
   /** The counter of how long the node's disk lately takes to make a small write durable. */
@@ -33,11 +36,6 @@ public record Heartbeat(
 
   /** The counter of the free space below which the node's disk is full. */
   public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
-
-  /** The counters of the objects in a store's copies, and of the bytes of their bodies. */
-  public static final String STORE_OBJECTS = "store_objects";
-
-  public static final String STORE_LIVE_BYTES = "store_live_bytes";
 
   /** The counter of the node's copies that hold commits which the ledger does not have. */
   public static final String COPIES_AHEAD = "replicas_ahead";
@@ -55,7 +53,17 @@ public record Heartbeat(
       long freeBytes,
       List<Progress> replicas,
       List<Counter> counters) {
-    this(member, incarnation, sequence, draining, space, freeBytes, replicas, counters, List.of());
+    this(
+        member,
+        incarnation,
+        sequence,
+        draining,
+        space,
+        freeBytes,
+        replicas,
+        counters,
+        List.of(),
+        Upkeep.UNKNOWN);
   }
 
   /** The counter with this name, or 0. */

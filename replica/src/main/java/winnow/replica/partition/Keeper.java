@@ -142,6 +142,7 @@ final class Keeper<S> {
       hold();
     } while (belongsHere() || !reportAndDelete() || belongsHere());
     lane.membership().stopReporting(partition);
+    lane.membership().forgetOldFiles(partition);
   }
 
   /** Follows the log until the partition is taken away, or stops and no peer can replace it. */
@@ -236,6 +237,7 @@ final class Keeper<S> {
     if (found.isPresent()) {
       damaged |= found.get().folder().isMarkedDamaged();
       placedAt = Math.max(placedAt, found.get().bookmark().placedAt());
+      lane.membership().reportOldFiles(partition, found.get().bookmark().time().clockMs());
       if (found.get().whole()) {
         reach(found.get().bookmark().place());
       }

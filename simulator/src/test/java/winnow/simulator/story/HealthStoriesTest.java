@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.replica.RescueCalls;
 import winnow.replica.partition.CopyCalls;
 import winnow.replica.stream.StreamCalls;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
 
@@ -212,6 +217,53 @@ class HealthStoriesTest {
     story.world.runFor(90_000);
 
     assertThat(story.status().erasureLagMs()).isBetween(80_000L, 95_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theErasureLagCountsAStoreThatIsBackAndHasYetToOpenItsCopies(boolean election) {
+    long[] folder = story.folder(16, 300);
+    story.settle();
+    Node store = story.fleet.node("store-1");
+    store.machine().crash();
+    story.unlink(Story.ROOT, folder[0]);
+    story.world.runFor(100_000);
+    if (election) {
+      story.fleet.quorum().depose(0);
+    }
+    story.world.runFor(20_000);
+    assertThat(story.status().erasureLagMs()).isLessThan(15_000);
+
+    store.machine().setSlowestOffload(86_400_000);
+    store.start();
+    story.world.runFor(5_000);
+
+    assertThat(story.status().erasureLagMs()).isBetween(115_000L, 130_000L);
+  }
+
+  @Test
+  void theErasureLagCountsAForgottenStoreThatIsBackWithPartitionsThatHaveMoved() {
+    Story four = new Story(1, new Layout(3, 0, 4, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+    long[] folder = four.folder(16, 300);
+    four.settle();
+    four.world.runFor(15_000);
+    Node store =
+        four.fleet.nodes(Role.STORE).stream()
+            .filter(node -> !node.machine().disk().files("partitions").isEmpty())
+            .findFirst()
+            .orElseThrow();
+    store.machine().crash();
+    four.unlink(Story.ROOT, folder[0]);
+    four.world.runFor(400_000);
+
+    four.world.wires().drop(it -> it.request() instanceof RescueCalls.ListDamaged);
+    store.start();
+    four.world.runFor(5_000);
+    assertThat(four.status().erasureLagMs()).isBetween(400_000L, 425_000L);
+
+    four.world.wires().heal();
+    four.world.runFor(60_000);
+    assertThat(four.status().erasureLagMs()).isLessThan(15_000);
   }
 
   @Test

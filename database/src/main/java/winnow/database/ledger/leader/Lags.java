@@ -38,7 +38,7 @@ final class Lags {
   Lags(LedgerState state, Roster roster) {
     this.state = state;
     this.roster = roster;
-    stores = new StoreErasure(roster, this::broughtForwardMs);
+    stores = new StoreErasure(state, roster, this::broughtForwardMs);
     beganMs = state.clockMs();
     inherited = state.analysed();
     purgedMs.defaultReturnValue(orTermsStart(inherited.purgedMs()));
