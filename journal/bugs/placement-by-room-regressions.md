@@ -9,6 +9,8 @@
 | After an election, a store that had died with the leader was given copies that did not fit | A store not yet heard counted as roomy | It takes only copies that a partition lacks, and is the last choice for them |
 | The first try at a large partition still filled a small store for a moment | Every copy was taken to be of the average size | Each copy's heartbeat has its size, and placement goes by the largest report for that partition |
 | A third rack whose store would be left under two reserves got no copy, and the status said nothing | Nothing looked | The status names that store. It now also takes those partitions that are small enough |
+| The third store of a cluster of two got all eight partitions within a second, though three fitted | Only a fourth holder's copy counted as arriving | Room is set aside for every copy that is placed and does not serve yet |
+| A store that was emptied, and had no room for its copies, began them again for ever beside a roomy one | A move began only once all three holders were caught up | One that relieves a store needs only the other two. Nothing is given up before three are caught up |
 
 - **Not chosen.** Gaining a rack whenever the copy fits at all: the store ends at the edge, cannot hand the copy back, and the next commits fill it. Remembering the size that a copy reached: other data that fills the disk for a moment would bar the store. A pause after a call-off: the store fills again after each pause.
 - **Measured** on real processes. The third rack got 8 of 8 partitions. The large partition was tried once in 45 s, not 10 times. Two elections gave the dead store nothing. With a partition of 50 MiB among three of 20, the one try filled the store and 1 commit was refused, where 6 had been.

@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.database.ledger.Founding;
-import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.Topology.Node;
@@ -35,7 +34,7 @@ public final class Planner {
   private final Founding founding;
 
   /**
-   * A topology that a round left as it was, without asking how far any copy is, and with room on
+   * A topology that a round left as it was, without waiting for any copy, and with room on
    * every disk. It stays right until a node changes or runs short, and a round over thousands of
    * nodes would hold up commits for milliseconds.
    */
@@ -75,28 +74,29 @@ public final class Planner {
             + "s are up, and three copies need three; add one first";
   }
 
-  /**
-   * The open stores whose rack lacks a partition that has two copies on one rack, and no move under
-   * way.
-   */
-  public static Stream<String> storesOnUnusedRacks(Topology topology) {
-    List<Set<String>> tooFew =
-        IntStream.range(0, topology.partitions())
-            .mapToObj(partition -> topology.copies(Role.STORE, partition))
-            .filter(copies -> copies.size() == Spread.COPIES)
-            .map(
-                copies ->
-                    copies.stream()
-                        .map(it -> Spread.rackOf(it.member()))
-                        .collect(Collectors.toSet()))
-            .filter(racks -> racks.size() < Spread.COPIES)
-            .distinct()
-            .toList();
-    return topology.nodes(Role.STORE).stream()
-        .filter(node -> node.up() && !node.draining())
-        .map(Node::member)
-        .filter(store -> tooFew.stream().anyMatch(racks -> !racks.contains(Spread.rackOf(store))))
-        .map(Member::name);
+  /** The open stores that could give some partition a third copy or rack, and have not been asked to. */
+  public static Stream<String> storesStillNeeded(Topology topology) {
+    List<Node> open =
+        topology.nodes(Role.STORE).stream().filter(node -> node.up() && !node.draining()).toList();
+    return IntStream.range(0, topology.partitions())
+        .mapToObj(partition -> topology.copies(Role.STORE, partition))
+        .filter(copies -> !copies.isEmpty() && copies.size() <= Spread.COPIES)
+        .filter(copies -> racks(copies).size() < Spread.COPIES)
+        .distinct()
+        .flatMap(copies -> open.stream().filter(store -> wouldImprove(store, copies)))
+        .map(store -> store.member().name())
+        .distinct()
+        .sorted();
+  }
+
+  private static boolean wouldImprove(Node store, List<Node> copies) {
+    return copies.size() < Spread.COPIES
+        ? !copies.contains(store)
+        : !racks(copies).contains(Spread.rackOf(store.member()));
+  }
+
+  private static Set<String> racks(List<Node> copies) {
+    return copies.stream().map(it -> Spread.rackOf(it.member())).collect(Collectors.toSet());
   }
 
   /**
@@ -223,8 +223,10 @@ public final class Planner {
             partitions,
             copyBytes,
             (name, partition) -> {
-              mayChangeUnseen = true;
-              return roster.serves(name, partition);
+              // A copy that stops serving calls for no change until its node is down or full.
+              boolean serves = roster.serves(name, partition);
+              mayChangeUnseen |= !serves;
+              return serves;
             },
             (name, partition) -> {
               mayChangeUnseen = true;

@@ -173,6 +173,7 @@ final class Spread {
   void improve() {
     for (int partition = 0; partition < partitions.size(); partition++) {
       followMove(partition, partitions.get(partition));
+      setRoomAside(partition);
     }
     // Lost copies come before evenness, and the partitions with the fewest left come first.
     for (int left = 0; left < COPIES; left++) {
@@ -192,13 +193,30 @@ final class Spread {
       List<Holder> copies = partitions.get(partition);
       if (copies.size() == COPIES && wanted(partition).size() == COPIES) {
         Optional<Move> move = bestMove(copies, copyBytes[partition], lightest);
-        if (move.isPresent() && allCaughtUp(partition, copies)) {
+        if (move.isPresent() && mayBegin(move.get(), partition, copies)) {
           startDeparture(move.get().leaver());
           startArrival(copies, move.get().newcomer(), copyBytes[partition]);
           lightest = lightestWithRoom();
         }
       }
     }
+  }
+
+  /**
+   * The third copy of a partition that had two is no move, and nor is a holder's refill, but they
+   * take room. They do not count as arrivals: one that is stuck must not keep lost copies waiting.
+   */
+  private void setRoomAside(int partition) {
+    partitions.get(partition).stream()
+        .limit(COPIES)
+        .filter(holder -> holder.up && !serves.test(holder.name, partition) && isServed(partition))
+        .forEach(holder -> holder.arrivingBytes += copyBytes[partition]);
+  }
+
+  /** A store that is short of room may never catch up, so its relief does not wait for that. */
+  private boolean mayBegin(Move move, int partition, List<Holder> copies) {
+    boolean forRoom = move.leaver().up && move.relieves();
+    return allCaughtUp(partition, forRoom ? without(copies, move.leaver()) : copies);
   }
 
   private int lightestWithRoom() {

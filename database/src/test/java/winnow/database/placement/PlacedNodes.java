@@ -47,6 +47,7 @@ final class PlacedNodes {
   long mostReportedBytes = Long.MAX_VALUE;
 
   private final Role role;
+  private final int founders;
   private Roster roster;
   private Planner planner;
   private final Set<String> drained = new HashSet<>();
@@ -54,6 +55,7 @@ final class PlacedNodes {
 
   PlacedNodes(long seed, Role role, int partitions, String... founders) {
     this.role = role;
+    this.founders = Math.min(3, founders.length);
     world = new World(seed);
     copyBytes = new long[partitions];
     topology = Topology.unplaced(1, partitions);
@@ -66,7 +68,7 @@ final class PlacedNodes {
 
   void elect() {
     roster = new Roster(world.host("ledger-" + world.millis()).newLoop("test"));
-    planner = new Planner(roster, new Founding(topology.partitions(), 1_000, 3, 3));
+    planner = new Planner(roster, new Founding(topology.partitions(), 1_000, founders, founders));
   }
 
   void addWithDisk(String name, long bytes) {
@@ -127,8 +129,8 @@ final class PlacedNodes {
     return topology.nodes().stream().map(Topology.Node::member).toList();
   }
 
-  List<String> storesOnUnusedRacks() {
-    return Planner.storesOnUnusedRacks(topology).toList();
+  List<String> storesStillNeeded() {
+    return Planner.storesStillNeeded(topology).toList();
   }
 
   static long racks(List<String> names) {

@@ -78,16 +78,41 @@ class PlacementByRoomTest {
   void aThirdRackThatLacksRoomTakesTheSmallCopiesAndIsNamedUntilItHasAll() {
     var nodes = stores(4, 10, "a1", "a2", "b1");
     nodes.copyBytes[0] = 36_000;
-    assertThat(nodes.storesOnUnusedRacks()).isEmpty();
+    assertThat(nodes.storesStillNeeded()).isEmpty();
 
     nodes.addWithDisk("c1", 3 * RESERVE_BYTES);
     nodes.settle();
     assertThat(nodes.load("c1")).isEqualTo(3);
-    assertThat(nodes.storesOnUnusedRacks()).containsExactly("c1");
+    assertThat(nodes.storesStillNeeded()).containsExactly("c1");
 
     nodes.machines.get("c1").diskBytes = 1_000_000;
     nodes.settle();
-    assertThat(nodes.storesOnUnusedRacks()).isEmpty();
+    assertThat(nodes.storesStillNeeded()).isEmpty();
+  }
+
+  @Test
+  void aThirdStoreGetsOnlyTheCopiesThatFitHoweverSlowlyTheyArrive() {
+    var nodes = stores(8, 20_000, "a", "b");
+    nodes.addWithDisk("c", 3 * 20_000 + 2 * RESERVE_BYTES);
+    nodes.machines.get("c").canCopy = false;
+    nodes.settle();
+    nodes.machines.get("c").canCopy = true;
+    nodes.settle();
+
+    assertThat(nodes.load("c")).isEqualTo(3);
+    assertThat(nodes.storesStillNeeded()).containsExactly("c");
+  }
+
+  @Test
+  void aShortStoreHandsOnTheCopiesThatItCannotTakeAgain() {
+    var nodes = stores(8, 20_000, "a", "b", "c", "d");
+    PlacedNodes.Machine emptied = nodes.machines.get("c");
+    emptied.whole.clear();
+    emptied.canCopy = false;
+    emptied.diskBytes = RESERVE_BYTES + 1_000;
+    nodes.settle();
+
+    assertThat(nodes.load("c")).isZero();
   }
 
   @ParameterizedTest

@@ -85,8 +85,8 @@ final class StatusReport {
           "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
     }
     note(
-        "some partitions have two copies on one rack, until these stores have the room and the time to take them",
-        Planner.storesOnUnusedRacks(topology));
+        "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
+        Planner.storesStillNeeded(topology));
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();
