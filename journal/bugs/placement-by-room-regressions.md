@@ -15,6 +15,7 @@
 - **Not chosen.** Gaining a rack whenever the copy fits at all: the store ends at the edge, cannot hand the copy back, and the next commits fill it. Remembering the size that a copy reached: other data that fills the disk for a moment would bar the store. A pause after a call-off: the store fills again after each pause.
 - **Measured** on real processes. The third rack got 8 of 8 partitions. The large partition was tried once in 45 s, not 10 times. Two elections gave the dead store nothing. With a partition of 50 MiB among three of 20, the one try filled the store and 1 commit was refused, where 6 had been.
 - **Cost.** After a call-off a store may hold fewer copies than would fit, until an election or until it has more room.
+- **Still open.** An emptied holder begins its copies without knowing their size, so it fills up until they have moved. On real processes they moved in 5 s, and 2 commits were refused meanwhile. The peer would have to tell the size before the copy begins; that was not tried. `SmallStoreStoriesTest.aHolderThatIsEmptiedBeginsNoCopyThatWouldFillIt` is expected to fail.
 - **Limits.** The size counts live bodies and 32 bytes for each header, and leaves out references and old versions' rows. If those make a copy much larger, a try can still fill the store for a moment; the doubling remains for that, and an election forgets it.
   A rack that lacks room does not make the status unhealthy, since every partition has three copies.
-- **Tests.** `PlacementByRoomTest`. `aCopyThatWouldFillAStoreIsNotEvenTried` was expected to fail until sizes were reported. `withAnySizesAndDisksPlacementEndsAndFillsNoStore` and `PlacementEndsTest` passed 4,000 seeds each.
+- **Tests.** `PlacementByRoomTest`. `aCopyThatWouldFillAStoreIsNotEvenTried` was expected to fail until sizes were reported. `withAnySizesAndDisksPlacementEndsAndFillsNoStore` and `PlacementEndsTest` passed 4,000 seeds each with reported sizes, and 600 after the last two fixes.

@@ -34,9 +34,9 @@ public final class Planner {
   private final Founding founding;
 
   /**
-   * A topology that a round left as it was, without waiting for any copy, and with room on
-   * every disk. It stays right until a node changes or runs short, and a round over thousands of
-   * nodes would hold up commits for milliseconds.
+   * A topology that a round left as it was, without waiting for any copy, and with room on every
+   * disk. It stays right until a node changes or runs short, and a round over thousands of nodes
+   * would hold up commits for milliseconds.
    */
   private @Nullable Topology settled;
 
@@ -74,7 +74,10 @@ public final class Planner {
             + "s are up, and three copies need three; add one first";
   }
 
-  /** The open stores that could give some partition a third copy or rack, and have not been asked to. */
+  /**
+   * The open stores that could give some partition a third copy or rack, and have not been asked
+   * to.
+   */
   public static Stream<String> storesStillNeeded(Topology topology) {
     List<Node> open =
         topology.nodes(Role.STORE).stream().filter(node -> node.up() && !node.draining()).toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.Limits;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -58,6 +59,22 @@ class SmallStoreStoriesTest {
 
     assertGrowsFor(60);
     assertThat(copiesOn(story.fleet.node("store-1"))).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/placement-by-room-regressions.md",
+      withExceptions = AssertionError.class)
+  void aHolderThatIsEmptiedBeginsNoCopyThatWouldFillIt() {
+    Node store = addStore(100 * COPY_BYTES);
+    story.world.runFor(30_000);
+    MemoryDisk disk = store.machine().disk();
+    store.machine().crash();
+    disk.wipe();
+    store.start();
+    disk.fill(disk.reserveBytes() + COPY_BYTES / 2);
+
+    assertThat(story.world.runUntil(disk::isFull, 10_000)).as("it was full").isFalse();
   }
 
   private Node addStore(long bytes) {
