@@ -17,5 +17,8 @@
 
 - **What it costs.** A few bytes in each row whose first hint has changed. Rows of earlier releases lack them, and their hints count as old. A needless question where the path is not known:
   a small detach refers to a large later one, which hung over 64 deep, or below a folder that was moved since.
-- **Left, by reading.** An object that is linked from another detached set after that set's own detach counts for the later commit only.
+- **A move into the set,** found later by the same kind of tester. A live document with a parent pointer was moved into a detached folder. It had been reachable at the detach, so its new pointer made the whole folder look so.
+  The question named only the move, and approving that took the accident. Now an object that has been linked again since its last drop is never cleared by that drop, and counts for both commits.
+  `aMoveIntoADetachedFolderDoesNotTakeOverItsQuestion` failed before.
+- **Left, by reading.** An object that is linked from a set which a later commit cuts off counts for the later commit only, even if that link is newer than both.
 - **Tests.** In `SweepQuestionStoriesTest`: `aMoveOutOfADetachedFolderDoesNotSplitTheCount`, which failed before, and `aDocumentThatWasDeletedBeforeItsFolderIsNotAskedAbout` for the other side.

@@ -18,6 +18,7 @@
 - **What it costs.** Nothing was timed. A row that is linked after its creation grows. While the limit can bind, a count reads each live candidate and survivor once more, and follows up to 8 hints for 64 steps from those that have a dated link.
   A commit that cuts a large folder and also orphans something has that folder walked after its paste. The orphan waits for the walk, which shows as lag, and for approval if the folder is past the limit.
 - **Open.** Before the first count, a part is still missed if it is moved out of the set (which drops the reference that leads to it), gets two new links, is moved again after its paste, or is reached again only through the parent pointers of an inner object.
-  No more than the limit is ever lost that way. A whole fix needs a date on every reference, and the dropped references of a whole window.
+  A deletion inside the set splits the count in the same way, as an independent tester (a model) showed: each commit gets its part, and both parts may go.
+  No more than the limit is ever lost that way for one commit. A whole fix needs a date on every reference, and the dropped references of a whole window.
 - **Tests.** In `SweepQuestionStoriesTest`: `aRelinkBeforeTheFirstCountLetsNothingGo` and `norDoesOne…`, which failed before; `aCutAndPasteWithinTheLimitIsNotAskedAbout` and `whatWasNeverDetached…` against asking too much;
-  and `norDoesAMoveOutOfTheDetachedSet`, which is expected to fail.
+  and `norDoesAMoveOutOfTheDetachedSet` and `aDeletionInsideADetachedFolderDoesNotSplitTheCount`, which are expected to fail. A relinked top and a relinked inner folder were also shown on real processes, before and after.

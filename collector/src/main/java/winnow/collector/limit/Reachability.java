@@ -244,8 +244,9 @@ final class Reachability implements JointClimb.Graph {
         rows.stream().filter(this::wasCutOffLater).mapToLong(Neighbours.Above::id).toArray());
   }
 
+  /** An object that has moved since may lead to its new parent, which it did not at the commit. */
   private boolean mayBeCutOffLater(Neighbours.Above row) {
-    return !trustsLaterDrops && hasLaterDrop(row);
+    return !trustsLaterDrops && hasLaterDrop(row) && !row.drop().regained();
   }
 
   private boolean wasCutOffLater(Neighbours.Above row) {

@@ -229,6 +229,47 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     assertWaiting(dropped, 15);
   }
 
+  /** The document was reachable at the detach, but its new parent pointer was not there. */
+  @Test
+  void aMoveIntoADetachedFolderDoesNotTakeOverItsQuestion() {
+    long[] inbox = story.treeWithParentPointers(2, 1);
+    long[] folder = story.folder(14, 1);
+    long document = inbox[1];
+    story.order(new Order.SetSweepLimit(10));
+    long dropped = story.unlink(ROOT, folder[0]);
+    story.commit(
+        draft ->
+            draft
+                .unlink(inbox[0], document)
+                .unlink(document, inbox[0])
+                .link(folder[0], document)
+                .link(document, folder[0]));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    waiting().stream()
+        .filter(sweep -> sweep.id() != dropped)
+        .forEach(sweep -> story.order(new Order.Approve(sweep.id())));
+
+    assertWaiting(dropped, 16);
+    story.order(new Order.Approve(dropped));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/relink-before-the-count.md",
+      withExceptions = AssertionError.class)
+  void aDeletionInsideADetachedFolderDoesNotSplitTheCount() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    story.unlink(ROOT, project[0]);
+    story.unlink(project[0], project[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(project[2])).as("reclaimed unasked").hasSize(1);
+  }
+
   @Test
   void aDocumentThatWasDeletedBeforeItsFolderIsNotAskedAbout() {
     long site = story.child(ROOT);
