@@ -293,8 +293,6 @@ final class Mutants {
                   "database/ledger/state/RecentRequests",
                   "addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);")),
           new Mutant(
-              "confirmed_leader", drop("database/ledger/leader/ReadAnswers", "mandate.confirm();")),
-          new Mutant(
               "successor_term",
               swap(
                   "database/ledger/leader/Mandate",

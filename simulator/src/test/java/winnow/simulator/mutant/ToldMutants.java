@@ -446,6 +446,13 @@ final class ToldMutants {
               "aLateExecuteDeletesNothingUnderALaterSeal",
               "reachable"),
           new Told(
+              new Mutant(
+                  "confirmed_leader",
+                  drop("database/ledger/leader/ReadAnswers", "mandate.confirm();")),
+              "CommitPathStoriesTest",
+              "aDeposedLeaderThatIsUnawareGivesReadersNoPosition",
+              "to raise a throwable"),
+          new Told(
               new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
               "SealStoriesTest",
               "aLateRepeatOfASealHoldsUpNoCommit",

@@ -13,7 +13,9 @@ import winnow.database.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Notice;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Promise;
@@ -90,13 +92,21 @@ class CommitPathStoriesTest {
 
   @Test
   void aDeposedLeaderThatIsUnawareGivesNoStatus() {
+    isRefusedByADeposedLeader(new Status.Get());
+  }
+
+  @Test
+  void aDeposedLeaderThatIsUnawareGivesReadersNoPosition() {
+    isRefusedByADeposedLeader(new LedgerCalls.GetNewest());
+  }
+
+  private void isRefusedByADeposedLeader(Request<?> question) {
     String deposed = story.fleet.quorum().leader().orElseThrow();
-    story.forge(deposed, new Status.Get());
+    story.forge(deposed, question);
 
     story.fleet.quorum().depose(5_000);
 
-    assertThatThrownBy(() -> story.forge(deposed, new Status.Get()))
-        .isInstanceOf(Unavailable.class);
+    assertThatThrownBy(() -> story.forge(deposed, question)).isInstanceOf(Unavailable.class);
   }
 
   @Test
