@@ -7,4 +7,4 @@
 - **Tests.** `ObjectCacheTest.anObjectIsPresentAgainAfterARecoveryThatLostOnlyItsSweep`. `HistoryStoriesTest.aRecoveryThatLosesOnlyASweep…` shows that a cluster does what that test's stand-in does.
 
 **A related lead was no bug.** The feed does not go on in a database that was wiped and founded again, since [TIDs from before the founding are refused](restored-cluster-answered-an-old-tid.md).
-`HistoryStoriesTest.theFeedDoesNotGoOnInADatabaseThatWasWipedAndFoundedAgain` shows it. If the old database's clock was ahead, its TID is `INVALID` until the new log passes it, and after that cannot be told.
+`HistoryStoriesTest.theFeedDoesNotGoOnInADatabaseThatWasWipedAndFoundedAgain` shows it. If the old database's clock was ahead, its TID is `INVALID` until the new log passes it, and then [is no commit's](feed-takes-a-tid-of-a-parallel-cluster.md).

@@ -1,13 +1,10 @@
-# Open: the feed takes a TID that another cluster gave while this one ran
+# Partly open: a TID that another cluster gave while this one ran
 
 - **Found by** an independent tester (a model), on real processes.
-- **How it shows.** A backup is restored beside the old cluster, which takes one more commit. A consumer saves that TID and moves to the new cluster. The feed goes on from it, and never says that every object went back. A read `at` it is answered too.
-- **Cause.** A TID is a time. [Those from before the founding or the import](restored-cluster-answered-an-old-tid.md) are refused, but any later number passes.
-- **Until it is fixed,** the manual says to throw saved TIDs away.
-
-| option | why it was not built |
-| --- | --- |
-| Refuse a TID that is not a commit's | Callers may now pass an order's TID or a time of day. A read would need the feed's pages too |
-| Let the request name its database, with the status's `founded` | It protects only callers that save it with their TID, so it belongs in a cursor that replaces the bare TID. That is the right fix, and changes the API |
-
-**Test.** `HistoryStoriesTest.norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan`, which is expected to fail.
+- **How it showed.** A backup was restored beside the old cluster, which took one more commit. A consumer saved that TID and moved to the new cluster. The feed went on from it, and never said that every object had gone back. A read `at` it was answered too.
+- **Cause.** A TID is a time. [Those from before the founding or the import](restored-cluster-answered-an-old-tid.md) were refused, but any later number passed.
+- **Fixed: the feed.** It goes on only from the TID of one of its own commits. Each page names the commit that it follows, so this takes no further call.
+  Letting the request name its database would have protected only callers that were changed to do so.
+- **Cost.** An order's TID or a time of day no longer serves as `after`. Two clusters that commit in the same microsecond are still not told apart: at 4,000 commits/s on the new one, that is one TID in 250.
+- **Open: a read `at` such a TID** gives this cluster's state at that time. Reads take any TID, such as an order's or a hold's, so the same rule would refuse sound ones. A fix needs the request to name its database.
+- **Tests.** In `HistoryStoriesTest`: `norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan`, and `aReadAtSuchATidIsRefusedToo`, which is expected to fail.

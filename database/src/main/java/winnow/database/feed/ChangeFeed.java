@@ -45,9 +45,9 @@ public final class ChangeFeed {
   }
 
   /**
-   * In a fiber: up to {@code limit} commits after a TID. Without a wait, it reaches every commit
-   * that was acknowledged before the call, unless the reply is full. With one, it returns as soon
-   * as it has any.
+   * In a fiber: up to {@code limit} commits after the TID of a commit. Without a wait, it reaches
+   * every commit that was acknowledged before the call, unless the reply is full. With one, it
+   * returns as soon as it has any.
    */
   public ChangePage after(long tid, int limit, long waitMs) {
     long deadline = loop.millis() + waitMs;
@@ -80,6 +80,9 @@ public final class ChangeFeed {
           Refusal.Code.INVALID,
           "after " + tid + " is in the future: the newest TID is " + end.lastCommit());
     }
+    if (tid > end.lastCommit()) {
+      throw Refusal.ofLostHistory(tid);
+    }
     return end.lastCommit();
   }
 
@@ -93,6 +96,10 @@ public final class ChangeFeed {
       Optional<ChangePage> page = mustAsk ? Optional.of(fetch(through)) : pages.kept(through);
       if (page.isEmpty()) {
         break;
+      }
+      // Another cluster may have given it. Only a page with a later commit shows that for certain.
+      if (page.get().through() > through && page.get().lastUpTo(through) < through) {
+        throw Refusal.ofLostHistory(through);
       }
       for (ChangePage.Change commit : page.get().commitsAfter(through)) {
         if (commits.size() < limit && weight < replyIds) {

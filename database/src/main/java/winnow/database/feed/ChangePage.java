@@ -24,14 +24,23 @@ public record ChangePage(long after, List<Change> commits) {
     return commits.subList(found < 0 ? -found - 1 : found + 1, commits.size());
   }
 
-  /** A copy of the first commits after a TID, which ends once it has {@code enough} weight. */
+  /** The newest commit up to a TID that is not before this page, or else where the page begins. */
+  long lastUpTo(long tid) {
+    int earlier = commits.size() - commitsAfter(tid).size();
+    return earlier == 0 ? after : commits.get(earlier - 1).tid();
+  }
+
+  /**
+   * A copy of the first commits after a TID, which ends once it has {@code enough} weight. It names
+   * the commit that they follow, so a reader can tell whether the TID is one.
+   */
   ChangePage slice(long tid, int enough) {
     List<Change> rest = commitsAfter(tid);
     int count = 0;
     for (long weight = 0; count < rest.size() && weight < enough; count++) {
       weight += rest.get(count).weight();
     }
-    return new ChangePage(tid, List.copyOf(rest.subList(0, count)));
+    return new ChangePage(lastUpTo(tid), List.copyOf(rest.subList(0, count)));
   }
 
   long weight() {

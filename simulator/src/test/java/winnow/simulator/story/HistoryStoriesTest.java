@@ -336,23 +336,47 @@ class HistoryStoriesTest {
     folder[1] = ROOT;
     rewind.ask(this::increment);
 
-    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 0)));
-    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(old, 10, 1_000)));
+    assertFeedRefuses(old);
+  }
+
+  @Test
+  void norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan() {
+    long foreign = tidOfAParallelCluster();
+    long own = rewind.ask(Database::status).tid();
+    assertFeedRefuses(foreign);
+
+    long later = story.commit(draft -> draft.write(folder[1]));
+    assertFeedRefuses(foreign);
+
+    // The page is saved, and the gateway has it.
+    story.world.runFor(20_000);
+    assertThat(rewind.ask(gateway -> gateway.changes(own, 10, 0)).through()).isEqualTo(later);
+    assertFeedRefuses(foreign);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/feed-takes-a-tid-of-a-parallel-cluster.md",
       withExceptions = AssertionError.class)
-  void norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan() {
+  void aReadAtSuchATidIsRefusedToo() {
+    long foreign = tidOfAParallelCluster();
+
+    assertTooOld(() -> rewind.ask(gateway -> gateway.read(folder, foreign)));
+  }
+
+  /** Leaves the story with a cluster that has run since before that TID, and been idle. */
+  private long tidOfAParallelCluster() {
     begin(1, 0);
     story.world.runFor(20_000);
     long foreign = story.commit(draft -> draft.write(folder[1]));
     begin(2, 0);
     story.world.runFor(40_000);
-    story.child(ROOT);
+    return foreign;
+  }
 
-    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(foreign, 10, 0)));
+  private void assertFeedRefuses(long tid) {
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(tid, 10, 0)));
+    assertTooOld(() -> rewind.ask(gateway -> gateway.changes(tid, 10, 1_000)));
   }
 
   @Test

@@ -29,7 +29,8 @@ class LedgerDamageStoriesTest {
   void aTableWithADamagedPageOfTheFeedIsReplacedAtTheNextStart() {
     disk.damageRows(table, FEED_PAGES);
 
-    assertThat(story.ask(() -> story.client.changes(tid - 1, 1, 0))).isEqualTo(tid);
+    long previous = transaction.writes().getFirst().version();
+    assertThat(story.ask(() -> story.client.changes(previous, 1, 0))).isEqualTo(tid);
 
     assertReplacedAtTheNextStart();
   }
