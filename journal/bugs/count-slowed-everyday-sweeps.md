@@ -39,8 +39,6 @@ A line was logged for each counted sweep, under the same load. A partition runs 
 - **What it costs.** Up to 32,768 remembered objects in each leading copy. A lag above 8 s may be overstated by up to a third.
 - **Tests.** `CountCostTest`: 20 deletions 40 levels down took 833 requests for rows, and now at most 200. Five minutes of work that was handed on took 68 sweeps, and now at most 30.
   No test shows the larger budget or the retries.
-- **Still open.** The walk down climbs to the root anew for each level, so a counted sweep takes several times the round trips of a plain one, and more as the graph deepens.
-  `CountCostTest.theLevelsBelowADeletionShareOneClimb` is expected to fail: one deletion takes 203 requests.
 - **Measured afterwards.** The fall comes later, but it still comes. These are single runs of that load on seven cores of a shared, busy machine; the first had the log lines on.
 
   | | lag at 212 s, or just before | reclaimed by then | later |
@@ -48,4 +46,26 @@ A line was logged for each counted sweep, under the same load. A partition runs 
   | before | 131 s at 203 s | 369,000 | under 1,000 a second by 243 s |
   | after | 6 s | 528,000 | the lag grew from 232 s on. At 404 s it was 174 s, and 125 objects went in a second |
 
-  The last fall was not traced, and no run without a limit has lasted that long. Look first at hint paths of over 64 steps, which are followed at one row a round trip: before these changes, single candidates already took over 400 calls.
+## A bound in place of the count
+
+The load's graph ages toward one tangle: paths of hints pass 180 steps, and the garbage that uses keep is joined by cross links. Every counted sweep was logged again.
+
+| what the log showed | change |
+| --- | --- |
+| The exact count climbs anew for each level that it goes down, and walks each deep path by itself. Two full jobs took over 1,000 round trips and about 50 s each, and others were thrown away at their budget | `EverydayCount` first seeks an upper bound (`OrphanBound`). What has no proven path from the root counts, so nothing is proven detached. All levels share their round trips |
+| A counted search was widened to other jobs' candidates, and one undecided candidate split its job | Within the bound, a sweep takes what it would with no limit |
+| A first bound followed only hints, and took 200 round trips for a job | It tries all referrers while a round trip has few rows, and a row brings its referents along |
+| It gave up at 50,000 rows, which a full job reached after 300 s | It forgets what is decided, and only the rows that it holds are kept to that |
+| The lanes were full, and waited 30 to 60 ms for each round trip | Eight quick sweeps run at once while the limit can bind |
+| With no limit at all the rate held, but the lag grew to 219 s in 436 s | [Another bug](old-orphans-dated-new-sets.md) |
+
+| option | built | why not |
+| --- | --- | --- |
+| Go down with no climb at all | no | Cross links make that the live graph |
+| Use `Reattached` beside the bound | yes, dropped unmeasured | Three climbs in a row. The bound ignores later links instead |
+| Count ahead of the sweeps, once for each commit, and share the verdicts | no | It would take the count off the sweeps' path. It needs verdicts that outlast a change of leader, of limit and of index |
+
+- **What it costs.** Where the bound fails, up to 256 round trips and one for each candidate, or 50,000 rows and 128 for each candidate, come before the exact count.
+  A live list that is edited far from its end pays that, and so does the paste of a large folder. Twice the quick sweeps may hold twice the rows.
+- **Tests.** `CountCostTest.theLevelsBelowADeletionShareOneClimb`, which was expected to fail, and `oneDeepCandidateDoesNotSplitItsJob`. The mutants `bound_*` guard the bound's rules, and `count_old_paths` the age of a remembered path.
+  The bound ends near a list's end without a walk, so `count_remembers_paths` now has the story `soDoDeletionsFarFromItsEnd`; `count_queued_only` moved to `EverydayCount`. No test shows the eight sweeps or the budgets.

@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.log.Notice;
 
 /** Orphans that a sweep leaves to a release: how soon they go, and what the lag says meanwhile. */
@@ -63,22 +65,31 @@ class CascadeTest {
 
   /**
    * The first sweep leaves the hub to its release. A pause keeps it waiting, and all copies
-   * restart.
+   * restart. An older orphan must not pass its time on to the hub.
    */
-  @Test
-  void theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd() {
+  @ParameterizedTest
+  @ValueSource(strings = {"nowhere", "beside the folder", "above the folder"})
+  void theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd(String olderOrphan) {
     long[] folder = scene.plant(holder, 101, 100, false);
+    long older = scene.nearId();
     long hub = scene.farId();
-    Scene.Edit edit = scene.edit().link(hub);
+    Scene.Edit edit = scene.edit().link(hub).link(holder, older).link(older);
     LongStream.of(folder).forEach(id -> edit.link(id, hub));
     edit.commit();
     scene.settle();
+    if (olderOrphan.startsWith("above")) {
+      scene.edit().link(older, folder[0]).commit();
+    }
     scene.ledger.append(new Notice.Pause("so that the orphans are long overdue"));
+    if (!olderOrphan.equals("nowhere")) {
+      scene.edit().unlink(holder, older).commit();
+      scene.world.runFor(60_000);
+    }
     scene.edit().unlink(holder, folder[0]).commit();
     long dueMs = scene.world.millis() + SmallLedger.GRACE_MS;
     scene.world.runFor(30_000);
     scene.ledger.append(new Notice.Resume());
-    while (scene.graph.reclaimed().isEmpty()) {
+    while (scene.graph.has(folder[0])) {
       scene.world.runFor(1);
     }
     scene.ledger.append(new Notice.Pause("so that what is released waits"));

@@ -5,7 +5,6 @@ import static winnow.model.Ids.ROOT;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -89,9 +88,6 @@ class CountCostTest {
 
   /** A save keeps the document's 12 parts, and each refers to a live object 16 levels down. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/count-slowed-everyday-sweeps.md",
-      withExceptions = AssertionError.class)
   void theLevelsBelowADeletionShareOneClimb() {
     long[] parts = LongStream.generate(scene::nearId).limit(12).toArray();
     long document = scene.nearId();
@@ -109,6 +105,26 @@ class CountCostTest {
     scene.world.runFor(SmallLedger.GRACE_MS - 500);
 
     assertThat(requests).as("requests for rows").isLessThan(120);
+  }
+
+  /** The search cannot decide one moved document, 60 levels down in newer folders. */
+  @Test
+  void oneDeepCandidateDoesNotSplitItsJob() {
+    long[] documents = LongStream.generate(scene::nearId).limit(DOCUMENTS).toArray();
+    for (long document : documents) {
+      scene.edit().link(folders[0], document).link(document).commit();
+    }
+    long[] branch = scene.plant(ROOT, 60, 1, false);
+    beginCounting("Classify");
+
+    scene.edit().unlink(folders[0], documents[0]).link(branch[59], documents[0]).commit();
+    for (int i = 1; i < DOCUMENTS; i++) {
+      scene.edit().unlink(folders[0], documents[i]).commit();
+    }
+    scene.settle();
+
+    assertThat(scene.graph.reclaimed().size()).isEqualTo(DOCUMENTS - 1);
+    assertThat(scene.counter("sweeps_executed")).as("sets").isLessThanOrEqualTo(2);
   }
 
   private long[] createIn(int offset) {

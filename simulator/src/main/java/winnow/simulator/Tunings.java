@@ -62,7 +62,8 @@ final class Tunings {
                 dice.oneOf(100L, 2_000L),
                 upTo(dice, 3),
                 dice.oneOf(4, 1_000),
-                upTo(dice, 3))),
+                upTo(dice, 3),
+                0)),
         either(
             dice,
             standard.early(),

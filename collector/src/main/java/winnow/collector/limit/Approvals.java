@@ -51,6 +51,11 @@ public final class Approvals {
     return terms != null && recent ? terms : fetch();
   }
 
+  /** Whether the limit could bind by the last terms that it has, however old. */
+  public boolean lastSaidItMayBind() {
+    return terms != null && terms.mayBind();
+  }
+
   /** In a fiber: commits the questions, and returns terms that have them. */
   public LimitCalls.Terms ask(List<LedgerRecord.AskApproval> questions, int pieceIds) {
     for (LedgerRecord.AskApproval question : questions) {

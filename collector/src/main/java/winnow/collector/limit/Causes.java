@@ -99,6 +99,19 @@ public record Causes(
     return new Causes(byCommit, partitions, lastUse, anyReclaimed);
   }
 
+  /** The causes of the objects of both. */
+  Causes and(Causes other) {
+    NavigableMap<Long, IdSet> all = new TreeMap<>();
+    Map<Long, int[]> touched = new TreeMap<>();
+    for (Causes each : List.of(this, other)) {
+      each.byCommit.forEach(
+          (commit, ids) -> all.computeIfAbsent(commit, _ -> new IdSet()).addAll(ids));
+      touched.putAll(each.partitions);
+    }
+    return new Causes(
+        all, touched, Math.max(lastUse, other.lastUse), anyReclaimed || other.anyReclaimed);
+  }
+
   /** In a fiber: the due candidates of some of the commits, wherever they are. */
   NavigableMap<Long, IdSet> candidatesOf(IdSet commits, Scout scout) {
     Map<Integer, IdSet> questions = new TreeMap<>();

@@ -54,6 +54,16 @@ final class ClimbedPaths {
         }
       }
     }
+    forgetIfFull();
+  }
+
+  /** All references of a path from the root to the object existed at or after the position. */
+  void remember(long id, long position) {
+    provenAt.mergeLong(id, position, Math::max);
+    forgetIfFull();
+  }
+
+  private void forgetIfFull() {
     if (provenAt.size() > MOST_REMEMBERED) {
       provenAt.clear();
     }

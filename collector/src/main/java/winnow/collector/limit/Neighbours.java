@@ -25,7 +25,7 @@ import winnow.runtime.Promise;
  */
 final class Neighbours {
   /**
-   * The ways up that a row names itself.
+   * The ways up that a row names itself, and the ways down.
    *
    * @param referrers the likeliest to lead to the root first
    * @param whole whether it has no others
@@ -40,7 +40,9 @@ final class Neighbours {
       boolean whole,
       long hint,
       boolean supported,
-      long provenAt) {}
+      long provenAt,
+      long[] referents,
+      boolean allReferents) {}
 
   record GetAbove(int partition, Viewpoint view, IdSet ids) implements Request<Aboves> {}
 
@@ -207,7 +209,9 @@ final class Neighbours {
                 row.referrers().isWhole(),
                 row.hints().first(),
                 row.isSupported(),
-                surveyed.provenAt(id)));
+                surveyed.provenAt(id),
+                row.referents().inline(),
+                row.referents().isWhole()));
       }
     }
     return new Aboves(rows, surveyed.newestSurvey());

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import winnow.collector.index.LastDrop;
 import winnow.collector.search.Scout;
@@ -50,6 +51,7 @@ public final class OrphanCount {
   private IdSet orphans = new IdSet();
 
   private final Reattached reattached;
+  private IdSet undecided = new IdSet();
   private long rowsRead;
   private long roundTrips;
 
@@ -65,14 +67,40 @@ public final class OrphanCount {
   /**
    * Searches from the candidates, then from all others of the commits whose candidates are
    * detached, and so on. Returns how many orphans these commits have together, with those that were
-   * linked again before anyone was asked.
+   * linked again before anyone was asked. If {@link EverydayCount} shows after the first search
+   * that they are within the limit, it returns that bound, and there are no questions.
    *
-   * @param newestCommit of those that the candidates are owed to
+   * @param causes of the candidates
    */
-  public long run(IdSet candidates, long newestCommit) {
+  public long run(IdSet candidates, Causes causes) {
+    long newestCommit = causes.newest();
     long pathsSince = Math.min(newestCommit, neighbours.position());
     search.beginCounting(id -> longPaths.findSoon(id, pathsSince, neighbours, search.members()));
-    decide(candidates);
+    searchFrom(candidates);
+    OptionalLong bound =
+        EverydayCount.bound(scout, search, terms, candidates, causes, longPaths.climbed());
+    return bound.isPresent() ? bound.getAsLong() : countExactly(candidates, newestCommit);
+  }
+
+  /** A quick search may leave some undecided, as it does with no limit. */
+  private void searchFrom(IdSet candidates) {
+    if (scout.view().background()) {
+      decide(candidates);
+      return;
+    }
+    undecided = search.confirm(candidates);
+    // A thorough sweep takes all of one candidate's set, and spares the rest another count.
+    if (!search.extend(scout.limits().quickRows())
+        || (search.hasLeftOut() && candidates.size() == 1)) {
+      throw new Unfinished();
+    }
+    undecided.removeAll(search.members());
+  }
+
+  private long countExactly(IdSet candidates, long newestCommit) {
+    if (!scout.view().background() && (!undecided.isEmpty() || search.hasLeftOut())) {
+      throw new Unfinished();
+    }
     search.skipReachable(); // The candidates that it goes on to are other jobs' to settle.
     Reachability first = asOf(scout.view().horizon());
     first.countOnlyThrough(newestCommit);
@@ -106,6 +134,11 @@ public final class OrphanCount {
             });
     orphans.addAll(members);
     return orphans.size() + countReattached(met.without(orphans));
+  }
+
+  /** The candidates that a quick search has left to a thorough one. */
+  public IdSet undecided() {
+    return undecided;
   }
 
   /** What the log lacks about the commits that are past the limit, or have been asked about. */

@@ -44,6 +44,7 @@ final class Confirm {
     @Nullable Node up;
 
     boolean isStart;
+    boolean hangsFromAMember;
     boolean kept;
     boolean inDoubt;
 
@@ -192,6 +193,7 @@ final class Confirm {
       long id = referrers[node.referrersTried++];
       if (findings.members.contains(id)) {
         node.due = Math.max(node.due, findings.due);
+        node.hangsFromAMember = true;
       } else {
         Node referrer = node(id);
         node.above.add(referrer);
@@ -307,6 +309,9 @@ final class Confirm {
     for (Node node : dead) {
       if (node.up == null) {
         findings.due = Math.min(findings.due, node.due);
+        if (!node.hangsFromAMember && !scout.view().background()) {
+          findings.tops.add(node.id, node.due);
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package winnow.collector.search;
 
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import winnow.collector.index.Limits;
 import winnow.collector.search.spread.SpreadFlood;
 import winnow.model.IdSet;
@@ -36,6 +37,26 @@ public final class Search {
   /** No member's window ended before this TID's, or will. */
   public long due() {
     return Math.min(findings.due, scout.view().horizon());
+  }
+
+  /**
+   * Leaves out of some members what hangs from an object of another age than most tops, unless that
+   * is all of them. Only those that it returns may be condemned, since {@link #due} is then theirs.
+   *
+   * @param members no other member refers to any of them
+   * @param ageMs for how long a TID has been due
+   */
+  public IdSet ofOneAge(IdSet members, LongUnaryOperator ageMs) {
+    IdSet others = findings.tops.ofOtherAges(members, ageMs, scout);
+    if (others.isEmpty()) {
+      return members;
+    }
+    IdSet alike = members.without(new Descent(scout).within(members, others));
+    if (alike.isEmpty()) {
+      return members;
+    }
+    findings.due = findings.tops.earliestDueAmong(alike).orElse(findings.due);
+    return alike;
   }
 
   /** The members that have ever been a commit's candidate. */

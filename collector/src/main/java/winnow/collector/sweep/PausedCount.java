@@ -86,7 +86,7 @@ public final class PausedCount {
     search.skipReachable();
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
-      if (count.run(candidates, causes.newest()) <= terms.limit()) {
+      if (count.run(candidates, causes) <= terms.limit()) {
         return;
       }
       if (groups.size() == 1) {

@@ -89,6 +89,12 @@ record Scouts(Replica replica, Index index, Copies copies, LongConsumer keptByUs
     }
   }
 
+  /** For how long work with this due TID has been due. */
+  long ageMs(long due) {
+    long nowMs = replica.time().clockMs();
+    return nowMs - index.dueTimes().dueMs(due, nowMs);
+  }
+
   private boolean isUnused(long id, long horizon) {
     Row row = index.row(id);
     return row != null && row.used() <= horizon;

@@ -3,6 +3,7 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.limit.Approvals;
@@ -39,6 +40,7 @@ final class Sweep {
   private final Approvals approvals;
   private final LongPaths longPaths;
   private final Reclamations reclamations;
+  private final LongUnaryOperator ageMs;
   private final long beganMs;
 
   /** The commit that this sweep names if it is past the limit, or 0. */
@@ -56,7 +58,20 @@ final class Sweep {
   /** The candidates that it has put in the log. */
   private IdSet condemned = new IdSet();
 
-  Sweep(Scout scout, Job job, Approvals approvals, LongPaths longPaths, Reclamations reclamations) {
+  /** The dead candidates that it has left out of its set, for their age. */
+  private IdSet ofOtherAges = new IdSet();
+
+  /**
+   * @param ageMs for how long a TID has been due
+   */
+  Sweep(
+      Scout scout,
+      Job job,
+      Approvals approvals,
+      LongPaths longPaths,
+      Reclamations reclamations,
+      LongUnaryOperator ageMs) {
+    this.ageMs = ageMs;
     this.longPaths = longPaths;
     this.reclamations = reclamations;
     beganMs = scout.replica().loop().millis();
@@ -77,6 +92,9 @@ final class Sweep {
       IdSet unsettled = condemned.without(scout.replica().reclaimed().among(condemned));
       if (!unsettled.isEmpty() && !job.isEarly()) {
         leftOver.add(job.later(unsettled));
+      }
+      if (!ofOtherAges.isEmpty()) {
+        leftOver.add(job.only(ofOtherAges));
       }
       return leftOver;
     } catch (Unavailable e) {
@@ -147,7 +165,7 @@ final class Sweep {
     }
     try {
       OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
-      if (count.run(candidates, causes.newest()) > terms.limit() && groups.size() > 1) {
+      if (count.run(candidates, causes) > terms.limit() && groups.size() > 1) {
         return job.split(groups);
       }
       List<AskApproval> questions = count.questions();
@@ -185,6 +203,8 @@ final class Sweep {
     IdSet skipped = search.skipped().and(candidates).without(waiting);
     IdSet unsettled = skipped.copy();
     unsettled.addAll(waiting);
+    IdSet undecided = count.undecided().without(waiting);
+    unsettled.addAll(undecided);
     if (!settle(free, unsettled)) {
       boolean splits = groups.size() > 1 && job.failures() >= TRIES_WHOLE;
       return splits ? job.split(groups) : List.of(job.later(candidates));
@@ -193,6 +213,9 @@ final class Sweep {
         new ArrayList<>(waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting));
     if (!skipped.isEmpty()) {
       leftOver.add(job.asReachable(skipped));
+    }
+    if (!undecided.isEmpty()) {
+      leftOver.add(job.thoroughly(undecided));
     }
     return leftOver;
   }
@@ -270,13 +293,15 @@ final class Sweep {
   private boolean settle(IdSet members, IdSet unsettled) {
     scout.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
-      if (!reclamations.run(search, members, candidates, limit, approval, elapsedMs())) {
+      IdSet alike = search.ofOneAge(members, ageMs);
+      if (!reclamations.run(search, alike, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;
       }
       closed = true;
-      condemned = candidates.and(members);
+      condemned = candidates.and(alike);
+      ofOtherAges = candidates.and(members).without(alike);
     }
     if (!job.isEarly()) {
       count("candidates_kept", candidates.without(members).without(unsettled).size());

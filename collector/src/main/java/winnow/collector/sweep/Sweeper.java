@@ -209,13 +209,17 @@ public final class Sweeper {
   }
 
   private void startSweeps(Lane lane) {
-    while (maySweep()
-        && lane.running.size() < (lane == tangled ? 1 : limits.sweeping().laneSweeps())
-        && !lane.waiting.isEmpty()) {
+    while (maySweep() && lane.running.size() < widthOf(lane) && !lane.waiting.isEmpty()) {
       Backlog.Task task = lane.waiting.remove();
       lane.running.add(task);
       replica.loop().spawn(() -> run(lane, task));
     }
+  }
+
+  /** A quick sweep that counts for the limit waits for about twice as many round trips. */
+  private int widthOf(Lane lane) {
+    int usual = lane == tangled ? 1 : limits.sweeping().laneSweeps();
+    return lane == quick && approvals.lastSaidItMayBind() ? 2 * usual : usual;
   }
 
   private void run(Lane lane, Backlog.Task task) {
@@ -252,7 +256,8 @@ public final class Sweeper {
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
       Scout scout = scouts.forDue(job, task.ticket());
-      Sweep sweep = new Sweep(scout, job.only(free), approvals, longPaths, reclamations);
+      Sweep sweep =
+          new Sweep(scout, job.only(free), approvals, longPaths, reclamations, scouts::ageMs);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
@@ -275,7 +280,8 @@ public final class Sweeper {
     }
     try {
       Scout scout = scouts.forEarly(free, job.earlyDue());
-      Sweep sweep = new Sweep(scout, job.only(free), approvals, longPaths, reclamations);
+      Sweep sweep =
+          new Sweep(scout, job.only(free), approvals, longPaths, reclamations, scouts::ageMs);
       searches.put(job, sweep.search());
       List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && scout.wanted().getAsBoolean())) {

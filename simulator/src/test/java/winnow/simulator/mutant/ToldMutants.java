@@ -32,6 +32,7 @@ final class ToldMutants {
   private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
   private static final String SWEEP_QUESTION = "SweepQuestionStoriesTest";
   private static final String ORPHAN_COUNT = "collector/limit/OrphanCount";
+  private static final String EVERYDAY_COUNT = "collector/limit/EverydayCount";
   private static final String ERA = "collector/index/RankEra";
 
   static final List<Told> ALL =
@@ -52,6 +53,41 @@ final class ToldMutants {
               "reclaimed unasked"),
           new Told(
               new Mutant(
+                  "count_old_paths",
+                  swap(
+                      "collector/limit/ClimbedPaths",
+                      "provenAt.getOrDefault(id, -1)",
+                      "provenAt.containsKey(id) ? Long.MAX_VALUE : -1")),
+              SWEEP_QUESTION,
+              "aPathThatWasClimbedBeforeTheDetachProvesNothing",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "bound_past_uses", swap(EVERYDAY_COUNT, "search.survivors()", "new IdSet()")),
+              SWEEP_QUESTION,
+              "aSaveInsideTheWindowDoesNotSplitTheCount",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "bound_relinks",
+                  swap("collector/limit/OrphanBound", "link.commit() > oldestCommit", "false")),
+              SWEEP_QUESTION,
+              "aRelinkBeforeTheFirstCountLetsNothingGo",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
+                  "bound_met_commits",
+                  swap(EVERYDAY_COUNT, "search.queuedMembers()", "new IdSet()")),
+              SWEEP_QUESTION,
+              "nothingGoesWhileTheQuestionCannotBeLogged",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant("bound_all_candidates", drop(EVERYDAY_COUNT, "all.addAll(candidates);")),
+              SWEEP_LIMIT,
+              "anotherCommitsCandidateTakesNoPartOfWhatWaits",
+              "reclaimed unasked"),
+          new Told(
+              new Mutant(
                   "count_far",
                   swap(
                       "collector/limit/Reachability",
@@ -67,7 +103,7 @@ final class ToldMutants {
                       "collector/limit/LongPaths",
                       "provenAt.mergeLong(path.getLong(i), position, Math::max);")),
               SWEEP_QUESTION,
-              "deletionsFromALongLiveListShareOneWalkToTheRoot",
+              "soDoDeletionsFarFromItsEnd",
               "less than"),
           new Told(
               new Mutant(
@@ -128,10 +164,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "count_queued_only",
-                  swap(
-                      ORPHAN_COUNT,
-                      "queued = search.queuedMembers();",
-                      "queued = search.members().copy();")),
+                  swap(EVERYDAY_COUNT, "search.queuedMembers()", "search.members()")),
               SWEEP_LIMIT,
               "countingReadsNoMemberAgain",
               "less than"),

@@ -181,6 +181,24 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  void aPathThatWasClimbedBeforeTheDetachProvesNothing() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] project = project(2, 6);
+    long[] oneInEachPartition = story.newIds(Story.PARTITIONS);
+    for (long shared : oneInEachPartition) {
+      story.commit(draft -> draft.create(shared).link(project[1], shared).link(ROOT, shared));
+    }
+    drop(ROOT, oneInEachPartition);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    long dropped = story.unlink(ROOT, project[0]);
+    story.world.runFor(Story.GRACE_MS / 2);
+    story.child(project[1]);
+
+    assertWaiting(dropped, 16 + Story.PARTITIONS);
+  }
+
+  @Test
   void savesInsideALongRingDoNotSplitTheCount() {
     story.order(new Order.SetSweepLimit(250));
     long[] ring = ring(200);
@@ -621,20 +639,26 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
 
   @Test
   void deletionsFromALongLiveListShareOneWalkToTheRoot() {
-    assertDeletionsShareWalks(4_000);
+    assertDeletionsShareWalks(4_000, 0);
+  }
+
+  /** Near the list's end, a bound that counts all the rest of it needs no walk. */
+  @Test
+  void soDoDeletionsFarFromItsEnd() {
+    assertDeletionsShareWalks(4_000, 1_100);
   }
 
   @Test
   void aWalkThatOutlastsTheWindowIsSharedToo() {
-    assertDeletionsShareWalks(12_000);
+    assertDeletionsShareWalks(12_000, 0);
   }
 
-  private void assertDeletionsShareWalks(int links) {
+  private void assertDeletionsShareWalks(int links, int fromTheEnd) {
     long[] list = chain(links);
     story.order(new Order.SetSweepLimit(1_000));
     long[] deleted = new long[40];
     for (int i = 0; i < deleted.length; i++) {
-      int at = list.length - 2 - 3 * i;
+      int at = list.length - fromTheEnd - 2 - 3 * i;
       deleted[i] = list[at];
       story.commit(draft -> draft.unlink(list[at - 1], list[at]).link(list[at - 1], list[at + 1]));
       story.world.runFor(Story.GRACE_MS / deleted.length / 2);

@@ -61,7 +61,7 @@ class WideBuildStoriesTest {
         usual.cacheBytes(),
         usual.paging(),
         usual.searching(),
-        new Limits.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8),
+        new Limits.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8, 15_000),
         usual.early(),
         usual.spreading(),
         usual.storage());

@@ -1,0 +1,17 @@
+# Under a steady load the lag grew, though the orphans went
+
+- **Found by** the run without a limit for [the count's slowness](count-slowed-everyday-sweeps.md), on real processes.
+- **How it showed.** At 3,200 commits a second on saturated cores, about 3,000 objects went in a second, but `reclaimLagMs` grew by a second each second from 200 s on. It was 219 s at 436 s.
+  In a logged run the lag was 60 s while the queue was 2 s long.
+- **Cause.** All that a set releases counts from its oldest top. A new job's search met an old orphan above one of its candidates, and thousands of new orphans took that time. An old job's search also took the newer garbage around it.
+  Their survivors were then old too, and enough of them were dead to do the same again. The lag was too high, never too low.
+- **Fix.** A quick sweep leaves out what fell due over 15 s, and over a third of the age, before or after its middle top, and all that hangs from that (`Tops`). Its own candidates among those get another job.
+
+| option | built | result |
+| --- | --- | --- |
+| Leave out only tops of another age | yes | New sets got their own time, but old ones still took in newer garbage from below. The lag was 302 s at 475 s |
+| Give an old job an old horizon | no | A candidate above that horizon is kept for a turn that it may have had already |
+| A due TID for each released reference | no | Only the search knows the tops, and floods hold no edges |
+
+- **What it costs.** A set that is over 15 s late has its members read once more. A job of many ages, as after a long pause under a light load, takes several sweeps. Thorough sweeps still mix ages.
+- **Test.** `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`, with an older orphan beside the folder and above it.
