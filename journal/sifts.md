@@ -27,6 +27,21 @@ An earlier sift [was taken out](hash-ids.md). It went up only, with no jumps, an
 
 The changes for real processes were made one after another, and the last was not measured without the other two.
 
+## Stages
+
+The flood downward used to run to its end, through whatever live tree the dead referred to. It now stops after 2,048 rows, and the floods upward decide those. The next stage starts from the referents of the dead, and may go eight times as far.
+This changes nothing about what is dead, since a flood upward proves that wherever it began.
+
+| step, in the simulator | rows read for a tangle of 1,000 over a live tree of 30,000 | the slowest of three histories, without a limit |
+| --- | --- | --- |
+| before | 94,504 | 8.75 s |
+| stages that each jump lengthens, as it does other floods | 94,504 | 8.75 s |
+| stages that no jump lengthens | 9,283 | over its bound of 9 s: each stage went down the live part again from its far anchor |
+| and what is known to be anchored counts as an anchor | 9,283 | 6.25 s |
+
+Six other runs of histories read from 18% fewer rows to 13% more. On real processes, on three cores of an overloaded machine, a run of the history of 1.3M objects was cut short for lack of time, after about 220 s.
+Its sift had found about 800,000 of the 1.15M dead, and had not ended. So the 216 s above was not measured again. A stage can still read eight times as many live objects as the stage before it had rows.
+
 ## Costs
 
 - A sweep that holds a live object deep in a long list now scans the index for samples, and floods what lies above and below that object, up to four million rows a flood. Its claims keep younger sweeps out of those rows meanwhile.

@@ -14,6 +14,7 @@
 | Do so at every attempt | In a history most claims are on the dead, and each waiting sweep would walk there again and again. Not measured |
 | Mark a lowering's claims, so that nobody waits for them | The count would walk what the search had left, a level at a time. Not built |
 
+- **Measured** with the tester's script and 150,000 links, in one run: the two rings went after 9 and 11 s.
 - **Cost.** One more climb and proof at every fourth attempt of a sweep that waits.
 - **Not covered, by reading.** A tangle that only a sift can decide, and that refers into such a list, still waits for the 64th attempt.
 - **Test.** `SlowShapesTest.aRingThatRefersDeepIntoAListThatIsGivenNewRanks`, which fails without the second climb, and without the change to the proof.
