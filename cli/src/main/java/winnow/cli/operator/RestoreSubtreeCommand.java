@@ -101,6 +101,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     Subtree subtree =
         screen.whileWaiting(
             "reading the backup", () -> new Subtree(client, folder, catalog, tid, id));
+    subtree.notes().forEach(note -> screen.note("winnow: " + note));
     String lost = TransferFailure.some(subtree.lost());
     if (!subtree.lost().isEmpty() && !lostAsEmpty) {
       return screen.refuse(

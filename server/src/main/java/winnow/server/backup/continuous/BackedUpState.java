@@ -2,15 +2,19 @@ package winnow.server.backup.continuous;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import winnow.database.backup.TransferFailure;
 import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
 import winnow.server.backup.Workers;
+import winnow.server.backup.folder.BadFile;
 import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.FrameReader;
 import winnow.server.backup.folder.Piece;
@@ -29,6 +33,9 @@ import winnow.server.backup.folder.Stretch;
 record BackedUpState(
     Path folder, Catalog catalog, List<Stretch> sources, long tid, boolean newest) {
   static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
+
+  private static final String DONE_WITHOUT =
+      ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
 
   /** What one reading found. {@code lost} have an empty body in place of their own. */
   record Found(IdSet objects, IdSet reclaimed, IdSet lost) {}
@@ -58,6 +65,29 @@ record BackedUpState(
                     ? ". The ledger may have lost commits around that TID. The highest covered TID"
                         + " below it gives all of them that the backup has"
                     : ""));
+  }
+
+  /**
+   * Runs a reading of this state. If a file is bad, it runs it again from each earlier base in
+   * turn, since the logs lead from there to the same TID. If none helps, the first flaw is thrown.
+   *
+   * @param notes hears of each file that was done without
+   */
+  <T> T fromASoundBase(Function<BackedUpState, T> reading, Consumer<String> notes) {
+    SequencedMap<String, BadFile> flaws = new LinkedHashMap<>();
+    for (List<Stretch> way = sources; !way.isEmpty(); way = catalog.fromAnEarlierBase(way, tid)) {
+      try {
+        T result = reading.apply(new BackedUpState(folder, catalog, way, tid, newest));
+        flaws.values().forEach(flaw -> notes.accept(flaw.getMessage() + DONE_WITHOUT));
+        return result;
+      } catch (BadFile e) {
+        // A file that fails twice is one that every way needs.
+        if (flaws.putIfAbsent(e.toString(), e) != null) {
+          break;
+        }
+      }
+    }
+    throw flaws.firstEntry().getValue();
   }
 
   /** The stretches whose scans count. */

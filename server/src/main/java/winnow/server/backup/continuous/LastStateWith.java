@@ -3,9 +3,14 @@ package winnow.server.backup.continuous;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import winnow.database.backup.TransferFailure;
+import winnow.server.backup.folder.BadFile;
 import winnow.server.backup.folder.Catalog;
 import winnow.server.backup.folder.FrameReader;
 import winnow.server.backup.folder.Piece;
@@ -33,28 +38,79 @@ final class LastStateWith {
   /** The newest state of all, if the id is reclaimed in every one. */
   BackedUpState find() {
     for (Catalog.Covered range : catalog.listed().reversed()) {
-      long tid = range.through();
-      for (Stretch stretch : catalog.sourcesOf(range.index(), range.through())) {
-        tid = Math.min(tid, goneAfter.computeIfAbsent(stretch, this::searchLog));
-      }
-      if (tid >= range.from()) {
-        var state =
-            new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, false);
-        if (state.scans().stream().noneMatch(it -> inScan.computeIfAbsent(it, this::searchScan))) {
-          return state;
+      try {
+        Optional<BackedUpState> state = findIn(range);
+        if (state.isPresent()) {
+          return state.get();
+        }
+      } catch (BadFile e) {
+        if (!wentBefore(range)) {
+          throw new TransferFailure(
+              "%s, and the last state with object %d may need it. --at takes another state; %s"
+                  .formatted(e.getMessage(), id, catalog.describeCoverage()));
         }
       }
     }
     return BackedUpState.of(folder, catalog, OptionalLong.empty());
   }
 
+  private Optional<BackedUpState> findIn(Catalog.Covered range) {
+    long tid = Math.min(range.through(), goneAfter(catalog.stretches().get(range.index())));
+    if (tid < range.from()) {
+      return Optional.empty();
+    }
+    var state = new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, false);
+    // Whoever reads the state meets the same files, and tells of them.
+    return state.fromASoundBase(this::hasIt, _ -> {}) ? Optional.of(state) : Optional.empty();
+  }
+
+  private boolean hasIt(BackedUpState state) {
+    return state.scans().stream().noneMatch(this::isInScan)
+        && state.sources().stream().allMatch(it -> goneAfter(it) >= state.tid());
+  }
+
+  /** Whether sound files prove it. Without that proof an older state may have stale versions. */
+  private boolean wentBefore(Catalog.Covered range) {
+    List<Stretch> history = catalog.historyThrough(range.index()).reversed();
+    Predicate<Stretch> byScan =
+        it -> it.isScanned() && it.reclaimedThrough() <= range.from() && isInScan(it);
+    return history.stream().anyMatch(ifSound(byScan))
+        || history.stream().anyMatch(ifSound(it -> goneAfter(it) <= range.from()));
+  }
+
+  private static Predicate<Stretch> ifSound(Predicate<Stretch> proof) {
+    return stretch -> {
+      try {
+        return proof.test(stretch);
+      } catch (BadFile e) {
+        return false;
+      }
+    };
+  }
+
+  private long goneAfter(Stretch stretch) {
+    return goneAfter.computeIfAbsent(stretch, this::searchLog);
+  }
+
+  private boolean isInScan(Stretch stretch) {
+    return inScan.computeIfAbsent(stretch, this::searchScan);
+  }
+
   /** The TID after which the stretch's log saw the id reclaimed, or the highest of all. */
   private long searchLog(Stretch stretch) {
     LongArrayList found = new LongArrayList();
-    // The log has an id only once, so the older files need not be read.
+    BadFile flaw = null;
+    // The log has an id only once, so the file that has it makes all others needless.
     for (int i = stretch.log().size() - 1; i >= 0 && found.isEmpty(); i--) {
-      FrameReader.readBackwards(
-          folder, stretch.logFile(i), stretch.log().get(i).durable(), noting(found));
+      try {
+        FrameReader.readBackwards(
+            folder, stretch.logFile(i), stretch.log().get(i).durable(), noting(found));
+      } catch (BadFile e) {
+        flaw = e;
+      }
+    }
+    if (found.isEmpty() && flaw != null) {
+      throw flaw;
     }
     return found.longStream().min().orElse(Long.MAX_VALUE);
   }

@@ -26,18 +26,23 @@ public final class Restore {
   /** So many bits of a TID tell apart those of 12 days. */
   private static final int TID_BITS = 40;
 
+  private record Checked(BackedUpState state, BackedUpState.Found ids) {}
+
   private final BackedUpState state;
   private final Progress progress;
   private final BackedUpState.Found ids;
-  private final IdSet dangling = new IdSet();
   private final List<String> notes = new ArrayList<>();
+  private IdSet dangling = new IdSet();
   private long bytes;
 
   /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
   public Restore(Path folder, OptionalLong at, Progress progress) {
     this.progress = progress;
-    state = BackedUpState.of(folder, Catalog.read(folder, notes::add), at);
-    ids = state.read(this::note);
+    Checked checked =
+        BackedUpState.of(folder, Catalog.read(folder, notes::add), at)
+            .fromASoundBase(this::check, notes::add);
+    state = checked.state();
+    ids = checked.ids();
     dangling.removeAll(ids.objects());
   }
 
@@ -136,6 +141,12 @@ public final class Restore {
   private long loadName() {
     long salt = HashCommon.murmurHash3(state.catalog().founded() * 31 + tid()) << TID_BITS;
     return salt + tid() + Long.rotateLeft(ids.reclaimed().size(), TID_BITS);
+  }
+
+  private Checked check(BackedUpState candidate) {
+    dangling = new IdSet();
+    bytes = 0;
+    return new Checked(candidate, candidate.read(this::note));
   }
 
   private synchronized void note(List<BulkCalls.Item> items) {

@@ -3,6 +3,7 @@ package winnow.server.backup.continuous;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import winnow.client.WinnowClient;
@@ -23,30 +24,24 @@ public final class Subtree {
   final BackedUpState state;
   final long top;
   final IdSet members = new IdSet();
-  final IdSet lostInState;
+  final IdSet lostInState = new IdSet();
+  private final List<String> notes = new ArrayList<>();
   private long shared;
 
   /** Without a TID, it takes the last state before the top was reclaimed. It changes nothing. */
   public Subtree(WinnowClient client, Path folder, Catalog catalog, OptionalLong at, long top) {
     this.top = top;
     requireReclaimed(client.read(top));
-    state =
+    BackedUpState wanted =
         at.isPresent()
             ? BackedUpState.of(folder, catalog, at)
             : new LastStateWith(folder, catalog, top).find();
-    try (ScratchGraph graph = new ScratchGraph()) {
-      Object turn = new Object();
-      BackedUpState.Found ids =
-          state.read(
-              items -> {
-                synchronized (turn) {
-                  items.forEach(item -> graph.add(item.id(), item.refs(), item.body().length));
-                }
-              });
-      graph.index();
-      walk(client, graph, ids.objects());
-      lostInState = ids.lost();
-    }
+    state = wanted.fromASoundBase(candidate -> collect(client, candidate), notes::add);
+  }
+
+  /** What an operator should know about the folder, although it does not harm this subtree. */
+  public List<String> notes() {
+    return List.copyOf(notes);
   }
 
   public long tid() {
@@ -67,7 +62,24 @@ public final class Subtree {
     return lostInState.and(members);
   }
 
-  private void walk(WinnowClient client, ScratchGraph graph, IdSet inBackup) {
+  private BackedUpState collect(WinnowClient client, BackedUpState from) {
+    try (ScratchGraph graph = new ScratchGraph()) {
+      Object turn = new Object();
+      BackedUpState.Found ids =
+          from.read(
+              items -> {
+                synchronized (turn) {
+                  items.forEach(item -> graph.add(item.id(), item.refs(), item.body().length));
+                }
+              });
+      graph.index();
+      walk(client, graph, from, ids.objects());
+      lostInState.addAll(ids.lost());
+      return from;
+    }
+  }
+
+  private void walk(WinnowClient client, ScratchGraph graph, BackedUpState from, IdSet inBackup) {
     IdSet seen = IdSet.of(top);
     for (List<Long> level = List.of(top); !level.isEmpty(); ) {
       LongArrayList below = new LongArrayList();
@@ -78,7 +90,7 @@ public final class Subtree {
             shared++;
             continue;
           }
-          requireIn(inBackup, object.getId());
+          requireIn(from, inBackup, object.getId());
           members.add(object.getId());
           graph.visit(
               object.getId(),
@@ -93,11 +105,11 @@ public final class Subtree {
     }
   }
 
-  private void requireIn(IdSet inBackup, long id) {
+  private static void requireIn(BackedUpState state, IdSet inBackup, long id) {
     if (!inBackup.contains(id)) {
       throw new TransferFailure(
           "the backup has no object %d at TID %d. Give --at a TID from before the detach; %s"
-              .formatted(id, tid(), state.catalog().describeCoverage()));
+              .formatted(id, state.tid(), state.catalog().describeCoverage()));
     }
   }
 

@@ -141,6 +141,23 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
     return best;
   }
 
+  /** The same sources, led to from the base before theirs. Empty if none leads there. */
+  public List<Stretch> fromAnEarlierBase(List<Stretch> sources, long tid) {
+    int first = stretches.indexOf(sources.getFirst());
+    List<Stretch> before =
+        sources.getFirst().start().after() == 0
+            ? List.of()
+            : sourcesOf(first - 1, tid, Long.MAX_VALUE);
+    return before.isEmpty()
+        ? before
+        : stretches.subList(first - before.size(), first + sources.size());
+  }
+
+  /** The stretch at an index, and those before it that are of the same history. */
+  public List<Stretch> historyThrough(int index) {
+    return with(stretches.subList(0, index + 1)).current();
+  }
+
   /** The bases, or the other stretches, whose scans are to be done, in this order. */
   public List<Stretch> toScan(boolean bases) {
     return toScan().stream().filter(it -> it.start().base() == bases).toList();

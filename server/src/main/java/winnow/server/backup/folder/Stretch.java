@@ -113,7 +113,7 @@ public record Stretch(
   }
 
   /** The scan lists no id that was reclaimed after this TID. Format 1 has only the time of day. */
-  long reclaimedThrough() {
+  public long reclaimedThrough() {
     return scan.marker() != 0 ? scan.marker() : scannedMs * 1_000;
   }
 

@@ -71,6 +71,99 @@ class BackedUpStateTest {
   }
 
   @Test
+  void whatWentBeforeADamagedStretchIsFoundWithoutIt() throws IOException {
+    log(70, new Piece.Reclaimed(60, IdSet.of(DRAFT)));
+    scan(1, 30, 35, false);
+    folder.beginBase();
+    loseTheLogOfABaseWithoutTheDraft();
+
+    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
+  }
+
+  @Test
+  void whatMayHaveChangedInADamagedStretchIsNotTakenFromBeforeIt() throws IOException {
+    log(70, draftAt(40));
+    scan(1, 30, 35, false);
+    folder.beginBase();
+    loseTheLogOfABaseWithoutTheDraft();
+
+    assertNoLastStateIsGuessed();
+  }
+
+  @Test
+  void whatWentInALostHistorySaysNothingOfADamagedStretch() throws IOException {
+    log(70, new Piece.Reclaimed(60, IdSet.of(DRAFT)));
+    scan(1, 30, 35, false);
+    folder.beginAnew(head(70), 0);
+    loseTheLogOfABaseWithoutTheDraft();
+
+    assertNoLastStateIsGuessed();
+  }
+
+  private void loseTheLogOfABaseWithoutTheDraft() throws IOException {
+    log(90, new Piece.Reclaimed(80, new IdSet()));
+    scan(2, 70, 75, true);
+    Files.delete(path.resolve(folder.catalog().stretches().getLast().logFile(0)));
+    folder.inspect();
+  }
+
+  private void assertNoLastStateIsGuessed() {
+    assertThatThrownBy(() -> new LastStateWith(path, folder.catalog(), DRAFT).find())
+        .hasMessageContainingAll("log-000000 is missing", "--at");
+  }
+
+  @Test
+  void aBaseWhoseReclaimedIdsAreDamagedDoesNotHideWhatWentAfterIt() throws IOException {
+    log(70, new Piece.Reclaimed(60, IdSet.of(DRAFT)));
+    scan(1, 30, 35, false);
+    damage(folder.catalog().stretches().getLast().reclaimedFile());
+
+    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
+  }
+
+  @Test
+  void damagedBasesArePassedOverWhileAnEarlierOneLeadsToTheSameTid() throws IOException {
+    log(50, draftAt(40));
+    scan(1, 30, 35, false);
+    folder.beginBase();
+    log(60, new Piece.Reclaimed(50, new IdSet()));
+    scan(2, 50, 55, false);
+    List<String> files = folder.catalog().stretches().stream().map(it -> it.objectsFile(0)).toList();
+    damage(files.get(1));
+    damage(files.get(2));
+
+    Restore restore = new Restore(path, OptionalLong.empty(), (_, _, _) -> {});
+
+    assertThat(restore.tid()).isEqualTo(60);
+    List<BulkCalls.Item> items = new ArrayList<>();
+    restore.read(items::addAll);
+    assertThat(items).map(BulkCalls.Item::id).containsExactly(DRAFT);
+    assertThat(String.join("\n", restore.notes())).contains(files.get(1), files.get(2));
+
+    damage(files.get(0));
+    assertThatThrownBy(() -> new Restore(path, OptionalLong.empty(), (_, _, _) -> {}))
+        .hasMessageContaining(files.get(2));
+  }
+
+  @Test
+  void aBaseOfAnotherHistoryNeverStandsInForADamagedOne() throws IOException {
+    scan(1, 30, 35, false);
+    folder.beginAnew(head(70), 0);
+    scan(2, 70, 75, false);
+    String file = folder.catalog().stretches().getLast().objectsFile(0);
+    damage(file);
+
+    assertThatThrownBy(() -> new Restore(path, OptionalLong.empty(), (_, _, _) -> {}))
+        .hasMessageContaining(file);
+  }
+
+  private void damage(String file) throws IOException {
+    byte[] bytes = Files.readAllBytes(path.resolve(file));
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(path.resolve(file), bytes);
+  }
+
+  @Test
   void aBodyThatTheDatabaseHasLostOutlivesTheStretchesThatHadIt() {
     for (long tid : List.of(40L, 50L)) {
       log(tid, new Piece.Reclaimed(tid - 1, new IdSet()));
