@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.v1.OperatorGrpc;
+import winnow.v1.ReadRequest;
 import winnow.v1.StatusRequest;
 
 /**
@@ -43,7 +44,7 @@ record Call(
 
     /** For a reply that is small, or that was built within some other allowance. */
     CompletableFuture<HttpResponse> encode(Message reply) {
-      return encode(reply.getSerializedSize(), () -> reply);
+      return encode(Budget.bytesOf(reply), () -> reply);
     }
 
     /**
@@ -57,7 +58,7 @@ record Call(
     }
 
     private HttpResponse encodeNow(Message reply) {
-      share.holdInstead(reply.getSerializedSize());
+      share.holdInstead(Budget.bytesOf(reply));
       return encoding.reply(reply, share);
     }
   }
@@ -85,6 +86,11 @@ record Call(
 
   Call withoutTimeout() {
     return new Call(name, grpcPath, needsOperator, true, streams, prototype, handler);
+  }
+
+  /** Whether a reply at this path may be sent while it is written. */
+  boolean mayReplyInPieces(String path) {
+    return streams || (prototype instanceof ReadRequest && path.equals(jsonPath()));
   }
 
   String jsonPath() {

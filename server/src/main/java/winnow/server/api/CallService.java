@@ -66,7 +66,7 @@ final class CallService implements HttpService {
   @Override
   public ExchangeType exchangeType(RoutingContext routing) {
     Call call = byPath.get(routing.path());
-    return call != null && call.streams()
+    return call != null && call.mayReplyInPieces(routing.path())
         ? ExchangeType.BIDI_STREAMING
         : ExchangeType.REQUEST_STREAMING;
   }

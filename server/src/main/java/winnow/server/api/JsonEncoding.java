@@ -7,7 +7,10 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.stream.StreamMessage;
+import java.io.BufferedOutputStream;
 import winnow.v1.Failure;
+import winnow.v1.ReadReply;
 
 /** HTTP with protobuf's JSON mapping. The request's Content-Type is ignored. */
 record JsonEncoding() implements Encoding {
@@ -26,6 +29,9 @@ record JsonEncoding() implements Encoding {
     byte[] text;
     if (reply.getSerializedSize() > Budget.BULKY_BYTES) {
       long length = JsonWriter.length(reply);
+      if (reply instanceof ReadReply read && isFarLongerAsText(read, length)) {
+        return inPieces(read, length, share);
+      }
       charge(share, length);
       text = JsonWriter.write(reply, Math.toIntExact(length));
     } else {
@@ -35,9 +41,31 @@ record JsonEncoding() implements Encoding {
     return HttpResponse.of(HttpStatus.OK, MediaType.JSON, text);
   }
 
+  /** A reference takes up to 22 bytes of text. The budget has room for a sixteenth more than 8. */
+  private static boolean isFarLongerAsText(ReadReply read, long length) {
+    return chargeFor(length) > Budget.bytesInMemory(read) / 16 * 17;
+  }
+
+  /** Holds the message instead of its text, which is written as fast as the client takes it. */
+  private static HttpResponse inPieces(ReadReply read, long length, Budget.Share share) {
+    share.holdInstead(Budget.bytesInMemory(read) + Budget.BULKY_BYTES);
+    return HttpResponse.of(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(MediaType.JSON)
+            .contentLength(length)
+            .build(),
+        StreamMessage.fromOutputStream(
+            out -> JsonWriter.write(read, new BufferedOutputStream(out, Budget.BULKY_BYTES)),
+            Thread::startVirtualThread));
+  }
+
+  private static long chargeFor(long length) {
+    return length * 3 / 4;
+  }
+
   /** The budget has room for base64's extra third, so the same bodies fit in either encoding. */
   private static void charge(Budget.Share share, long length) {
-    share.holdInstead(length * 3 / 4);
+    share.holdInstead(chargeFor(length));
   }
 
   @Override

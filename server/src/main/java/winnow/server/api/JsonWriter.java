@@ -23,6 +23,9 @@ import java.util.List;
 public final class JsonWriter {
   private static final JsonFactory JSON = new JsonFactory();
 
+  /** Up to here a body goes through the JDK's encoder, which is faster but makes two copies. */
+  private static final int COPIED_BYTES = 1 << 20;
+
   private JsonWriter() {}
 
   /** The message as UTF-8 text on one line. */
@@ -45,7 +48,8 @@ public final class JsonWriter {
     return counted.getCount();
   }
 
-  private static void write(Message message, OutputStream out) {
+  /** It closes the stream. */
+  static void write(Message message, OutputStream out) {
     try (JsonGenerator json = JSON.createGenerator(out)) {
       value(json, message);
     } catch (IOException e) {
@@ -85,6 +89,8 @@ public final class JsonWriter {
       case Boolean flag -> json.writeBoolean(flag);
       case String text -> json.writeString(text);
       case EnumValueDescriptor constant -> json.writeString(constant.getName());
+      case ByteString bytes when bytes.size() > COPIED_BYTES ->
+ json.writeBinary(bytes.newInput(), bytes.size());
       case ByteString bytes -> {
         byte[] base64 = Base64.getEncoder().encode(bytes.toByteArray());
         json.writeRawUTF8String(base64, 0, base64.length);

@@ -2,18 +2,25 @@ package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.client.WinnowClient;
 import winnow.database.feed.ChangePage;
 import winnow.database.gateway.Api;
 import winnow.runtime.Heap;
+import winnow.v1.CommitRequest;
+import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
+import winnow.v1.Write;
 
 /** Small requests whose replies are large. */
 class LargeRepliesTest {
@@ -33,6 +40,32 @@ class LargeRepliesTest {
       otherPage.close();
       assertThat(gateway.post("/v1/changes", "{'after': 1}").json().at("/commits/0/written"))
           .hasSize(IDS);
+    }
+  }
+
+  @Test
+  void aReadOfLongIdsFitsInEitherEncodingWhereItsEightBytesEachDo() throws Exception {
+    // Three quarters of this are for large messages: 8.75 bytes for each reference.
+    Budget budget = new Budget(10, 10 * IDS * 35 / 3);
+    List<Long> refs = LongStream.range(0, IDS).map(i -> Long.MAX_VALUE - i).boxed().toList();
+    ByteString body = ByteString.copyFromUtf8("body");
+    ReadRequest request = ReadRequest.newBuilder().addAllIds(Collections.nCopies(10, 0L)).build();
+    try (TestGateway gateway = new TestGateway(0, budget);
+        WinnowClient client =
+            WinnowClient.connect(List.of(gateway.url()), TestGateway.APPLICATION)) {
+      client.commit(
+          CommitRequest.newBuilder()
+              .setRequestId("a")
+              .addWrites(Write.newBuilder().addAllRefs(refs).setData(body))
+              .build());
+
+      var reply = gateway.post("/v1/read", "{'ids': " + request.getIdsList() + "}");
+
+      assertThat(reply.status()).isEqualTo(200);
+      assertThat(reply.json().at("/objects/9/refs")).map(JsonNode::asLong).isEqualTo(refs);
+      assertThat(reply.json().at("/objects/9/data").binaryValue()).isEqualTo(body.toByteArray());
+      Polling.await("the reply is no longer charged", () -> budget.bytes() == 0);
+      assertThat(client.read(request).getObjects(9).getRefsList()).isEqualTo(refs);
     }
   }
 

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.client.WinnowClient;
 import winnow.database.gateway.Api;
 import winnow.v1.Check;
@@ -64,14 +66,16 @@ class LimitsTest {
     }
   }
 
-  @Test
-  void aJsonReplyIsChargedForItsText() throws IOException {
-    Write wide = write().addAllRefs(Collections.nCopies(100_000, LONGEST_ID)).build();
+  /** Short ids are held as text. Longer ones are held as the message, at 8 bytes each. */
+  @ParameterizedTest
+  @CsvSource({"7, 600000", "1000000000, 200000"})
+  void aJsonReplyIsChargedForWhatItHolds(long ref, int count) throws IOException {
+    Write wide = write().addAllRefs(Collections.nCopies(count, ref)).build();
     try (TestGateway small = new TestGateway(0, new Budget(4, 2 << 20));
         WinnowClient grpc = small.client()) {
       grpc.commit(CommitRequest.newBuilder().addWrites(wide).build());
 
-      assertThat(grpc.read(LONGEST_ID).getRefsCount()).isEqualTo(100_000);
+      assertThat(grpc.read(LONGEST_ID).getRefsCount()).isEqualTo(count);
       assertThat(small.post("/v1/read", "{'ids': ['" + LONGEST_ID + "']}").status()).isEqualTo(413);
     }
   }
