@@ -1,9 +1,12 @@
 package winnow.cli;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -26,6 +29,7 @@ import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
 import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
+import winnow.server.node.GivenPaths;
 
 /** The winnow command. It exits with 1 when a command fails, and 2 when it was mistyped. */
 @Command(
@@ -115,17 +119,20 @@ public final class Main {
     return new CommandLine(main)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Duration.class, Main::duration)
+        .registerConverter(Duration.class, converter(Durations::parse))
+.registerConverter(Path.class, converter(GivenPaths::parse))
         .setParameterExceptionHandler((mistake, _) -> mistyped(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> main.failed(failure, command));
   }
 
-  private static Duration duration(String text) {
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
     try {
-      return Durations.parse(text);
+      return parser.apply(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }
+    };
   }
 
   private static int mistyped(ParameterException mistake) {

@@ -30,9 +30,23 @@ public final class NodeFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Locks the folder, and durably gives it this version's label before anything is opened. */
-  static NodeFolder claim(NodeSettings node, String clusterId) {
+  /**
+   * Locks the folder, and durably gives it this version's label before anything is opened. A
+   * refusal, here or by {@code mayStart}, leaves the folder as it was.
+   */
+  static NodeFolder claim(NodeSettings node, String clusterId, Runnable mayStart) throws IOException {
+    check(node, clusterId);
+    if (Folders.exists(node.dir().resolve(LOCK))) {
+      // A node that runs here is a better reason to give than the ports that it has.
+      lock(node.dir(), false).close();
+    }
+    mayStart.run();
     NodeFolder folder = lock(node.dir(), false);
+    // 0.1.0 left these open to every user.
+    for (String name : List.of(".", "data", "raft")) {
+      Folders.makePrivate(node.dir().resolve(name));
+    }
+    // Another node may have labelled it before the lock was held.
     if (!check(node, clusterId) || label(node.dir()).format < FORMAT) {
       JsonFiles.write(
           node.dir().resolve(LABEL), new Label(FORMAT, clusterId, node.role().word(), node.name()));
@@ -64,10 +78,6 @@ public final class NodeFolder implements AutoCloseable {
 
   private static FileChannel openLockToWrite(Path dir) throws IOException {
     Folders.create(dir);
-    // 0.1.0 left these open to every user.
-    for (String folder : List.of(".", "data", "raft")) {
-      Folders.makePrivate(dir.resolve(folder));
-    }
     return FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 

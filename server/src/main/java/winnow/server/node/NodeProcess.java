@@ -82,9 +82,7 @@ public final class NodeProcess {
     return text;
   }
 
-  private void run() throws IOException, InterruptedException {
-    Libc.createForOwnerAlone();
-    try (var _ = NodeFolder.claim(node, secret.clusterId())) {
+  private void requireFreePorts() {
       for (Address address : node.listensOn()) {
         address
             .obstacle()
@@ -94,6 +92,11 @@ public final class NodeProcess {
                       obstacle + ". Stop what uses the port, or give this node another.");
                 });
       }
+  }
+
+  private void run() throws IOException, InterruptedException {
+    Libc.createForOwnerAlone();
+    try (var _ = NodeFolder.claim(node, secret.clusterId(), this::requireFreePorts)) {
       Path data = FolderDisk.dataFolder(node.dir());
       if (holdsData()) {
         Folders.create(data);

@@ -77,7 +77,7 @@ public record NodeSettings(
     Given given = new Given(new TreeMap<>(text));
     Role role = given.required("role", NodeSettings::role);
     Address address = given.required("address", Address::parse);
-    Path dir = given.required("dir", Path::of).toAbsolutePath();
+    Path dir = given.required("dir", GivenPaths::parse).toAbsolutePath();
     int stores = given.optional("stores", between(1, 10_000), 3);
     Share usual = Share.machine().inFleet(role);
     NodeSettings settings =
@@ -88,14 +88,14 @@ public record NodeSettings(
             address,
             given.optional("rack", NodeSettings::name, address.host()),
             given.required("ledgers", list -> items(list).stream().map(Address::parse).toList()),
-            given.required("secret", Path::of),
+            given.required("secret", GivenPaths::parse),
             given.optional("http", Address::parse, new Address(address.host(), DEFAULT_HTTP_PORT)),
             given.optional("public-names", NodeSettings::items, List.of()),
             new Share(
                 given.optional("cores", between(1, 4096), usual.cores()),
                 given.optional(
                     "memory-mib", between(Share.LEAST_MEMORY_MIB, 1 << 22), usual.memoryMib())),
-            given.optional("log", Path::of, dir.resolve("logs/node.log")),
+            given.optional("log", GivenPaths::parse, dir.resolve("logs/node.log")),
             given.optional("partitions", between(1, 65_536), Math.clamp(16L * stores, 64, 4_096)),
             given.optional("grace", NodeSettings::grace, DEFAULT_GRACE),
             stores,

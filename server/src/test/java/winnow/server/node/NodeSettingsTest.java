@@ -51,6 +51,12 @@ class NodeSettingsTest {
           grace      | 31d                           | between 100 ms and 30 days
           partitions | many                          | not a number
           name       | two words                     | letters, digits
+          dir        | ''                            | the path is empty
+          dir        | ~/store                       | only a shell
+          dir        | $DATA/store                   | only a shell
+          dir        | “/data”                       | only a shell
+          log        | ''                            | the path is empty
+          secret     | ~/secret.json                 | only a shell
           rak        | 7                             | unknown settings: [rak]
           """)
   void aWrongSettingIsRefusedWithItsCause(String key, String value, String cause) {

@@ -1,0 +1,24 @@
+package winnow.server.node;
+
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/** Paths as an operator gives them, in a flag or a settings file. */
+public final class GivenPaths {
+  private static final Pattern QUOTED = Pattern.compile("^[\"'`\\p{Pi}\\p{Pf}\u201A\u201E]");
+
+  private GivenPaths() {}
+
+  /** Refuses what Java would take as a place in the working directory, where none was meant. */
+  public static Path parse(String text) {
+    if (text.isBlank()) {
+      throw new IllegalArgumentException("the path is empty. Write . for the working directory");
+    }
+    if (text.startsWith("~") || text.startsWith("$") || QUOTED.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "only a shell expands ~ and $, or removes quotes. Write the whole path, or ./%s if that is its name"
+              .formatted(text));
+    }
+    return Path.of(text);
+  }
+}
