@@ -39,7 +39,12 @@ public record Loading(long tid) {
 
   /** The same, where some have a body that is lost. They stay so until they are written again. */
   public void send(Courier courier, int partition, List<BulkCalls.Item> items, IdSet lost) {
-    load(courier, new BulkCalls.Load(partition, tid, items, lost));
+    for (BulkCalls.Loaded copy : load(courier, new BulkCalls.Load(partition, tid, items, lost))) {
+      // Each copy keeps what reached it first.
+      requireNone(
+          copy.differing(),
+          "import into a new cluster, because these ids were added twice, with different content");
+    }
   }
 
   /**
@@ -47,7 +52,7 @@ public record Loading(long tid) {
    * reference would dangle, the database stays closed, and the objects that it lacks can be sent.
    *
    * @param objects how many were sent, the root included
-   * @param reclaimed ids that must stay dead; the set is used up
+   * @param reclaimed ids that must stay dead, so new ones begin above them; the set is used up
    */
   public void finish(
       Courier courier, long objects, long nextId, IdSet reclaimed, String pauseReason) {
@@ -63,10 +68,11 @@ public record Loading(long tid) {
               .formatted(objects, total));
     }
     requireWhole(courier, counts, nextId, reclaimed);
+    long unused = Math.max(nextId, reclaimed.last() + 1);
     for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
       order(courier, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
     }
-    order(courier, new ImportCalls.Finish(tid, new Notice.Base(nextId, counts), pauseReason));
+    order(courier, new ImportCalls.Finish(tid, new Notice.Base(unused, counts), pauseReason));
   }
 
   /** Goes by what the stores hold, since no sender need know what the others have sent. */

@@ -37,8 +37,12 @@ public final class BulkCalls {
   /** Objects, and all that they refer to. {@code next} is where to go on, or -1 at the end. */
   public record Links(IdSet objects, IdSet referenced, long next) {}
 
-  /** How many objects the copy holds durably. */
-  public record Loaded(long objects) {}
+  /**
+   * How many objects the copy holds durably.
+   *
+   * @param differing the request's ids that it had loaded already, with other content
+   */
+  public record Loaded(long objects, IdSet differing) {}
 
   /** One of {@code count} equal shares of the blocks of ids, so that several calls can be open. */
   public record Stripe(int number, int count) {

@@ -212,6 +212,30 @@ class TransferStoriesTest {
   }
 
   @Test
+  void anIdThatComesAgainWithOtherContentIsRefused() {
+    Item last = items.removeLast();
+    Item wide = new Item(last.id(), new long[5_000], last.body());
+    items.add(wide);
+    Loading loading = begin();
+    send(loading, items);
+    send(loading, List.of(wide, wide));
+
+    for (Item other : List.of(last, new Item(wide.id(), wide.refs(), new byte[] {1}))) {
+      assertThatThrownBy(() -> send(loading, List.of(other)))
+          .hasMessageContainingAll("added twice", "[" + last.id() + "]");
+    }
+  }
+
+  @Test
+  void noIdThatWasImportedAsReclaimedIsHandedOut() {
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(NEXT_ID), "imported"));
+
+    assertThat(story.ask(() -> story.client.allocate(1))).isGreaterThan(NEXT_ID);
+  }
+
+  @Test
   void aReadOfALostBodyNamesItWithoutWaitingForAnotherCopy() {
     long lost = importWithLostBodies(1)[0];
     long beganMs = story.world.millis();

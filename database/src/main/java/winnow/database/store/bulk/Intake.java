@@ -1,9 +1,11 @@
 package winnow.database.store.bulk;
 
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import winnow.database.store.BulkCalls;
 import winnow.database.store.Contents;
 import winnow.database.store.Totals;
+import winnow.database.store.objects.Body;
 import winnow.database.store.objects.Header;
 import winnow.database.store.objects.HeaderPage;
 import winnow.model.IdSet;
@@ -43,9 +45,13 @@ public final class Intake {
   public BulkCalls.Loaded load(BulkCalls.Load request) {
     long tid = request.tid();
     awaitTurn(tid);
+    IdSet differing = new IdSet();
     for (BulkCalls.Item item : request.items()) {
       Header present = contents.headers().get(item.id());
       if (present != null && present.version() == tid) {
+        if (!isSame(present, item, request.lost().contains(item.id()))) {
+          differing.add(item.id());
+        }
         continue;
       }
       Write write =
@@ -60,7 +66,14 @@ public final class Intake {
     }
     long objects = loaded();
     replica.awaitSaved();
-    return new BulkCalls.Loaded(objects);
+    return new BulkCalls.Loaded(objects, differing);
+  }
+
+  /** A restore that is run again may have found a body that it had lost, or the reverse. */
+  private boolean isSame(Header present, BulkCalls.Item item, boolean lost) {
+    Body body = present.body();
+    return Arrays.equals(present.refs(replica.rows()), item.refs())
+        && (lost || body.isImportedAsLost() || body.matches(item.body()));
   }
 
   /** It reads no body. */

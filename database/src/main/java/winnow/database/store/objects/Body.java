@@ -25,6 +25,10 @@ public record Body(long address, int size, int checksum) {
     return address + size;
   }
 
+  public boolean isImportedAsLost() {
+    return size == 1 && checksum == CHECKSUM_OF_NO_BYTE;
+  }
+
   public boolean matches(byte[] bytes) {
     return bytes.length == size && checksum(bytes) == checksum;
   }
