@@ -120,18 +120,18 @@ public final class Main {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, converter(Durations::parse))
-.registerConverter(Path.class, converter(GivenPaths::parse))
+        .registerConverter(Path.class, converter(GivenPaths::parse))
         .setParameterExceptionHandler((mistake, _) -> mistyped(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> main.failed(failure, command));
   }
 
   private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
     return text -> {
-    try {
-      return parser.apply(text);
-    } catch (IllegalArgumentException e) {
-      throw new TypeConversionException(e.getMessage());
-    }
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
     };
   }
 

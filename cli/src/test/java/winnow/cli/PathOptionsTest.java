@@ -12,7 +12,9 @@ class PathOptionsTest {
     "credentials, --dir=~/keys, only a shell",
     "restore, --from=“/backups”, only a shell"
   })
-  void aPathThatWouldEndUpInTheWorkingDirectoryIsRefused(String command, String option, String cause) {
-    assertThatThrownBy(() -> Main.commandLine().parseArgs(command, option)).hasMessageContaining(cause);
+  void aPathThatWouldEndUpInTheWorkingDirectoryIsRefused(
+      String command, String option, String cause) {
+    assertThatThrownBy(() -> Main.commandLine().parseArgs(command, option))
+        .hasMessageContaining(cause);
   }
 }

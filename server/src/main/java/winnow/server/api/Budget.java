@@ -1,6 +1,5 @@
 package winnow.server.api;
 
-import com.google.protobuf.Message;
 import io.netty.channel.ChannelPipeline;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -8,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;
 import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
-import winnow.v1.ReadReply;
 
 /**
  * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are
@@ -28,8 +26,6 @@ final class Budget {
 
   /** The heap for each call, each pipe and each connection, which take up to a quarter of this. */
   private static final int HEAP_BYTES_EACH = 24 << 10;
-
-  private static final int OBJECT_BYTES = 100;
 
   private final int maxConnections;
   private final int maxCalls;
@@ -60,20 +56,6 @@ final class Budget {
   static Budget forThisHeap() {
     Heap heap = Heap.ofThisJvm();
     return new Budget(withinHeap(MAX_CALLS), Math.clamp(192L << 20, heap.part(8), heap.part(4)));
-  }
-
-  /** A long id takes nine bytes on the wire, but no more than its limit counts is charged. */
-  static long bytesOf(Message reply) {
-    int size = reply.getSerializedSize();
-    return size > BULKY_BYTES && reply instanceof ReadReply read
-        ? Math.min(size, bytesInMemory(read))
-        : size;
-  }
-
-  static long bytesInMemory(ReadReply read) {
-    return read.getObjectsList().stream()
-        .mapToLong(it -> OBJECT_BYTES + it.getData().size() + (long) Long.BYTES * it.getRefsCount())
-        .sum();
   }
 
   /** How long a pipe takes calls: as long as any other request may take to arrive. */

@@ -44,7 +44,7 @@ record Call(
 
     /** For a reply that is small, or that was built within some other allowance. */
     CompletableFuture<HttpResponse> encode(Message reply) {
-      return encode(Budget.bytesOf(reply), () -> reply);
+      return encode(reply.getSerializedSize(), () -> reply);
     }
 
     /**
@@ -58,7 +58,7 @@ record Call(
     }
 
     private HttpResponse encodeNow(Message reply) {
-      share.holdInstead(Budget.bytesOf(reply));
+      share.holdInstead(reply.getSerializedSize());
       return encoding.reply(reply, share);
     }
   }

@@ -14,6 +14,8 @@ import winnow.v1.ReadReply;
 
 /** HTTP with protobuf's JSON mapping. The request's Content-Type is ignored. */
 record JsonEncoding() implements Encoding {
+  private static final long OBJECT_BYTES = 100;
+
   @Override
   public int maxRequestBytes() {
     return 128 << 20;
@@ -43,12 +45,12 @@ record JsonEncoding() implements Encoding {
 
   /** A reference takes up to 22 bytes of text. The budget has room for a sixteenth more than 8. */
   private static boolean isFarLongerAsText(ReadReply read, long length) {
-    return chargeFor(length) > Budget.bytesInMemory(read) / 16 * 17;
+    return chargeFor(length) > bytesInMemory(read) / 16 * 17;
   }
 
   /** Holds the message instead of its text, which is written as fast as the client takes it. */
   private static HttpResponse inPieces(ReadReply read, long length, Budget.Share share) {
-    share.holdInstead(Budget.bytesInMemory(read) + Budget.BULKY_BYTES);
+    share.holdInstead(bytesInMemory(read) + Budget.BULKY_BYTES);
     return HttpResponse.of(
         ResponseHeaders.builder(HttpStatus.OK)
             .contentType(MediaType.JSON)
@@ -57,6 +59,10 @@ record JsonEncoding() implements Encoding {
         StreamMessage.fromOutputStream(
             out -> JsonWriter.write(read, new BufferedOutputStream(out, Budget.BULKY_BYTES)),
             Thread::startVirtualThread));
+  }
+
+  private static long bytesInMemory(ReadReply read) {
+    return read.getSerializedSize() + OBJECT_BYTES * read.getObjectsCount();
   }
 
   private static long chargeFor(long length) {

@@ -90,7 +90,7 @@ public final class JsonWriter {
       case String text -> json.writeString(text);
       case EnumValueDescriptor constant -> json.writeString(constant.getName());
       case ByteString bytes when bytes.size() > COPIED_BYTES ->
- json.writeBinary(bytes.newInput(), bytes.size());
+          json.writeBinary(bytes.newInput(), bytes.size());
       case ByteString bytes -> {
         byte[] base64 = Base64.getEncoder().encode(bytes.toByteArray());
         json.writeRawUTF8String(base64, 0, base64.length);

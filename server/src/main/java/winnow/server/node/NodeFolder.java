@@ -34,7 +34,8 @@ public final class NodeFolder implements AutoCloseable {
    * Locks the folder, and durably gives it this version's label before anything is opened. A
    * refusal, here or by {@code mayStart}, leaves the folder as it was.
    */
-  static NodeFolder claim(NodeSettings node, String clusterId, Runnable mayStart) throws IOException {
+  static NodeFolder claim(NodeSettings node, String clusterId, Runnable mayStart)
+      throws IOException {
     check(node, clusterId);
     if (Folders.exists(node.dir().resolve(LOCK))) {
       // A node that runs here is a better reason to give than the ports that it has.

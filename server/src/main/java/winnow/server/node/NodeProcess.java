@@ -83,15 +83,15 @@ public final class NodeProcess {
   }
 
   private void requireFreePorts() {
-      for (Address address : node.listensOn()) {
-        address
-            .obstacle()
-            .ifPresent(
-                obstacle -> {
-                  throw new SetupFailure(
-                      obstacle + ". Stop what uses the port, or give this node another.");
-                });
-      }
+    for (Address address : node.listensOn()) {
+      address
+          .obstacle()
+          .ifPresent(
+              obstacle -> {
+                throw new SetupFailure(
+                    obstacle + ". Stop what uses the port, or give this node another.");
+              });
+    }
   }
 
   private void run() throws IOException, InterruptedException {

@@ -18,7 +18,6 @@ import winnow.database.feed.ChangePage;
 import winnow.database.gateway.Api;
 import winnow.runtime.Heap;
 import winnow.v1.CommitRequest;
-import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.Write;
 
@@ -44,28 +43,25 @@ class LargeRepliesTest {
   }
 
   @Test
-  void aReadOfLongIdsFitsInEitherEncodingWhereItsEightBytesEachDo() throws Exception {
+  void aReadOfLongIdsFitsAsJsonWhereItsEightBytesEachDo() throws Exception {
     // Three quarters of this are for large messages: 8.75 bytes for each reference.
     Budget budget = new Budget(10, 10 * IDS * 35 / 3);
     List<Long> refs = LongStream.range(0, IDS).map(i -> Long.MAX_VALUE - i).boxed().toList();
     ByteString body = ByteString.copyFromUtf8("body");
-    ReadRequest request = ReadRequest.newBuilder().addAllIds(Collections.nCopies(10, 0L)).build();
     try (TestGateway gateway = new TestGateway(0, budget);
-        WinnowClient client =
-            WinnowClient.connect(List.of(gateway.url()), TestGateway.APPLICATION)) {
+        WinnowClient client = gateway.client()) {
       client.commit(
           CommitRequest.newBuilder()
               .setRequestId("a")
               .addWrites(Write.newBuilder().addAllRefs(refs).setData(body))
               .build());
 
-      var reply = gateway.post("/v1/read", "{'ids': " + request.getIdsList() + "}");
+      var reply = gateway.post("/v1/read", "{'ids': " + Collections.nCopies(10, 0) + "}");
 
       assertThat(reply.status()).isEqualTo(200);
       assertThat(reply.json().at("/objects/9/refs")).map(JsonNode::asLong).isEqualTo(refs);
       assertThat(reply.json().at("/objects/9/data").binaryValue()).isEqualTo(body.toByteArray());
       Polling.await("the reply is no longer charged", () -> budget.bytes() == 0);
-      assertThat(client.read(request).getObjects(9).getRefsList()).isEqualTo(refs);
     }
   }
 

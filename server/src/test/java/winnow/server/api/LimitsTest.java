@@ -16,11 +16,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.database.gateway.Api;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
+import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
@@ -66,17 +67,20 @@ class LimitsTest {
     }
   }
 
-  /** Short ids are held as text. Longer ones are held as the message, at 8 bytes each. */
+  /** Ids of 8 digits are held as text, and longer ones as the message and a piece of text. */
   @ParameterizedTest
-  @CsvSource({"7, 600000", "1000000000, 200000"})
-  void aJsonReplyIsChargedForWhatItHolds(long ref, int count) throws IOException {
-    Write wide = write().addAllRefs(Collections.nCopies(count, ref)).build();
-    try (TestGateway small = new TestGateway(0, new Budget(4, 2 << 20));
+  @ValueSource(longs = {10_000_000, LONGEST_ID})
+  void aJsonReplyIsChargedForWhatItHolds(long ref) throws IOException {
+    Write wide = write().addAllRefs(Collections.nCopies(100_000, ref)).build();
+    ReadRequest read =
+        ReadRequest.newBuilder().addAllIds(Collections.nCopies(2, LONGEST_ID)).build();
+    try (TestGateway small = new TestGateway(0, new Budget(4, 2_160_000));
         WinnowClient grpc = small.client()) {
       grpc.commit(CommitRequest.newBuilder().addWrites(wide).build());
 
-      assertThat(grpc.read(LONGEST_ID).getRefsCount()).isEqualTo(count);
-      assertThat(small.post("/v1/read", "{'ids': ['" + LONGEST_ID + "']}").status()).isEqualTo(413);
+      assertThat(grpc.read(read).getObjects(1).getRefsCount()).isEqualTo(100_000);
+      assertThat(small.post("/v1/read", "{'ids': " + read.getIdsList() + "}").status())
+          .isEqualTo(413);
     }
   }
 

@@ -20,7 +20,8 @@ class NodeFolderTest {
     Path data = Files.setPosixFilePermissions(Files.createDirectory(dir.resolve("data")), open);
     Files.setPosixFilePermissions(dir, open);
 
-    assertThatThrownBy(() -> NodeFolder.claim(storeIn(dir), "cluster", () -> {})).hasMessageContaining("holds data");
+    assertThatThrownBy(() -> NodeFolder.claim(storeIn(dir), "cluster", () -> {}))
+        .hasMessageContaining("holds data");
 
     assertThat(Folders.list(dir)).containsExactly("data");
     assertThat(Files.getPosixFilePermissions(dir)).isEqualTo(open);
@@ -29,21 +30,24 @@ class NodeFolderTest {
 
   @Test
   void aNodeThatMayNotStartLabelsNoFolder(@TempDir Path dir) {
-    Runnable portTaken = () -> { throw new SetupFailure("the port is taken"); };
+    Runnable portTaken =
+        () -> {
+          throw new SetupFailure("the port is taken");
+        };
 
-    assertThatThrownBy(() -> NodeFolder.claim(storeIn(dir), "cluster", portTaken)).hasMessage("the port is taken");
+    assertThatThrownBy(() -> NodeFolder.claim(storeIn(dir), "cluster", portTaken))
+        .hasMessage("the port is taken");
 
     assertThat(Folders.list(dir)).isEmpty();
   }
 
   private static NodeSettings storeIn(Path dir) {
-    return
-        NodeSettings.parse(
-            Map.of(
-                "role", "store",
-                "dir", dir.toString(),
-                "address", "127.0.0.1:7003",
-                "ledgers", "127.0.0.1:7001",
-                "secret", "secret.json"));
+    return NodeSettings.parse(
+        Map.of(
+            "role", "store",
+            "dir", dir.toString(),
+            "address", "127.0.0.1:7003",
+            "ledgers", "127.0.0.1:7001",
+            "secret", "secret.json"));
   }
 }

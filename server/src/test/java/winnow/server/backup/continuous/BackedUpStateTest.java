@@ -128,7 +128,8 @@ class BackedUpStateTest {
     folder.beginBase();
     log(60, new Piece.Reclaimed(50, new IdSet()));
     scan(2, 50, 55, false);
-    List<String> files = folder.catalog().stretches().stream().map(it -> it.objectsFile(0)).toList();
+    List<String> files =
+        folder.catalog().stretches().stream().map(it -> it.objectsFile(0)).toList();
     damage(files.get(1));
     damage(files.get(2));
 
