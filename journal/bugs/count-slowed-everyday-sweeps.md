@@ -69,3 +69,16 @@ The load's graph ages toward one tangle: paths of hints pass 180 steps, and the 
   A live list that is edited far from its end pays that, and so does the paste of a large folder. Twice the quick sweeps may hold twice the rows.
 - **Tests.** `CountCostTest.theLevelsBelowADeletionShareOneClimb`, which was expected to fail, and `oneDeepCandidateDoesNotSplitItsJob`. The mutants `bound_*` guard the bound's rules, and `count_old_paths` the age of a remembered path.
   The bound ends near a list's end without a walk, so `count_remembers_paths` now has the story `soDoDeletionsFarFromItsEnd`; `count_queued_only` moved to `EverydayCount`. No test shows the eight sweeps or the budgets.
+- **Measured.** One run each of the tester's load, on eight saturated cores of a busy machine. The run with the limit had log lines on.
+
+  | | commits a second | objects a second | lag |
+  | --- | --- | --- | --- |
+  | no limit, before these changes | about 3,200 | about 3,000 to the end, at 436 s | 219 s |
+  | limit, 240 to 490 s | about 3,900 | about 3,600 | 52 s, rising to 213 s |
+  | limit, 490 to 600 s | about 3,800 | about 2,600 | 319 s |
+  | limit, 600 to 700 s | about 3,300 | about 1,500 | 407 s at 708 s |
+
+  So the tester's script, which fails at ten minutes after 700 s, would pass. At 470 s the queue was about 3 s long, and the rest of the lag was work that had been handed on. Near the end it was up to 78 s long.
+- **Still open.** The fall is later and milder, but a longer run would miss the ten minutes. Each sweep goes anew through all the garbage below its commits that uses keep, and this load makes that grow without end:
+  the bound held 6 objects for each candidate at 200 s, and 22 at 680 s. Counting ahead of the sweeps is the option to try. No run without a limit lasted 700 s, so its share of the fall is not known.
+  `CountCostTest.sweepsThatFollowOneAnotherShareTheirWayThroughGarbageInUse` is expected to fail.

@@ -5,7 +5,7 @@
   In a logged run the lag was 60 s while the queue was 2 s long.
 - **Cause.** All that a set releases counts from its oldest top. A new job's search met an old orphan above one of its candidates, and thousands of new orphans took that time. An old job's search also took the newer garbage around it.
   Their survivors were then old too, and enough of them were dead to do the same again. The lag was too high, never too low.
-- **Fix.** A quick sweep leaves out what fell due over 15 s, and over a third of the age, before or after its middle top, and all that hangs from that (`Tops`). Its own candidates among those get another job.
+- **Partial fix.** A quick sweep leaves out what fell due over 15 s, and over a third of the age, before or after its middle top, and all that hangs from that (`Tops`). Its own candidates among those get another job.
 
 | option | built | result |
 | --- | --- | --- |
@@ -15,3 +15,5 @@
 
 - **What it costs.** A set that is over 15 s late has its members read once more. A job of many ages, as after a long pause under a light load, takes several sweeps. Thorough sweeps still mix ages.
 - **Test.** `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`, with an older orphan beside the folder and above it.
+- **Still open.** With both changes, under a limit and at 3,900 commits a second, the lag was 52 s at 244 s and 193 s at 466 s, while the queue was about 3 s long.
+  New sets had their own time, but a line of old ones went on. We do not know whether those orphans were truly as old, in a tangle that goes one release at a time, or still dated too early. No test shows it.

@@ -5,6 +5,7 @@ import static winnow.model.Ids.ROOT;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -125,6 +126,32 @@ class CountCostTest {
 
     assertThat(scene.graph.reclaimed().size()).isEqualTo(DOCUMENTS - 1);
     assertThat(scene.counter("sweeps_executed")).as("sets").isLessThanOrEqualTo(2);
+  }
+
+  /** Each deletion has a sweep of its own, and refers to one detached list that saves keep. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/count-slowed-everyday-sweeps.md",
+      withExceptions = AssertionError.class)
+  void sweepsThatFollowOneAnotherShareTheirWayThroughGarbageInUse() {
+    long[] list = scene.plant(ROOT, 40, 1, false);
+    long[] documents = LongStream.generate(scene::nearId).limit(20).toArray();
+    for (long document : documents) {
+      scene.edit().link(ROOT, document).link(document, list[0]).commit();
+    }
+    beginCounting("GetAbove");
+
+    scene.edit().unlink(ROOT, list[0]).commit();
+    for (int step = 0; step < 2 * documents.length; step++) {
+      Scene.Edit edit = scene.edit().link(list[0]);
+      if (step < documents.length) {
+        edit.unlink(ROOT, documents[step]);
+      }
+      edit.commit();
+      scene.world.runFor(SmallLedger.GRACE_MS / 10);
+    }
+
+    assertThat(requests).as("requests for rows").isLessThanOrEqualTo(200);
   }
 
   private long[] createIn(int offset) {
