@@ -1,16 +1,25 @@
-# One edit inside a detached folder took its top out of `preview`
+# Partly open: an edit inside a detached folder took its top out of `preview`
 
 - **Found by** an independent tester (a model), whose record checker followed the runbook after accidents. It takes seven objects and no fault.
 - **How it showed.** The preview was complete and counted every orphan, but had no row for a folder that the accident cut off. An operator who relinked every row of that commit lost the folder.
 
 | case | cause | fix |
 | --- | --- | --- |
-| A commit drops two folders. A document in one links to the other, and is then deleted | A count took in every candidate with an older drop than its own top's | If the top's former parent is detached and the candidate's is reachable, the candidate keeps its row |
-| Objects point to their parents, and a document moves out of the detached top | The pointer's drop replaced the top's last drop | A row also keeps its *cut*: the drop that took its first hint. It is used when the last drops give no answer |
+| A commit drops two folders. A document in one links to the other, and is then deleted | A count took in every candidate with an older drop than its own top's | A candidate keeps its row if its former parent is reachable, and its drop is no older than the detach above that top |
+| Objects point to their parents, and a document leaves the detached top | The pointer's drop replaced the top's last drop, and could even be offered as its former parent | A row marks a drop as a child's if both let go in one commit and the hints do not take that referrer for the way up. It then keeps the drop before, and only that is blamed |
 
-A cut is forgotten when an older object links the row again, or a sweep finds it a support. A link that the row returns in the same commit does not count, since it may be the pointer of a child that moves in.
+A child may have been what kept the folder reachable. So the commit is given as not known, unless the child stayed inside and no drop was forgotten.
 
-- **Rejected, by reasoning.** Keeping the cut in place of the last drop: the sweep limit's counts rely on the last one. Telling a pointer from a real link by the pair of references: a parent and its child look the same from both ends.
-- **What remains.** After two or more such edits the row names the top and its former parent, and no commit, since a forgotten drop may have come from outside. A folder that is cut and pasted in two commits, detached and edited, all before a sweep has looked at it, names the parent before the paste. An index that is built again knows no cuts.
-- **What it costs.** About three bytes in the row of a detached top. Index format 4 gains two flags.
-- **Tests.** `EditedDetachStoriesTest`, whose five stories all failed before. `ExplainTest`'s old move, which expected "not known" for this shape, now expects the true cut.
+A second tester (a model) wrote a fuzzer of small trees, with an accident and up to three edits inside it. Of its 500 histories, on real processes:
+
+| version | a top had no row, and would be lost | a row gave wrong advice |
+| --- | --- | --- |
+| before | 40 | 4 |
+| **first attempt:** keep the drop that took the first hint, and use it when the last drops give no answer | 11 | 14 |
+| **built:** mark children's drops | 21 | 2 |
+
+- **Why the first attempt went.** Losing a first hint need not detach anything. It advised relinking under a parent that had let go on purpose, which would publish a withdrawn document again. It also missed children that left for a live folder. The oracle had been made to accept any past drop for an unknown commit; it now demands that only children left later.
+- **Rejected, by reasoning.** Taking every drop after the first hint's for a child's: an image that three pages share would name the wrong page. Remembering the last referent that a row dropped: it covers one cut at a time.
+- **Open.** If a document is cut in one commit and drops its pointer in a later one, that drop looks like a parent's. The top's former parent is then not known, and its objects are counted in a row with no advice. Most of the 21 are such. A whole fix needs all drops of a window. An index that is built again knows none.
+- **What it costs.** A few bytes in a row that a child has left. Index format 4 gains two flags. A preview walks up once more for a top that meets an older candidate.
+- **Tests.** `EditedDetachStoriesTest`. Five stories failed before any fix, and four more on the first attempt. `aCutAndALaterPasteInsideLeaveTheRowOfTheTop` is expected to fail.

@@ -188,16 +188,15 @@ class ExplainTest {
   }
 
   @Test
-  void anOldMoveIsNotBlamedOnceTheDetachIsNoLongerTheLastDrop() {
+  void anOldMoveIsNotBlamedOnceTheDetachIsForgotten() {
     long[] site = scene.plant(ROOT, 20, 2, true);
     long moved = scene.plant(ROOT, 1, 1, false)[0];
     scene.edit().unlink(ROOT, moved).link(site[9], moved).commit();
     scene.edit().link(site[7], site[0]).commit();
-    long cut = detach(site[0]);
+    detach(site[0]);
     scene.edit().unlink(site[7], site[0]).commit();
 
-    assertThat(explain(moved).detachment())
-        .isEqualTo(new Detachment(Cause.CUT_OFF, site[0], ROOT, cut));
+    assertThat(explain(moved).detachment().cause()).isEqualTo(Cause.UNKNOWN);
   }
 
   @Test

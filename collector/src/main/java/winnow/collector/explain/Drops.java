@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls.Cause;
@@ -12,15 +13,15 @@ import winnow.model.message.ExplainCalls.Detachment;
 
 /**
  * Picks, from the references that an object's ancestors have lost, the one that cut it off: the
- * newest whose holder is not an ancestor too. If a newer one may have been forgotten, it picks the
- * newest {@linkplain LastDrop#cut cut} that still stands, if there is one.
+ * newest whose holder is not an ancestor too. If a newer one may have been forgotten, it picks
+ * none. The pointer of a child that left is never picked, but may leave the commit in doubt.
  *
  * <p>An object that was moved into a detached set becomes an ancestor of it through its parent
  * pointer. Its move cut off only itself and what hangs from it.
  */
 final class Drops {
-  private final List<Detachment> seen = new ArrayList<>();
-  private final List<Detachment> cuts = new ArrayList<>();
+  private final List<Detachment> byChildren = new ArrayList<>();
+  private final List<Detachment> byParents = new ArrayList<>();
   private final IdSet movedIn = new IdSet();
   private long forgottenThrough;
   private long forgottenInRows;
@@ -39,23 +40,30 @@ final class Drops {
 
   /** Called for each ancestor, nearest first. */
   void add(long id, LastDrop drop, long lead) {
+    boolean wasMoved = drop.regained() && !drop.byChild();
     if (id == holder) {
-      if (drop.regained() && drop.commit() <= hungSince) {
+      if (wasMoved && drop.commit() <= hungSince) {
         movedIn.add(id);
       }
       holder = lead;
       hungSince = Math.max(hungSince, drop.hintedAt());
-    } else if (drop.regained()) {
+    } else if (wasMoved) {
       movedIn.add(id);
     }
-    forget(drop.forgottenThrough());
-    forgottenInRows = Math.max(forgottenInRows, drop.forgottenThrough());
-    if (drop.commit() != 0) {
-      Cause cause = drop.parent() == LastDrop.NO_PARENT ? Cause.NEVER_LINKED : Cause.DROPPED;
-      seen.add(new Detachment(cause, id, drop.parent(), drop.commit()));
+    if (!drop.byChild() || drop.releasedDue() != 0) {
+      forget(drop.forgottenThrough());
     }
-    if (drop.cut().commit() != 0) {
-      cuts.add(new Detachment(Cause.DROPPED, id, drop.cut().referrer(), drop.cut().commit()));
+    forgottenInRows = Math.max(forgottenInRows, drop.forgottenThrough());
+    if (drop.byChild()) {
+      note(byChildren, id, new LastDrop.Link(drop.commit(), drop.parent()));
+    }
+    note(byParents, id, drop.byParent());
+  }
+
+  private static void note(List<Detachment> into, long id, LastDrop.Link drop) {
+    if (drop.commit() != 0) {
+      Cause cause = drop.referrer() == LastDrop.NO_PARENT ? Cause.NEVER_LINKED : Cause.DROPPED;
+      into.add(new Detachment(cause, id, drop.referrer(), drop.commit()));
     }
   }
 
@@ -66,7 +74,7 @@ final class Drops {
 
   /** No ancestor has lost a reference from outside since this TID. */
   long lastFromOutside(LongPredicate isInside) {
-    return seen.stream()
+    return Stream.concat(byParents.stream(), byChildren.stream())
         .filter(each -> each.cause() == Cause.DROPPED && !isInside.test(each.parent()))
         .mapToLong(Detachment::commit)
         .reduce(forgottenInRows, Math::max);
@@ -74,21 +82,22 @@ final class Drops {
 
   /** A new unlinked object may refer to a detached one, so creations count only if no drop does. */
   Optional<Detachment> culprit(LongPredicate isAncestor) {
-    return seen.reversed().stream()
+    return byParents.reversed().stream()
         .filter(each -> each.cause() == Cause.NEVER_LINKED || !isAncestor.test(each.parent()))
         .max(
             Comparator.comparing(Detachment::cause)
                 .thenComparing(each -> !movedIn.contains(each.top()))
                 .thenComparingLong(Detachment::commit))
         .filter(newest -> newest.commit() >= forgottenThrough)
-        .or(() -> newestCut(isAncestor));
+        .map(newest -> isOvertaken(newest, isAncestor) ? newest.byAnUnknownCommit() : newest);
   }
 
-  /** A forgotten drop may have been what left it an orphan, so the commit may not be known. */
-  private Optional<Detachment> newestCut(LongPredicate isAncestor) {
-    return cuts.reversed().stream()
-        .filter(each -> !isAncestor.test(each.parent()))
-        .max(Comparator.comparingLong(Detachment::commit))
-        .map(cut -> cut.commit() >= forgottenThrough ? cut : cut.byAnUnknownCommit());
+  /** Whether a child that left later may have been what kept it reachable until then. */
+  private boolean isOvertaken(Detachment drop, LongPredicate isAncestor) {
+    return drop.cause() == Cause.DROPPED
+        && (forgottenInRows > drop.commit()
+            || byChildren.stream()
+                .anyMatch(
+                    each -> each.commit() > drop.commit() && !isAncestor.test(each.parent())));
   }
 }

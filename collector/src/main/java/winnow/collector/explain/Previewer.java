@@ -33,6 +33,8 @@ final class Previewer {
   private static final int ROWS_AT_ONCE = 8_192;
   private static final int MOST_ROUNDS = 6;
   private static final int MOST_WALKS = 3;
+  private static final long NOT_SOUGHT = -1;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /**
    * Where a subtree begins.
@@ -261,10 +263,16 @@ final class Previewer {
 
     private boolean undecided;
 
+    /** When the top, which is met first, lost its parent; 0 if it never had one. */
+    private long cutAt;
+
     /** Cut off by themselves. Each is a top too, unless it only moved inside. */
     private final List<Facts> otherTops = new ArrayList<>();
 
     private final IdSet setAside = new IdSet();
+
+    /** When the top's former parent was cut off. It is sought when it is first needed. */
+    private long cutAboveAt = NOT_SOUGHT;
 
     Count(Top top) {
       this.top = top;
@@ -291,32 +299,37 @@ final class Previewer {
           .toList();
     }
 
-    /** Its last drop, unless that was an edit among orphans and an earlier cut still stands. */
     private Detachment detachmentOf(Facts row) {
       LastDrop drop = row.drop();
-      if (drop.cut().commit() == 0
-          || drop.cut().commit() == drop.commit()
-          || isReachable(drop.parent())) {
-        return new Detachment(Cause.DROPPED, row.id(), drop.parent(), drop.commit());
-      }
-      var cut = new Detachment(Cause.DROPPED, row.id(), drop.cut().referrer(), drop.cut().commit());
-      return cut.commit() >= drop.forgottenThrough() ? cut : cut.byAnUnknownCommit();
+      var how =
+          new Detachment(
+              Cause.DROPPED, row.id(), drop.byParent().referrer(), drop.byParent().commit());
+      boolean inDoubt =
+          drop.byChild()
+              && (drop.forgottenThrough() > how.commit()
+                  || !classify(row.id(), new IdSet()).found().contains(drop.parent()));
+      return inDoubt ? how.byAnUnknownCommit() : how;
     }
 
-    /** The top was then cut off among orphans, and is not what detached this row. */
-    private boolean wasCutOffBeforeTheTop(Facts row) {
-      return row.drop().cut().commit() != 0
-          && top.how().cause() == Cause.DROPPED
-          && !isReachable(top.how().parent())
-          && isReachable(row.drop().cut().referrer());
+    /** Whether the top was cut off among objects that were orphans by the time of this drop. */
+    private boolean isNoOlderThanTheDetachAbove(LastDrop.Link drop) {
+      if (cutAboveAt == NOT_SOUGHT) {
+        cutAboveAt =
+            cutAt == 0 ? NEVER : droppedAt(classify(top.how().parent(), new IdSet()).detachment());
+      }
+      return drop.commit() >= cutAboveAt
+          && classify(drop.referrer(), detached).fate() == Fate.REACHABLE;
     }
 
     private void meet(Facts row) {
-      long cutAt = top.how().cause() == Cause.DROPPED ? top.how().commit() : 0;
+      LastDrop.Link drop = row.drop().byParent();
+      if (row.id() == top.how().top() && top.how().cause() == Cause.DROPPED) {
+        cutAt = drop.commit();
+      }
       if (row.id() != top.how().top()
           && candidates.contains(row.id())
-          && row.drop().parent() != LastDrop.NO_PARENT
-          && (row.drop().commit() >= cutAt || wasCutOffBeforeTheTop(row))) {
+          && drop.referrer() != LastDrop.NO_PARENT
+          && (drop.commit() >= cutAt || isNoOlderThanTheDetachAbove(drop))) {
         otherTops.add(row);
         setAside.add(row.id());
       } else {
@@ -339,14 +352,12 @@ final class Previewer {
     private void takeThoseThatMovedInside() {
       for (boolean more = true; more; ) {
         List<Facts> moved =
-            otherTops.stream().filter(row -> members.contains(formerHolder(row))).toList();
+            otherTops.stream()
+                .filter(row -> members.contains(row.drop().byParent().referrer()))
+                .toList();
         moved.forEach(this::add);
         more = otherTops.removeIf(row -> members.contains(row.id()));
       }
-    }
-
-    private static long formerHolder(Facts row) {
-      return row.drop().cut().commit() == 0 ? row.drop().parent() : row.drop().cut().referrer();
     }
 
     /** A hub is easier to judge now that its referrers here are known to be detached. */
@@ -360,6 +371,13 @@ final class Previewer {
       }
       postponed = new IdSet();
     }
+  }
+
+  /** The top's row has the drop also if it is not known to be the one that left it an orphan. */
+  private long droppedAt(Detachment how) {
+    return how.cause() == Cause.DROPPED
+        ? atlas.load(IdSet.of(how.top())).getFirst().drop().byParent().commit()
+        : NEVER;
   }
 
   private List<Facts> orphansAmong(IdSet ids) {
@@ -395,10 +413,6 @@ final class Previewer {
 
   private boolean anyDetachedMeanwhile(long[] ids) {
     return Arrays.stream(ids).anyMatch(detachedMeanwhile::contains);
-  }
-
-  private boolean isReachable(long id) {
-    return classify(id, detached).fate() == Fate.REACHABLE;
   }
 
   private Ascent classify(long id, IdSet notToEnter) {

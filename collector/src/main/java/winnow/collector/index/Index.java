@@ -253,31 +253,31 @@ public final class Index {
               + " dropped, or had one that it added");
     }
     if (isQueued) {
-      row = row.withLost(tid).withDrop(row.drop().replacedBy(tid, use.referrers().dropped()));
+      row = row.withLost(tid).withDrop(dropAfter(tid, old, row, use));
     }
     if (!use.creates() && use.via() != use.id()) {
       row = row.withDrop(row.drop().linkedAt(tid, use.via(), use.viaIsNewborn()));
     }
-    rows.put(
-        isQueued || row.drop().cut().commit() != 0
-            ? row.withDrop(row.drop().withCut(cutAfter(tid, old, use)))
-            : row);
+    rows.put(row);
   }
 
-  /** A link that the object returns in the same commit may be a new child's parent pointer. */
-  private static LastDrop.Link cutAfter(long tid, Row old, Use use) {
-    LastDrop.Link cut = old.drop().cut();
-    boolean isLinked = use.via() != use.id();
-    long first = old.hints().first();
-    if (Arrays.binarySearch(use.referrers().dropped(), first) >= 0
-        && (old.hints().supports() || cut.commit() == 0)) {
-      return isLinked ? LastDrop.Link.NONE : new LastDrop.Link(tid, first);
-    }
-    return isLinked
-            && !use.viaIsNewborn()
-            && Arrays.binarySearch(use.referents().added(), use.via()) < 0
-        ? LastDrop.Link.NONE
-        : cut;
+  private static LastDrop dropAfter(long tid, Row old, Row row, Use use) {
+    LastDrop drop = row.drop().replacedBy(tid, use.referrers().dropped());
+    return isLeftOnlyByChildren(old.hints(), use)
+        ? drop.asByChild(old.isSupported() ? LastDrop.Link.NONE : old.drop().standingCut())
+        : drop;
+  }
+
+  /**
+   * A child and its parent let go of each other in one commit. That looks the same from both ends,
+   * so a referrer that the hints take for the way up is no child.
+   */
+  private static boolean isLeftOnlyByChildren(Hints hints, Use use) {
+    long up = hints.first() == Hints.ABSENT ? hints.second() : hints.first();
+    long[] dropped = use.referrers().dropped();
+    return dropped.length > 0
+        && Arrays.stream(dropped)
+            .allMatch(id -> id != up && Arrays.binarySearch(use.referents().dropped(), id) >= 0);
   }
 
   private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {

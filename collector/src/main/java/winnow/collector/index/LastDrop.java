@@ -15,8 +15,8 @@ import winnow.model.codec.Encoder;
  * @param regained whether that commit or a later one has linked it from an older object
  * @param link the last that it got in a later commit than that, from an older object or as its
  *     first since the drop
- * @param cut the drop that took its first hint, until it is linked or found supported again. Later
- *     drops, such as those of its children's parent pointers, leave it
+ * @param byChild whether it was the parent pointer of a child that left
+ * @param cut if it was: the last drop of another kind, if that left the object with no support
  */
 public record LastDrop(
     long commit,
@@ -26,6 +26,7 @@ public record LastDrop(
     long hintedAt,
     boolean regained,
     Link link,
+    boolean byChild,
     Link cut) {
   /** A reference that the commit gave to the referrer, or took from it. */
   public record Link(long commit, long referrer) {
@@ -45,18 +46,19 @@ public record LastDrop(
 
   private static final int REGAINED = 1;
   private static final int HAS_LINK = 2;
-  private static final int CUT_IS_LAST = 4;
-  private static final int HAS_EARLIER_CUT = 8;
+  private static final int BY_CHILD = 4;
+  private static final int HAS_CUT = 8;
 
   public LastDrop(long commit, long parent, long forgottenThrough) {
-    this(commit, parent, forgottenThrough, 0, 0, false, Link.NONE, Link.NONE);
+    this(commit, parent, forgottenThrough, 0, 0, false, Link.NONE, false, Link.NONE);
   }
 
   /** It keeps the first of the parents that the commit dropped it from, and forgets the others. */
   LastDrop replacedBy(long laterCommit, long[] parents) {
     long forgotten = parents.length > 1 ? laterCommit : Math.max(commit, forgottenThrough);
     long first = parents.length > 0 ? parents[0] : NO_PARENT;
-    return new LastDrop(laterCommit, first, forgotten, 0, hintedAt, false, Link.NONE, cut);
+    return new LastDrop(
+        laterCommit, first, forgotten, 0, hintedAt, false, Link.NONE, false, Link.NONE);
   }
 
   /** A reclaimed referrer is gone, and with it the knowledge of the commit that detached it. */
@@ -69,16 +71,34 @@ public record LastDrop(
         hintedAt,
         regained,
         link,
+        byChild,
         cut);
   }
 
   LastDrop withHintAt(long tid) {
-    return new LastDrop(commit, parent, forgottenThrough, releasedDue, tid, regained, link, cut);
+    return new LastDrop(
+        commit, parent, forgottenThrough, releasedDue, tid, regained, link, byChild, cut);
   }
 
-  LastDrop withCut(Link newCut) {
+  LastDrop asByChild(Link earlierCut) {
     return new LastDrop(
-        commit, parent, forgottenThrough, releasedDue, hintedAt, regained, link, newCut);
+        commit, parent, forgottenThrough, releasedDue, hintedAt, regained, link, true, earlierCut);
+  }
+
+  /** For an object that has a support again. */
+  LastDrop withoutCut() {
+    return byChild ? asByChild(Link.NONE) : this;
+  }
+
+  /** The last drop that was no child's, or none. */
+  public Link byParent() {
+    return byChild ? cut : new Link(commit, parent);
+  }
+
+  /** What a child's drop must keep of this one: neither a creation nor a move. */
+  Link standingCut() {
+    boolean isMove = !byChild && regained && link.commit() == 0;
+    return isMove || parent == NO_PARENT ? Link.NONE : byParent();
   }
 
   /** Most newborn referrers are new versions that share the object, and are not worth noting. */
@@ -92,15 +112,14 @@ public record LastDrop(
         hintedAt,
         regained || (commit != 0 && !isNewborn),
         tid > commit && (!isNewborn || isFirstSinceDrop) ? new Link(tid, referrer) : link,
+        byChild,
         cut);
   }
 
   void write(Encoder out, long id, long used) {
     out.signed(commit - used).signed(parent - id).number(forgottenThrough);
     int flags = (regained ? REGAINED : 0) | (link.commit() == 0 ? 0 : HAS_LINK);
-    if (cut.commit() != 0) {
-      flags |= cut.equals(new Link(commit, parent)) ? CUT_IS_LAST : HAS_EARLIER_CUT;
-    }
+    flags |= (byChild ? BY_CHILD : 0) | (cut.commit() == 0 ? 0 : HAS_CUT);
     if (releasedDue != 0 || hintedAt != 0 || flags != 0) {
       out.signed(forgottenThrough - releasedDue);
     }
@@ -113,7 +132,7 @@ public record LastDrop(
     if ((flags & HAS_LINK) != 0) {
       link.write(out, id, used);
     }
-    if ((flags & HAS_EARLIER_CUT) != 0) {
+    if ((flags & HAS_CUT) != 0) {
       cut.write(out, id, used);
     }
   }
@@ -127,7 +146,7 @@ public record LastDrop(
     long hintedAt = in.remaining() > after ? used - in.number() : 0;
     long flags = in.remaining() > after ? in.number() : 0;
     Link link = (flags & HAS_LINK) == 0 ? Link.NONE : Link.read(in, id, used);
-    Link cut = (flags & HAS_EARLIER_CUT) == 0 ? Link.NONE : Link.read(in, id, used);
+    Link cut = (flags & HAS_CUT) == 0 ? Link.NONE : Link.read(in, id, used);
     return new LastDrop(
         commit,
         parent,
@@ -136,6 +155,7 @@ public record LastDrop(
         hintedAt,
         (flags & REGAINED) != 0,
         link,
-        (flags & CUT_IS_LAST) == 0 ? cut : new Link(commit, parent));
+        (flags & BY_CHILD) != 0,
+        cut);
   }
 }

@@ -86,7 +86,7 @@ public record Row(
   /** The row with this referrer as its support. No reference to it is newer than its last use. */
   Row turnedTo(long referrer, Rank newRank) {
     Row turned = with(hints.turnedTo(referrer), newRank);
-    LastDrop uncut = drop.withCut(LastDrop.Link.NONE);
+    LastDrop uncut = drop.withoutCut();
     return turned.withDrop(hints.first() == referrer ? uncut : uncut.withHintAt(used));
   }
 

@@ -170,7 +170,7 @@ public final class Answers {
     }
     ExplainCalls.Detachment cut = explanation.detachment();
     if (cut.cause() == ExplainCalls.Cause.CUT_OFF
-        && !(wasDropped(cut) && (!still || undoes(cut, id)))) {
+        && !(wasDropped(cut, still) && (!still || undoes(cut, id)))) {
       throw new Violation(WRONG_ANSWER, id + " is wrongly explained by " + cut);
     }
   }
@@ -195,11 +195,26 @@ public final class Answers {
     }
   }
 
-  private boolean wasDropped(ExplainCalls.Detachment cut) {
+  private boolean wasDropped(ExplainCalls.Detachment cut, boolean still) {
     Life parent = graph.get(cut.parent());
     return cut.commit() == 0
-        ? parent.versions().stream().anyMatch(each -> dropped(parent, cut.top(), each.tid()))
+        ? parent.versions().stream()
+            .anyMatch(
+                each ->
+                    dropped(parent, cut.top(), each.tid())
+                        && (!still || onlyChildrenLeftAfter(each.tid(), graph.get(cut.top()))))
         : dropped(parent, cut.top(), cut.commit());
+  }
+
+  private boolean onlyChildrenLeftAfter(long commit, Life top) {
+    return graph.all().stream()
+        .filter(holder -> holder.id() != top.id())
+        .allMatch(
+            holder ->
+                holder.versions().stream()
+                    .map(Life.Version::tid)
+                    .filter(tid -> tid > commit && dropped(holder, top.id(), tid))
+                    .allMatch(tid -> dropped(top, holder.id(), tid)));
   }
 
   private static boolean dropped(Life parent, long child, long commit) {

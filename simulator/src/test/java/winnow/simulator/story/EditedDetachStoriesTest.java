@@ -6,6 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Subtree;
@@ -81,6 +82,86 @@ class EditedDetachStoriesTest {
     assertThat(rows())
         .extracting(Detachment::top, Detachment::parent)
         .contains(tuple(folder, home));
+  }
+
+  @Test
+  void aDocumentThatIsMovedOutToALiveFolderIsNoFormerParent() {
+    long document = pointingChild(folder);
+    story.unlink(home, folder);
+
+    move(document, folder, home);
+
+    assertThat(rows()).containsExactly(cutOff(folder, 0));
+  }
+
+  @Test
+  void aDeletionThatClearsItsPointerLeavesTheRowOfTheTop() {
+    long document = pointingChild(folder);
+    story.unlink(home, folder);
+
+    story.commit(draft -> draft.unlink(folder, document).unlink(document, folder));
+
+    assertThat(rows())
+        .filteredOn(row -> row.cause() == Cause.CUT_OFF)
+        .containsExactly(cutOff(folder, 0));
+  }
+
+  @Test
+  void aMoveBetweenTwoTopsLeavesBothTheirRows() {
+    long other = pointingChild(home);
+    long document = pointingChild(folder);
+    story.commit(draft -> draft.unlink(home, folder).unlink(home, other));
+
+    move(document, folder, other);
+
+    assertThat(rows())
+        .filteredOn(row -> row.cause() == Cause.CUT_OFF)
+        .extracting(Detachment::top, Detachment::parent)
+        .containsExactlyInAnyOrder(tuple(folder, home), tuple(other, home));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/preview-lost-a-top-after-an-edit.md",
+      withExceptions = AssertionError.class)
+  void aCutAndALaterPasteInsideLeaveTheRowOfTheTop() {
+    long document = pointingChild(folder);
+    story.unlink(home, folder);
+
+    story.unlink(folder, document);
+    story.commit(
+        draft -> draft.unlink(document, folder).link(inner, document).link(document, inner));
+
+    assertThat(rows())
+        .extracting(Detachment::top, Detachment::parent)
+        .contains(tuple(folder, home));
+  }
+
+  @Test
+  void ofTwoParentsTheOneThatLetGoLastIsNamed() {
+    long second = story.child(ROOT);
+    long document = pointingChild(folder);
+    story.link(second, folder);
+    story.unlink(home, folder);
+    long cut = story.unlink(second, folder);
+
+    move(document, folder, inner);
+
+    assertThat(rows()).containsExactly(new Detachment(Cause.CUT_OFF, folder, second, cut));
+  }
+
+  @Test
+  void aDocumentThatWasUnsharedBeforeTheDetachIsNotOfferedForItsOldPlace() {
+    long published = story.child(ROOT);
+    long drafts = story.child(inner);
+    long document = story.child(published);
+    story.link(drafts, document);
+    story.unlink(published, document);
+    story.unlink(home, folder);
+
+    story.unlink(inner, drafts);
+
+    assertThat(rows()).extracting(Detachment::top).containsExactlyInAnyOrder(folder, drafts);
   }
 
   private Detachment cutOff(long top, long commit) {
