@@ -45,22 +45,34 @@ public final class ChangeFeed {
   }
 
   /**
-   * In a fiber: up to {@code limit} commits after the TID of a commit. Without a wait, it reaches
-   * every commit that was acknowledged before the call, unless the reply is full. With one, it
-   * returns as soon as it has any.
+   * In a fiber: up to {@code limit} commits after a TID that this log gave. Without a wait, it
+   * reaches every commit that was acknowledged before the call, unless the reply is full. With one,
+   * it returns as soon as it has any.
    */
   public ChangePage after(long tid, int limit, long waitMs) {
     long deadline = loop.millis() + waitMs;
     requireKept(tid);
-    long target = waitMs == 0 || tid > pages.newest() ? lastCommitFor(tid) : 0;
+    long target = waitMs == 0 || tid > pages.newest() ? endFor(tid).lastCommit() : tid;
+    boolean pastLastCommit = tid > target;
+    if (pastLastCommit) {
+      requireOwnRecord(tid);
+    }
     while (true) {
       if (waitMs > 0) {
         awaitBeat();
       }
-      ChangePage reply = collect(tid, limit, target, waitMs > 0);
+      ChangePage reply = collect(tid, pastLastCommit, limit, target, waitMs > 0);
       requireKept(tid);
       requireKept(reply.through());
-      if (!reply.commits().isEmpty() || loop.millis() >= deadline) {
+      boolean timeIsUp = loop.millis() >= deadline;
+      if (reply.commits().isEmpty() && timeIsUp && pastLastCommit) {
+        // The ledger forgets such a TID after a window, so an idle subscriber gets a fresh one.
+        LedgerCalls.Newest end = endFor(tid);
+        if (end.lastCommit() <= tid) {
+          return new ChangePage(end.position(), List.of());
+        }
+        target = end.lastCommit();
+      } else if (!reply.commits().isEmpty() || timeIsUp) {
         return reply;
       }
     }
@@ -72,7 +84,28 @@ public final class ChangeFeed {
     }
   }
 
-  private long lastCommitFor(long tid) {
+  private void requireOwnRecord(long tid) {
+    if (cluster.askLedger(new FeedCalls.FindRecord(tid)) == FeedCalls.Finding.UNKNOWN) {
+      throw new Refusal(
+          Refusal.Code.SNAPSHOT_TOO_OLD,
+          "TID "
+              + tid
+              + " is not one that this database gave within the last grace window. It may be older, another cluster's, or a time of day. Drop what you have cached, and go on from the TID of a new read without \"at\"");
+    }
+  }
+
+  /**
+   * A TID between two commits may be another cluster's. Readers also use the one just below a
+   * commit.
+   */
+  private void requireOwn(long tid, ChangePage page) {
+    List<ChangePage.Change> later = page.commitsAfter(tid);
+    if (!later.isEmpty() && page.lastUpTo(tid) < tid && later.getFirst().tid() != tid + 1) {
+      requireOwnRecord(tid);
+    }
+  }
+
+  private LedgerCalls.Newest endFor(long tid) {
     LedgerCalls.Newest end = newest.get();
     requireKept(tid);
     if (tid > end.position()) {
@@ -80,13 +113,11 @@ public final class ChangeFeed {
           Refusal.Code.INVALID,
           "after " + tid + " is in the future: the newest TID is " + end.lastCommit());
     }
-    if (tid > end.lastCommit()) {
-      throw Refusal.ofLostHistory(tid);
-    }
-    return end.lastCommit();
+    return end;
   }
 
-  private ChangePage collect(long tid, int limit, long target, boolean wantsNews) {
+  private ChangePage collect(
+      long tid, boolean knownAsOwn, int limit, long target, boolean wantsNews) {
     List<ChangePage.Change> commits = new ArrayList<>();
     long giveUpMs = loop.millis() + Cluster.DEFAULT_TIMEOUT_MS;
     long through = tid;
@@ -97,9 +128,8 @@ public final class ChangeFeed {
       if (page.isEmpty()) {
         break;
       }
-      // Another cluster may have given it. Only a page with a later commit shows that for certain.
-      if (page.get().through() > through && page.get().lastUpTo(through) < through) {
-        throw Refusal.ofLostHistory(through);
+      if (first && !knownAsOwn) {
+        requireOwn(tid, page.get());
       }
       for (ChangePage.Change commit : page.get().commitsAfter(through)) {
         if (commits.size() < limit && weight < replyIds) {

@@ -24,27 +24,27 @@ public final class ChangeHistory {
   private static final char PAGES = 'c';
   private static final Codec<ChangePage> PAGE = Codec.of(ChangePage.class);
 
-  /** Keeps a save short after a long hold. */
-  private static final int MOST_PAGES_DROPPED = 4_096;
-
   /** Shorter than the wait after which a gateway looks for another leader. */
   private static final long WAIT_MS = 100;
 
   private final KeyValueReader table;
   private final FeedTuning tuning;
+  private final ExpiringRows expiring;
+  private final OtherTids others;
 
   /** Whatever is not yet durable, and the save before it, which subscribers may still want. */
   private ChangePage recent;
 
   private long savedThrough;
   private long previousSaveThrough;
-  private long droppedThrough;
   private Promise<Boolean> news = new Promise<>();
 
-  /** {@code lastCommit} is that of the state which is saved in the table. */
-  public ChangeHistory(KeyValueReader table, long lastCommit, FeedTuning tuning) {
+  /** {@code position} and {@code lastCommit} are those of the state which is saved in the table. */
+  public ChangeHistory(KeyValueReader table, long position, long lastCommit, FeedTuning tuning) {
     this.table = table;
     this.tuning = tuning;
+    expiring = new ExpiringRows(table, PAGES);
+    others = new OtherTids(table, position);
     recent = startAfter(lastCommit);
   }
 
@@ -57,6 +57,8 @@ public final class ChangeHistory {
       } else if (entry.record() instanceof Notice.Base) {
         // An import makes objects without commits, so no subscriber may pass over it.
         recent = startAfter(entry.tid());
+      } else {
+        others.add(entry.tid());
       }
     }
     if (recent.through() > before) {
@@ -76,8 +78,14 @@ public final class ChangeHistory {
         : loop.offload(() -> read(tid)).await();
   }
 
+  /** In a fiber: whether a record that is no commit has this TID, as far back as the feed goes. */
+  public boolean hasRecordAt(long tid, Loop loop) {
+    return others.has(tid, loop);
+  }
+
   /** Hands over the rows of the next save. The one before it must be durable. */
   public void save(Consumer<KeyValues.Change> rows) {
+    others.save(rows);
     recent =
         new ChangePage(
             previousSaveThrough, new ArrayList<>(recent.commitsAfter(previousSaveThrough)));
@@ -89,18 +97,10 @@ public final class ChangeHistory {
     }
   }
 
-  /** Blocks. Hands over the removal of pages that end at or before the TID. */
+  /** Blocks. Hands over the removal of what the feed needs only to go on from before the TID. */
   public void dropThrough(long tid, Consumer<KeyValues.Change> rows) {
-    if (tid <= droppedThrough) {
-      return;
-    }
-    try (KeyValueReader.Scan scan =
-        table.scan(Keys.of(PAGES, droppedThrough + 1), Keys.of(PAGES, tid + 1))) {
-      for (int pages = 0; pages < MOST_PAGES_DROPPED && scan.next(); pages++) {
-        rows.accept(new KeyValues.Change(scan.key(), null));
-        droppedThrough = Keys.number(scan.key(), 0);
-      }
-    }
+    expiring.dropThrough(tid, rows);
+    others.dropBefore(tid, rows);
   }
 
   public long leastKeptMs() {

@@ -10,6 +10,16 @@ public final class FeedCalls {
   /** If there is no commit after the TID, the leader waits a moment for one. */
   public record GetPage(long after) implements Request<Answer> {}
 
+  /** Asks about a TID that the log has passed, and that is not a commit's. */
+  public record FindRecord(long tid) implements Request<Finding> {}
+
+  /** The answer to a {@link FindRecord}. */
+  public enum Finding {
+    OF_THIS_LOG,
+    /** No record had it, or that was longer ago than the feed reaches. */
+    UNKNOWN
+  }
+
   /** The answer to a {@link GetPage}. */
   public sealed interface Answer {}
 

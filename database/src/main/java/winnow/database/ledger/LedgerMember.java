@@ -70,6 +70,9 @@ public final class LedgerMember implements Consensus.Listener {
     host.addressing()
         .guard(FeedCalls.GetPage.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.GetPage.class, member::changesAfter);
+    host.addressing()
+        .guard(FeedCalls.FindRecord.class, (caller, _) -> member.leader().requireInformed(caller));
+    network.serve(FeedCalls.FindRecord.class, member::findRecord);
     Mandate.serve(network, peers, consensus);
     if (peers.ledgers().size() > 1) {
       CutOffWatch watch = new CutOffWatch(consensus);
@@ -199,6 +202,17 @@ public final class LedgerMember implements Consensus.Listener {
     FeedCalls.Answer answer =
         table.damage().guard(() -> table.changes().after(request.after(), loop));
     return table.state().topology().doubts(request.after()) ? new FeedCalls.Expired() : answer;
+  }
+
+  private FeedCalls.Finding findRecord(FeedCalls.FindRecord request) {
+    leader();
+    LedgerTable table = folder.table();
+    if (request.tid() > table.state().position()) {
+      throw new Unavailable("this member's log has not reached TID " + request.tid());
+    }
+    return table.damage().guard(() -> table.changes().hasRecordAt(request.tid(), loop))
+        ? FeedCalls.Finding.OF_THIS_LOG
+        : FeedCalls.Finding.UNKNOWN;
   }
 
   private void checkReach(CutOffWatch watch) {

@@ -70,7 +70,8 @@ public final class LedgerTable {
     place = head.place();
     heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
     state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
-    changes = new ChangeHistory(table, head.state().lastCommit(), feedTuning);
+    changes =
+        new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     log = new RetainedLog(consensus, table, head.log());
   }
 
