@@ -159,8 +159,7 @@ public final class OrphanCount {
       IdSet own = orphansOf(commit, entry.getValue().and(orphans), asked);
       IdSet tops = entry.getValue().and(own);
       IdSet newTops = tops.without(standing.map(Question::tops).orElseGet(IdSet::new));
-      long objects =
-          own.size() + (standing.isEmpty() ? reattached.of(commit, entry.getValue(), own) : 0);
+      long objects = own.size() + (own.isEmpty() ? 0 : reattached.of(commit));
       boolean isNews =
           standing
               .map(old -> !own.isEmpty() && (!newTops.isEmpty() || old.objects() != own.size()))
@@ -202,20 +201,19 @@ public final class OrphanCount {
   /** It matters only to a commit that has an orphan left, and no question yet. */
   private long countReattached(IdSet alive) {
     IdSet edge = alive.copy();
-    IdSet ofUnasked = new IdSet();
-    long oldest = Long.MAX_VALUE;
+    Map<Long, IdSet> unasked = new TreeMap<>();
     for (Map.Entry<Long, IdSet> entry : candidatesByCommit.entrySet()) {
       edge.removeAll(entry.getValue());
       if (entry.getValue().intersects(orphans) && terms.standing(entry.getKey()).isEmpty()) {
-        ofUnasked.addAll(entry.getValue());
-        oldest = Math.min(oldest, entry.getKey());
+        unasked.put(entry.getKey(), entry.getValue());
       }
     }
-    if (ofUnasked.isEmpty()) {
+    if (unasked.isEmpty()) {
       return 0;
     }
-    edge.addAll(ofUnasked.and(alive));
-    return reattached.count(edge, oldest, orphans);
+    unasked.values().forEach(candidates -> edge.addAll(candidates.and(alive)));
+    reattached.count(edge, unasked, orphans);
+    return reattached.size();
   }
 
   /** Returns the candidates that are still to be searched, of the commits that are newly met. */

@@ -47,6 +47,7 @@ final class Reachability implements JointClimb.Graph {
   private final IdSet walked = new IdSet();
 
   private boolean trustsLaterDrops;
+  private boolean skipsLaterLinks;
 
   /**
    * @param commit what a later commit is known to have cut off from the root is reachable. Rows
@@ -61,13 +62,29 @@ final class Reachability implements JointClimb.Graph {
   }
 
   /**
+   * The graph just after the commit, as far as the rows show it: with the references that were
+   * dropped since, and without those that are known to be newer. In doubt an object is reachable.
+   */
+  static Reachability justAfter(long commit, Neighbours neighbours) {
+    Reachability graph = new Reachability(neighbours, commit, new LongPaths());
+    graph.trustsLaterDrops = true;
+    graph.skipsLaterLinks = true;
+    return graph;
+  }
+
+  /** Whether a climb has met a reclaimed object, above which nothing is known. */
+  boolean hasMetReclaimed() {
+    return !reclaimed.isEmpty();
+  }
+
+  /**
    * Whether the root may have reached any of the ids at the commit. This errs toward reachable:
    * each reference that was dropped since counts, and so does a path of which the index has
    * forgotten or reclaimed a part. Nothing else may be asked of the same graph.
    */
   boolean mayHaveReachedAny(IdSet ids) {
     trustsLaterDrops = true;
-    return detachedAmong(ids).size() < ids.size() || !reclaimed.isEmpty();
+    return detachedAmong(ids).size() < ids.size() || hasMetReclaimed();
   }
 
   /** No later commit is counted, so older paths will do. */
@@ -126,21 +143,18 @@ final class Reachability implements JointClimb.Graph {
       }
       IdSet batch = front.take(neighbours.batchSize());
       IdSet up = new IdSet();
-      IdSet wide = new IdSet();
-      for (Neighbours.Above row : read(batch)) {
+      List<Neighbours.Above> rows = read(batch);
+      for (Neighbours.Above row : rows) {
         if (wasCutOffLater(row)) {
           reachable.add(row.id());
           return false;
         }
         waysUp(row).forEach(up::add);
-        if (!row.whole()) {
-          wide.add(row.id());
-        }
       }
       if (leadsToRoot(up)) {
         return false;
       }
-      IdSet more = neighbours.referrers(wide).without(up);
+      IdSet more = referrersOfTheWide(rows).without(up);
       if (leadsToRoot(more)) {
         return false;
       }
@@ -151,6 +165,26 @@ final class Reachability implements JointClimb.Graph {
     }
     detached.addAll(visited);
     return true;
+  }
+
+  private IdSet referrersOfTheWide(List<Neighbours.Above> rows) {
+    IdSet found = new IdSet();
+    IdSet plain = new IdSet();
+    for (Neighbours.Above row : rows.stream().filter(row -> !row.whole()).toList()) {
+      long skipped = skippedReferrer(row);
+      if (skipped == LastDrop.NO_PARENT) {
+        plain.add(row.id());
+      } else {
+        found.addAll(neighbours.referrers(IdSet.of(row.id())).without(IdSet.of(skipped)));
+      }
+    }
+    found.addAll(neighbours.referrers(plain));
+    return found;
+  }
+
+  private long skippedReferrer(Neighbours.Above row) {
+    LastDrop.Link link = row.drop().link();
+    return skipsLaterLinks && link.commit() > commit ? link.referrer() : LastDrop.NO_PARENT;
   }
 
   private boolean leadsToRoot(IdSet ids) {
@@ -201,7 +235,7 @@ final class Reachability implements JointClimb.Graph {
   /** A walk that fails is not made again. One that succeeds leaves the way open for the next. */
   @Override
   public boolean findsLongPath(long from) {
-    if (walked.contains(from)) {
+    if (skipsLaterLinks || walked.contains(from)) { // A long path may pass a later link.
       return false;
     }
     IdSet entered = IdSet.of(from);
@@ -260,7 +294,8 @@ final class Reachability implements JointClimb.Graph {
 
   @Override
   public LongStream waysUp(Neighbours.Above row) {
-    LongStream referrers = Arrays.stream(row.referrers());
+    long skipped = skippedReferrer(row);
+    LongStream referrers = Arrays.stream(row.referrers()).filter(id -> id != skipped);
     if (trustsLaterDrops && row.drop().forgottenThrough() > commit) {
       return LongStream.of(Ids.ROOT);
     }

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -15,6 +17,8 @@ import winnow.model.Ids;
  *
  * <p>An <b>entry</b> is an object that seems to have been detached until the link that its row
  * remembers: no hint leads from its other referrers to the root, except through the object itself.
+ * That only says where to look. A needless question would keep a small delete for ever, so an
+ * object counts only if the rows show that it was reachable before the commit and not after it.
  */
 final class Reattached {
   /** So many of an object's other referrers have their hints followed. */
@@ -26,64 +30,112 @@ final class Reattached {
   private final Neighbours neighbours;
   private final IdSet read = new IdSet();
 
-  /** When each entry was linked. */
-  private final Map<Long, Long> linkedAt = new HashMap<>();
+  /** The last drop and link of each entry. */
+  private final Map<Long, LastDrop> entries = new HashMap<>();
 
-  private IdSet entries = new IdSet();
-  private IdSet objects = new IdSet();
+  private final Map<Long, Long> countByCommit = new HashMap<>();
+  private final IdSet objects = new IdSet();
+  private final PastPaths pastPaths;
 
   Reattached(Neighbours neighbours) {
     this.neighbours = neighbours;
+    pastPaths = new PastPaths(neighbours);
   }
 
   /** The entries among these reachable objects. */
   IdSet entriesAmong(IdSet ids, IdSet orphans) {
-    for (IdSet rest = ids.without(read); !rest.isEmpty(); ) {
-      IdSet batch = rest.take(neighbours.batchSize());
-      List<Neighbours.Above> rows = neighbours.above(batch);
-      read.addAll(batch);
-      findEntries(rows, orphans);
-    }
-    return linkedAfter(0, ids);
+    forBatches(ids.without(read), rows -> findEntries(rows, orphans));
+    read.addAll(ids);
+    return ids.and(entriesWhose(_ -> true));
   }
 
   /**
-   * Counts what the root reaches only through the entries that were linked after a commit.
+   * Counts what each commit detached at and below the entries.
    *
    * @param edge the reachable objects among the commits' candidates and their orphans' referents
    */
-  long count(IdSet edge, long oldestCommit, IdSet orphans) {
-    entries = linkedAfter(oldestCommit, entriesAmong(edge, orphans));
-    if (entries.isEmpty()) {
-      return 0;
-    }
-    Reachability graph = new Reachability(neighbours, Long.MAX_VALUE, new LongPaths());
-    graph.assumeDetached(orphans);
-    graph.assumeDetached(entries);
-    objects = neighbours.descend(entries, ids -> graph.detachedAmong(ids.without(orphans)));
-    return objects.size();
+  void count(IdSet edge, Map<Long, IdSet> candidatesByCommit, IdSet orphans) {
+    IdSet met = entriesAmong(edge, orphans);
+    candidatesByCommit.forEach(
+        (commit, candidates) -> {
+          IdSet linkedSince =
+              met.and(entriesWhose(it -> it.commit() <= commit && commit < it.link().commit()));
+          if (!linkedSince.isEmpty()) {
+            IdSet from = linkedSince.and(reachedBefore(commit, candidates, orphans));
+            IdSet own = detachedAfter(commit, from, orphans);
+            countByCommit.put(commit, own.size());
+            objects.addAll(own);
+          }
+        });
   }
 
   long size() {
     return objects.size();
   }
 
-  /** How many of the counted objects one commit orphaned, if it has any orphan left. */
-  long of(long commit, IdSet candidates, IdSet orphans) {
-    if (orphans.isEmpty() || entries.isEmpty()) {
-      return 0;
-    }
-    IdSet edge = neighbours.referents(orphans);
-    edge.addAll(candidates);
-    IdSet own = linkedAfter(commit, edge.and(entries));
-    return neighbours.descend(own, ids -> ids.and(objects)).size();
+  long of(long commit) {
+    return countByCommit.getOrDefault(commit, 0L);
   }
 
-  private IdSet linkedAfter(long commit, IdSet ids) {
+  /** The candidates that the commit took from a reachable parent, and their orphans' referents. */
+  private IdSet reachedBefore(long commit, IdSet candidates, IdSet orphans) {
     IdSet found = new IdSet();
-    linkedAt.forEach(
-        (id, tid) -> {
-          if (tid > commit && ids.contains(id)) {
+    forBatches(
+        candidates,
+        rows -> {
+          List<Neighbours.Above> dropped =
+              rows.stream()
+                  .filter(row -> row.drop().commit() == commit)
+                  .filter(row -> row.drop().parent() != LastDrop.NO_PARENT)
+                  .toList();
+          pastPaths.walkTogether(dropped.stream().map(Neighbours.Above::drop).toList());
+          dropped.stream()
+              .filter(row -> pastPaths.reachedBefore(row.drop().parent(), commit))
+              .forEach(row -> found.add(row.id()));
+        });
+    found.addAll(neighbours.referents(neighbours.descend(found, ids -> ids.and(orphans))));
+    return found;
+  }
+
+  /** Below the entries, what was linked since may have been moved in, and what was used be new. */
+  private IdSet detachedAfter(long commit, IdSet from, IdSet orphans) {
+    Reachability graph = Reachability.justAfter(commit, neighbours);
+    IdSet found = graph.detachedAmong(from);
+    if (graph.hasMetReclaimed()) {
+      return new IdSet();
+    }
+    neighbours.descend(
+        neighbours.referents(found).without(found),
+        ids -> {
+          IdSet stayed = new IdSet();
+          forBatches(
+              graph.detachedAmong(ids.without(orphans)),
+              rows -> {
+                for (Neighbours.Above row : rows) {
+                  if (row.drop().link().commit() <= commit) {
+                    stayed.add(row.id());
+                  }
+                  if (row.used() <= commit) {
+                    found.add(row.id());
+                  }
+                }
+              });
+          return stayed;
+        });
+    return found;
+  }
+
+  private void forBatches(IdSet ids, Consumer<List<Neighbours.Above>> action) {
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
+      action.accept(neighbours.above(rest.take(neighbours.batchSize())));
+    }
+  }
+
+  private IdSet entriesWhose(Predicate<LastDrop> test) {
+    IdSet found = new IdSet();
+    entries.forEach(
+        (id, drop) -> {
+          if (test.test(drop)) {
             found.add(id);
           }
         });
@@ -95,9 +147,9 @@ final class Reattached {
     for (Neighbours.Above row : rows) {
       LastDrop.Link link = row.drop().link();
       if (link.commit() != 0) {
-        linkedAt.put(row.id(), link.commit());
+        entries.put(row.id(), row.drop());
         Arrays.stream(row.referrers())
-            .filter(referrer -> referrer != link.referrer())
+            .filter(referrer -> referrer != link.referrer() && !orphans.contains(referrer))
             .limit(WIDEST)
             .forEach(to -> walks.add(new Walk(row.id(), link.commit(), to, IdSet.of(row.id()))));
       }
@@ -108,15 +160,15 @@ final class Reattached {
     }
     going.stream()
         .filter(walk -> !orphans.contains(walk.at()))
-        .forEach(walk -> linkedAt.remove(walk.from()));
+        .forEach(walk -> entries.remove(walk.from()));
   }
 
   /** Returns the walks that go on. */
   private List<Walk> step(List<Walk> walks) {
     walks.stream()
         .filter(walk -> walk.at() == Ids.ROOT)
-        .forEach(walk -> linkedAt.remove(walk.from()));
-    List<Walk> open = walks.stream().filter(walk -> linkedAt.containsKey(walk.from())).toList();
+        .forEach(walk -> entries.remove(walk.from()));
+    List<Walk> open = walks.stream().filter(walk -> entries.containsKey(walk.from())).toList();
     if (open.isEmpty()) {
       return open;
     }
@@ -132,7 +184,7 @@ final class Reattached {
       }
       walk.passed().add(row.id());
       if (row.drop().commit() >= walk.linkedAt() && !row.drop().regained()) {
-        linkedAt.remove(walk.from()); // This way up was cut only after the link.
+        entries.remove(walk.from()); // This way up was cut only after the link.
       } else if (row.referrers().length > 0 && !walk.passed().contains(row.referrers()[0])) {
         next.add(new Walk(walk.from(), walk.linkedAt(), row.referrers()[0], walk.passed()));
       }

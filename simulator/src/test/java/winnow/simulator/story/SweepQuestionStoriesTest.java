@@ -140,6 +140,74 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     assertThat(waiting()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFoldersCutAndPasteDoesNotCountForADeletionInIt(boolean afterTheCut) {
+    long shelf = story.child(ROOT);
+    long[] folder = story.treeWithParentPointers(20, 19);
+    story.order(new Order.SetSweepLimit(10));
+
+    if (afterTheCut) {
+      story.unlink(ROOT, folder[0]);
+      story.unlink(folder[0], folder[19]);
+    } else {
+      story.unlink(folder[0], folder[19]);
+      story.unlink(ROOT, folder[0]);
+    }
+    story.link(shelf, folder[0]);
+
+    assertGoUnasked(folder[19]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 60})
+  void aSharedObjectDoesNotCountForItsOldestUsers(int users) {
+    long[] documents = folders(users, 0);
+    long keeper = chain(400)[399]; // So deep that the bound leaves it to the exact count.
+    long newUser = story.child(ROOT);
+    long library = story.child(documents[0]);
+    long[] files = story.newIds(200);
+    story.commit(
+        draft -> {
+          draft.create(files).link(keeper, library);
+          Arrays.stream(files).forEach(id -> draft.link(library, id));
+          Arrays.stream(documents).skip(1).forEach(id -> draft.link(id, library));
+        });
+    story.order(new Order.SetSweepLimit(100));
+
+    drop(ROOT, documents);
+    story.link(newUser, library);
+
+    assertGoUnasked(documents);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"created", "moved", "pasted"})
+  void whatComesIntoARelinkedFolderDoesNotCount(String how) {
+    long[] tops = folders(2, 1);
+    long large = story.folder(20, 1)[0];
+    story.order(new Order.SetSweepLimit(10));
+    if (how.equals("pasted")) {
+      story.unlink(ROOT, large);
+    }
+    drop(ROOT, tops);
+    story.link(ROOT, tops[0]);
+
+    switch (how) {
+      case "created" -> LongStream.range(0, 20).forEach(_ -> story.child(tops[0]));
+      case "moved" -> story.commit(draft -> draft.unlink(ROOT, large).link(tops[0], large));
+      default -> story.link(tops[0], large);
+    }
+
+    assertGoUnasked(tops[1]);
+  }
+
+  private void assertGoUnasked(long... ids) {
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(waiting()).isEmpty();
+    assertThat(story.present(ids)).isEmpty();
+  }
+
   @Test
   void anApprovalAfterARelinkTakesOnlyTheRest() {
     story.order(new Order.SetSweepLimit(10));
