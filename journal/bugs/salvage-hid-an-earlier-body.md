@@ -14,6 +14,10 @@
 | Put the earlier body in the newer snapshot | A restore would serve a state that never was. The tester's script asks for this or the option above, so it still fails as written |
 | Give the earlier version's own references | Writing them back would detach what was linked since |
 
+**A regression, which another tester found.** A second run wrote the export, failed on the first run's `FILE.earlier.jsonl`, and printed neither its TID nor the lost ids.
+That name is now refused before the export is written, and any later failure of that file is a warning beside the report. Taking a free name instead would leave the old bodies under the name that the manual gives.
+`BackupTest.theFileOfEarlierBodiesNeverCostsSalvageItsReport` covers both.
+
 **Cost.** Each lost object is looked up twice more.
 
 **Tests.** `SalvageStoriesTest`: `ifOnlyADamagedStoreHasAVersionTheOneBeforeIsKeptApart` and `soDoesOneBesideACopyThatIsPassedOver`.

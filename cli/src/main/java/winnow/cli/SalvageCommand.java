@@ -29,12 +29,7 @@ final class SalvageCommand implements Runnable {
   public void run() {
     PrintWriter err = spec.commandLine().getErr();
     Salvage.Result result =
-        Salvage.write(
-            stores,
-            target.file,
-            target.binary(),
-            new ProgressNotes(err),
-            damage -> err.println("A copy is passed over: " + damage));
+        Salvage.write(stores, target.file, target.binary(), new ProgressNotes(err), err::println);
     PrintWriter out = target.notes(spec.commandLine());
     out.printf(
         "Salvaged the %,d objects that the root reached at TID %d.%n"

@@ -1,5 +1,6 @@
 package winnow.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -178,6 +180,39 @@ class BackupTest {
     Salvage.write(List.of(dir.resolve("store-1")), saved, true, QUIET, _ -> {});
 
     assertThat(ImportFile.check(saved, QUIET).objects()).isEqualTo(6);
+  }
+
+  @Test
+  void theFileOfEarlierBodiesNeverCostsSalvageItsReport() throws IOException {
+    Path dir = folder.resolve("cluster");
+    try (LocalRun run = new LocalRun(dir)) {
+      for (String body : List.of("the earlier body", "the newest body")) {
+        run.client.update(tx -> tx.write(0, List.of(), ByteString.copyFromUtf8(body)));
+      }
+      run.cluster.down();
+    }
+    List<Path> stores = List.of(dir.resolve("store-1"));
+    for (Path file : everythingIn(stores.getFirst())) {
+      if (file.toString().endsWith(".seg")) {
+        String bytes = Files.readString(file, ISO_8859_1);
+        Files.writeString(file, bytes.replace("newest", "spoilt"), ISO_8859_1);
+      }
+    }
+    Path saved = folder.resolve("saved");
+    assertThat(Salvage.write(stores, saved, true, QUIET, _ -> {}).earlier()).isPresent();
+    Files.delete(saved);
+
+    assertThatThrownBy(() -> Salvage.write(stores, saved, true, QUIET, _ -> {}))
+        .hasMessageContaining("saved.earlier.jsonl exists");
+    assertThat(saved).doesNotExist();
+
+    // The other file's temporary name is too long for the file system.
+    Path barelyFits = folder.resolve("x".repeat(218));
+    List<String> warnings = new ArrayList<>();
+    Salvage.Result result = Salvage.write(stores, barelyFits, true, QUIET, warnings::add);
+    assertThat(result.lost()).isEqualTo(IdSet.of(0));
+    assertThat(result.earlier()).isEmpty();
+    assertThat(warnings).anyMatch(it -> it.contains("could not be saved"));
   }
 
   @Test

@@ -41,20 +41,22 @@ public final class Salvage {
         disks.add(disk);
       }
       Remains remains =
-          new Remains(disks, damage -> warnings.accept(String.valueOf(damage.getMessage())));
+          new Remains(
+              disks, damage -> warnings.accept("A copy is passed over: " + damage.getMessage()));
       return remains.read(
           attempt -> {
             if (!attempt.equals(remains) && Folders.exists(path)) {
               throw new TransferFailure(
                   "salvage must begin again without that copy, which a pipe does not allow; write to a file");
             }
+            Path earlier = placeForEarlierBodies(attempt, path);
             long objects = ExportFile.write(path, binary, progress, file -> fill(file, attempt));
             return new Result(
                 attempt.tid(),
                 attempt.newestTid(),
                 objects,
                 attempt.lost(),
-                writeEarlierBodies(attempt, path));
+                writeEarlierBodies(attempt, earlier, warnings));
           });
     } catch (IOException e) {
       throw new TransferFailure("cannot close a store's folder: " + e);
@@ -69,15 +71,40 @@ public final class Salvage {
     return file.objects();
   }
 
-  /** The file lies beside the export, or in the working folder if that went to a pipe. */
-  private static Optional<Path> writeEarlierBodies(Remains remains, Path export) {
+  /**
+   * Beside the export, or in the working folder if that goes to a pipe. Another run's file beside
+   * it would pass for this one's.
+   */
+  private static Path placeForEarlierBodies(Remains remains, Path export) {
+    if (Folders.exists(export) && !Folders.isFile(export)) {
+      return Path.of("salvage-" + remains.tid() + ".earlier.jsonl");
+    }
+    Path path = Path.of(export + ".earlier.jsonl");
+    if (Folders.exists(path)) {
+      throw new TransferFailure(path + " exists, from an earlier salvage; move it away first");
+    }
+    return path;
+  }
+
+  /** The export is whole by now, so a failure here must not take the place of its report. */
+  private static Optional<Path> writeEarlierBodies(
+      Remains remains, Path path, Consumer<String> warnings) {
+    try {
+      return writeEarlierBodies(remains, path);
+    } catch (TransferFailure e) {
+      warnings.accept(
+          "The earlier bodies of lost objects could not be saved, so keep the stores' folders: "
+              + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<Path> writeEarlierBodies(Remains remains, Path path) {
     IdSet found = new IdSet();
     remains.readEarlierBodies(item -> found.add(item.id()));
     if (found.isEmpty()) {
       return Optional.empty();
     }
-    Path path =
-        Path.of((Folders.isFile(export) ? export : "salvage-" + remains.tid()) + ".earlier.jsonl");
     return ExportFile.write(
         path,
         false,
