@@ -27,6 +27,7 @@ final class Atlas {
   private final long deadlineMs;
   private final Long2ObjectOpenHashMap<Facts> prefetched = new Long2ObjectOpenHashMap<>();
   private long need;
+  private long newestRead;
 
   Atlas(Replica replica, Limits.Paging paging, long need, long deadlineMs) {
     this.paging = paging;
@@ -74,8 +75,17 @@ final class Atlas {
           }
         });
     askEach(missing, (partition, share) -> new Questions.Describe(partition, need, share))
-        .forEach(reply -> rows.addAll(reply.rows()));
+        .forEach(
+            reply -> {
+              rows.addAll(reply.rows());
+              newestRead = Math.max(newestRead, reply.position());
+            });
     return rows;
+  }
+
+  /** No row that was read is newer than this. Another copy of its partition may be behind it. */
+  long newestRead() {
+    return Math.max(need, newestRead);
   }
 
   /** Reads outward from many objects at once, so that walks from each need no round trips. */

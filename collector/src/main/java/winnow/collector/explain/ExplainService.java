@@ -70,7 +70,7 @@ public final class ExplainService {
                 replica.loop().giveWay();
               }
             });
-    return new Questions.Described(rows);
+    return new Questions.Described(rows, replica.position());
   }
 
   private Questions.Facts facts(long id) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.LastDrop;
 import winnow.collector.index.Limits;
@@ -18,6 +19,7 @@ import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
 
 /**
@@ -58,6 +60,9 @@ final class Previewer {
   /** A walk from each of these gave up. Another is tried only when more is known. */
   private final IdSet doubtful = new IdSet();
 
+  /** Any other object that is found reclaimed may have gone since the queues were read. */
+  private final IdSet goneWithTheirReferrers = new IdSet();
+
   /** Already part of a subtree. */
   private final IdSet listed = new IdSet();
 
@@ -71,7 +76,7 @@ final class Previewer {
   /** The candidates that were queued through this position have been taken. */
   private long gatheredAt;
 
-  /** Whether an object that was counted in this round may have lost a referent since then. */
+  /** Whether an object that was met in this round may have lost a referent, or gone, since then. */
   private boolean stirred;
 
   private Previewer(Replica replica, Atlas atlas) {
@@ -115,15 +120,22 @@ final class Previewer {
 
   /** Later rounds only look for what moved behind a walk, which a new unlinked object did not. */
   private IdSet thatLostAReference(IdSet ids) {
+    return having(
+        ids,
+        row ->
+            !row.isPresent()
+                || row.drop().parent() != LastDrop.NO_PARENT
+                || row.drop().forgottenThrough() > 0);
+  }
+
+  /** Empties {@code ids}. */
+  private IdSet having(IdSet ids, Predicate<Facts> test) {
     atlas.forgetPrefetched();
-    IdSet losers = new IdSet();
+    IdSet found = new IdSet();
     while (!ids.isEmpty()) {
-      atlas.load(ids.take(ROWS_AT_ONCE)).stream()
-          .filter(
-              row -> row.drop().parent() != LastDrop.NO_PARENT || row.drop().forgottenThrough() > 0)
-          .forEach(row -> losers.add(row.id()));
+      atlas.load(ids.take(ROWS_AT_ONCE)).stream().filter(test).forEach(row -> found.add(row.id()));
     }
-    return losers;
+    return found;
   }
 
   /** The queues are read last, and late enough to hold whatever has been released meanwhile. */
@@ -131,7 +143,11 @@ final class Previewer {
     int limit = Math.ceilDiv(question.limit(), replica.partitions());
     long since = Math.max(question.since(), gatheredAt);
     List<Questions.Referents> unreleased =
-        atlas.askAll(at -> new Questions.Unreleased(at, atlas.position(), question.since(), limit));
+        atlas.askAll(
+            at -> new Questions.Unreleased(at, atlas.newestRead(), question.since(), limit));
+    IdSet held = new IdSet();
+    unreleased.forEach(share -> held.addAll(share.ids()));
+    goneWithTheirReferrers.addAll(having(held, row -> !row.isPresent()));
     long need = unreleased.stream().mapToLong(Questions.Referents::position).max().orElseThrow();
     List<Questions.Candidates> queued =
         atlas.askAll(at -> new Questions.Queued(at, need, since, limit, question.sets()));
@@ -381,7 +397,14 @@ final class Previewer {
   }
 
   private List<Facts> orphansAmong(IdSet ids) {
-    List<Facts> rows = atlas.load(ids).stream().filter(Facts::isPresent).toList();
+    List<Facts> read = atlas.load(ids);
+    stirred |=
+        read.stream()
+            .anyMatch(
+                row ->
+                    row.state() == StoreCalls.State.RECLAIMED
+                        && !goneWithTheirReferrers.contains(row.id()));
+    List<Facts> rows = read.stream().filter(Facts::isPresent).toList();
     IdSet shared = new IdSet();
     for (Facts row : rows) {
       boolean whole = !atlas.mayGoOn(row.referrers());

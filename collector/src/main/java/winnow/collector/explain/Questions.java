@@ -14,7 +14,7 @@ final class Questions {
 
   record Describe(int partition, long need, IdSet ids) implements Request<Described> {}
 
-  record Described(List<Facts> rows) {}
+  record Described(List<Facts> rows, long position) {}
 
   /** An index row, with the first page of its references each way. */
   record Facts(

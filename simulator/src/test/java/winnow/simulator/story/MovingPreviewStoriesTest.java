@@ -103,6 +103,7 @@ class MovingPreviewStoriesTest {
     Pending pending =
         previewAround(
             "Queued",
+            READ_MS,
             0,
             () -> {
               for (int saves = 0; saves < 80; saves++) {
@@ -120,11 +121,31 @@ class MovingPreviewStoriesTest {
     assertThat(pending.complete()).isTrue();
   }
 
-  private Pending previewAround(int readsBefore, Runnable commits) {
-    return previewAround("Describe", readsBefore, commits);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1_000})
+  void whatHangsFromAnObjectThatIsReclaimedMeanwhileIsCounted(int beginsAfterMs) {
+    story.order(new Order.SetGrace(5_000));
+    long folder = story.child(ROOT);
+    long inner = story.child(folder);
+    long document = story.child(inner);
+    story.unlink(ROOT, folder);
+    story.world.runFor(1_000);
+    story.commit(draft -> draft.write(inner));
+    story.world.runFor(3_400);
+    story.commit(draft -> draft.write(document));
+    story.world.runFor(beginsAfterMs);
+
+    Pending pending = previewAround("Queued", 800, 0, () -> {});
+
+    assertThat(pending.complete()).isTrue();
+    assertThat(objects(pending)).isPositive();
   }
 
-  private Pending previewAround(String slowCall, int readsBefore, Runnable commits) {
+  private Pending previewAround(int readsBefore, Runnable commits) {
+    return previewAround("Describe", READ_MS, readsBefore, commits);
+  }
+
+  private Pending previewAround(String slowCall, long delayMs, int readsBefore, Runnable commits) {
     story
         .world
         .wires()
@@ -132,7 +153,7 @@ class MovingPreviewStoriesTest {
             message ->
                 message.reply() != null
                         && message.request().getClass().getSimpleName().equals(slowCall)
-                    ? READ_MS
+                    ? delayMs
                     : 0);
     List<Pending> answers = new ArrayList<>();
     story.client.loop().spawn(() -> answers.add(story.client.preview(0, 1_000)));
