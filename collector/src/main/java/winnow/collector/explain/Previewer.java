@@ -76,8 +76,11 @@ final class Previewer {
   /** The candidates that were queued through this position have been taken. */
   private long gatheredAt;
 
-  /** Whether an object that was met in this round may have lost a referent, or gone, since then. */
+  /** Whether an object that was counted in this round may have lost a referent since then. */
   private boolean stirred;
+
+  /** Whether an object may have been reclaimed since then, before its referents were read. */
+  private boolean metTheDead;
 
   private Previewer(Replica replica, Atlas atlas) {
     this.replica = replica;
@@ -111,7 +114,7 @@ final class Previewer {
         examine(rest.take(CANDIDATES_AT_ONCE).without(listed));
       }
       fresh.without(reachable).forEach(this::reconsider);
-      if (!complete || (round > 1 && !stirred)) {
+      if (!complete || (round > 1 && !stirred && !metTheDead)) {
         return;
       }
     }
@@ -156,6 +159,13 @@ final class Previewer {
     IdSet fresh = new IdSet();
     unreleased.forEach(share -> take(share.ids().without(candidates), share.all(), fresh));
     queued.forEach(share -> take(share.ids(), share.all(), fresh));
+    if (metTheDead) {
+      metTheDead = false;
+      // What it held waits under its own last use, which may be long before the last round.
+      atlas
+          .askAll(at -> new Questions.Queued(at, need, question.since(), limit, List.of()))
+          .forEach(share -> take(share.ids().without(candidates), share.all(), fresh));
+    }
     for (int at = 0; at < question.sets().size(); at++) {
       ExplainCalls.CountedSet set = question.sets().get(at);
       // A walk is exact. A sweep's count ages, and leaves out some of what sets share.
@@ -398,7 +408,7 @@ final class Previewer {
 
   private List<Facts> orphansAmong(IdSet ids) {
     List<Facts> read = atlas.load(ids);
-    stirred |=
+    metTheDead |=
         read.stream()
             .anyMatch(
                 row ->
