@@ -239,7 +239,7 @@ public final class Planner {
       if (role == Role.COLLECTOR) {
         spread.replaceLost();
       }
-      spread.improve();
+      spread.improve(role);
       holders.values().stream()
           .filter(holder -> holder.calledOff)
           .forEach(holder -> movesCalledOff.merge(holder.name, 1, Integer::sum));

@@ -29,6 +29,10 @@ record Room(boolean full, long freeBytes, long reserveBytes, int doubts) {
         : new Room(node.full(), 0, 0, 0);
   }
 
+  boolean isHeard() {
+    return !equals(UNHEARD_STORE);
+  }
+
   /** Like {@link #levelWith}, if the copies are as large as feared. */
   int fearedLevelWith(long bytes) {
     return doubts >= MOST_DOUBTS ? 0 : levelWith(bytes << doubts);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.Member;
+import winnow.model.Role;
 
 /**
  * One round of placing one role's partitions: three copies each, on different racks, evenly spread.
@@ -92,7 +93,7 @@ final class Spread {
     }
 
     private boolean mayFit(long bytes) {
-      return !room.full() && room.levelWith(arrivingBytes + bytes) > 0;
+      return room.isHeard() && !room.full() && room.levelWith(arrivingBytes + bytes) > 0;
     }
 
     private void expect(long bytes) {
@@ -170,7 +171,7 @@ final class Spread {
     }
   }
 
-  void improve() {
+  void improve(Role role) {
     for (int partition = 0; partition < partitions.size(); partition++) {
       followMove(partition, partitions.get(partition));
       setRoomAside(partition);
@@ -180,7 +181,7 @@ final class Spread {
       for (int partition = 0; partition < partitions.size(); partition++) {
         List<Holder> copies = partitions.get(partition);
         List<Holder> wanted = wanted(partition);
-        if (wanted.size() == left && (copies.size() < COPIES || isServed(partition))) {
+        if (wanted.size() == left && mayGainACopy(role, partition)) {
           long bytes = copyBytes[partition];
           best(copies, wanted, bytes, byRoom(bytes).thenComparing(BY_LOAD))
               .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFit(bytes))
@@ -202,6 +203,12 @@ final class Spread {
     }
   }
 
+  /** Only a copy that serves tells its size, and a third holder is never called off. */
+  private boolean mayGainACopy(Role role, int partition) {
+    return (role == Role.COLLECTOR && partitions.get(partition).size() < COPIES)
+        || isServed(partition);
+  }
+
   /**
    * The third copy of a partition that had two is no move, and nor is a holder's refill, but they
    * take room. They do not count as arrivals: one that is stuck must not keep lost copies waiting.
@@ -209,7 +216,7 @@ final class Spread {
   private void setRoomAside(int partition) {
     partitions.get(partition).stream()
         .limit(COPIES)
-        .filter(holder -> holder.up && !serves.test(holder.name, partition) && isServed(partition))
+        .filter(holder -> holder.up && !serves.test(holder.name, partition))
         .forEach(holder -> holder.arrivingBytes += copyBytes[partition]);
   }
 

@@ -85,6 +85,10 @@ final class PlacedNodes {
     run((int) (Roster.DOWN_MS / Heartbeat.INTERVAL_MS));
   }
 
+  void start(String... names) {
+    List.of(names).forEach(name -> machines.get(name).up = true);
+  }
+
   void drain(String name) {
     drained.add(name);
     round(Set.of(name));

@@ -92,15 +92,52 @@ class PlacementByRoomTest {
 
   @Test
   void aThirdStoreGetsOnlyTheCopiesThatFitHoweverSlowlyTheyArrive() {
-    var nodes = stores(8, 20_000, "a", "b");
-    nodes.addWithDisk("c", 3 * 20_000 + 2 * RESERVE_BYTES);
-    nodes.machines.get("c").canCopy = false;
-    nodes.settle();
+    var nodes = twoStoresAndRoomForThreeCopiesOnAThird(false);
     nodes.machines.get("c").canCopy = true;
     nodes.settle();
 
     assertThat(nodes.load("c")).isEqualTo(3);
     assertThat(nodes.storesStillNeeded()).containsExactly("c");
+  }
+
+  @Test
+  void aThirdCopyWaitsUntilItsSizeIsReported() {
+    var nodes = stores(8, 20_000, "a", "b");
+    nodes.addWithDisk("c", 2 * RESERVE_BYTES);
+    nodes.settle();
+    nodes.elect();
+    nodes.stop("a", "b");
+    nodes.start("a", "b");
+    nodes.settle();
+    assertThat(nodes.load("c")).isZero();
+
+    nodes.machines.get("c").diskBytes = 1_000_000;
+    nodes.settle();
+    assertThat(nodes.load("c")).isEqualTo(8);
+  }
+
+  @Test
+  void aThirdCopyWaitsUntilItsStoreIsHeard() {
+    var nodes = twoStoresAndRoomForThreeCopiesOnAThird(true);
+    nodes.elect();
+    nodes.stop("c");
+    nodes.start("c");
+    nodes.settle();
+    assertThat(nodes.load("c")).isEqualTo(3);
+
+    nodes.machines.get("c").diskBytes = 1_000_000;
+    nodes.settle();
+    assertThat(nodes.load("c")).isEqualTo(8);
+  }
+
+  @Test
+  void aThirdCopyKeepsItsRoomWhileItsPeersOpenOtherPartitionsFirst() {
+    var nodes = twoStoresAndRoomForThreeCopiesOnAThird(false);
+    nodes.machines.get("a").whole.removeIf(it -> nodes.holders(it).contains("c"));
+    nodes.machines.get("b").whole.removeIf(it -> nodes.holders(it).contains("c"));
+    nodes.settle();
+
+    assertThat(nodes.load("c")).isEqualTo(3);
   }
 
   @Test
@@ -137,6 +174,14 @@ class PlacementByRoomTest {
       }
     }
     nodes.settle();
+  }
+
+  private static PlacedNodes twoStoresAndRoomForThreeCopiesOnAThird(boolean copiesArrive) {
+    var nodes = stores(8, 20_000, "a", "b");
+    nodes.addWithDisk("c", 3 * 20_000 + 2 * RESERVE_BYTES);
+    nodes.machines.get("c").canCopy = copiesArrive;
+    nodes.settle();
+    return nodes;
   }
 
   private static PlacedNodes stores(int partitions, long copyBytes, String... names) {
