@@ -13,7 +13,7 @@
 | Give an old job an old horizon | no | A candidate above that horizon is kept for a turn that it may have had already |
 | A due TID for each released reference | no | Only the search knows the tops, and floods hold no edges |
 
-- **What it costs.** A set that is over 15 s late has its members read once more. A job of many ages, as after a long pause under a light load, takes several sweeps. Thorough sweeps still mix ages.
+- **What it costs.** A set that is over 15 s late has its members read once more. A job of many ages, as after a long pause under a light load, takes several sweeps. Thorough sweeps still mix ages, and so does [a set under a question or an approval](approved-set-asked-again.md).
 - **Test.** `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`, with an older orphan beside the folder and above it.
 - **Still open.** With both changes, under a limit and at 3,900 commits a second, the lag was 52 s at 244 s and 193 s at 466 s, while the queue was about 3 s long.
   New sets had their own time, but a line of old ones went on. We do not know whether those orphans were truly as old, in a tangle that goes one release at a time, or still dated too early. No test shows it.

@@ -16,6 +16,7 @@ import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Scout;
 import winnow.model.IdSet;
+import winnow.model.message.LimitCalls.Terms;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
@@ -154,6 +155,16 @@ public record Causes(
     groups.removeIf(IdSet::isEmpty);
     rest.forEach(id -> groups.add(IdSet.of(id)));
     return groups;
+  }
+
+  /**
+   * Whether one of the commits is asked about or approved, or one of the members is a question's
+   * top. Such a sweep must leave no orphan to the release, which passes on no commit.
+   */
+  public boolean concernTheOperator(Terms terms, IdSet members) {
+    return Arrays.stream(terms.approved()).anyMatch(byCommit::containsKey)
+        || terms.questions().stream()
+            .anyMatch(it -> byCommit.containsKey(it.commit()) || it.tops().intersects(members));
   }
 
   /** 0 if there is none. */

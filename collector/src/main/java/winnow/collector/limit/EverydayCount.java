@@ -12,7 +12,7 @@ import winnow.model.message.LimitCalls.Terms;
 /**
  * Shows that the commits which a sweep has met are within the limit, by an {@link OrphanBound} on
  * their orphans together. The search is not widened, so the sweep takes what it would with no
- * limit. Whatever is large, deep or asked about is left to the exact count.
+ * limit. Whatever is large, deep, asked about or approved is left to the exact count.
  */
 final class EverydayCount {
   private static final class LeftToTheCount extends RuntimeException {
@@ -39,7 +39,7 @@ final class EverydayCount {
   private final long mostRows;
   private final long mostRoundTrips;
 
-  /** The sweep's candidates of each commit that is not approved, until its others are fetched. */
+  /** The sweep's candidates of each commit, until its others are fetched. */
   private final NavigableMap<Long, IdSet> unmet;
 
   private long rowsRead;
@@ -58,7 +58,6 @@ final class EverydayCount {
             + candidates.size();
     causes = known.and(Causes.of(search.queuedMembers().without(candidates), scout));
     unmet = new TreeMap<>(causes.byCommit());
-    unmet.keySet().removeIf(terms::approves);
   }
 
   /**
@@ -87,6 +86,7 @@ final class EverydayCount {
 
   private long run(ClimbedPaths paths) {
     IdSet members = search.members();
+    leaveIf(causes.concernTheOperator(terms, members));
     if (unmet.isEmpty()) {
       return members.size(); // There is no commit to ask about.
     }
@@ -109,7 +109,6 @@ final class EverydayCount {
     unmet.forEach(
         (commit, ids) -> {
           if (test.test(ids)) {
-            leaveIf(terms.standing(commit).isPresent());
             commits.add(commit);
           }
         });

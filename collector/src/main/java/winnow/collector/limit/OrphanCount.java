@@ -182,7 +182,8 @@ public final class OrphanCount {
 
   /**
    * The commit under which an operator approves a set that is past the limit, though no commit in
-   * it waits: one that is approved already, if there is any.
+   * it waits: one that is approved already, if there is any. What the sweeps of an approved commit
+   * have left to the release has that commit's TID as its due TID.
    */
   public long commitFor(IdSet members) {
     IdSet commits = commitsMet.copy();
@@ -195,6 +196,9 @@ public final class OrphanCount {
       }
     }
     Causes queued = Causes.of(search.queuedMembers().and(members), scout);
+    if (queued.byCommit().isEmpty() && terms.approves(search.due())) {
+      return search.due();
+    }
     return (queued.byCommit().isEmpty() ? Causes.of(members, scout) : queued).main();
   }
 

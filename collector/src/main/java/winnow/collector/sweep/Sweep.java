@@ -49,6 +49,9 @@ final class Sweep {
   /** The sweep limit as it was when this sweep began. */
   private long limit;
 
+  /** Whether its set has to do with a question or an approval, and is not divided by age. */
+  private boolean staysWhole;
+
   private boolean closed;
   private boolean interrupted;
 
@@ -169,7 +172,10 @@ final class Sweep {
         return job.split(groups);
       }
       List<AskApproval> questions = count.questions();
-      return settleWhatIsFree(count, questions.isEmpty() ? terms : ask(questions), groups);
+      Terms latest = questions.isEmpty() ? terms : ask(questions);
+      IdSet members = search.members();
+      staysWhole = members.size() > limit || causes.concernTheOperator(latest, members);
+      return settleWhatIsFree(count, latest, groups);
     } catch (OrphanCount.Unfinished e) {
       if (groups.size() > 1) {
         return job.split(groups);
@@ -293,7 +299,7 @@ final class Sweep {
   private boolean settle(IdSet members, IdSet unsettled) {
     scout.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
-      IdSet alike = search.ofOneAge(members, ageMs);
+      IdSet alike = staysWhole ? members : search.ofOneAge(members, ageMs);
       if (!reclamations.run(search, alike, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
