@@ -94,3 +94,15 @@ The argument for the last: a refusal rests on something that was in the log befo
 version or a reclaimed id does, no copy of the request can be admitted after it, and those admitted before it are covered by
 the recall's one round. If it does not last (a reference to an id that is created later), a copy can be admitted just after
 the answer as well as just before, so waiting longer promises nothing. The API's page states that exception.
+
+## The hunt for 0.2.0
+
+It ran at `de771af7` and just after, on a crowded machine, so most rules got 1,200 seeds. Of 84 rules, seeds caught 81. The latest were `memory_age` (2,036) and `spread_unchanged` (2,941).
+
+| rule | clean seeds | what became of it |
+| --- | --- | --- |
+| `newest_evidence` | those of about 13 minutes | It needs an Execute that arrives after its seal has lapsed and another has begun. `SealStoriesTest` forges that, and the mutant deletes a reachable object |
+| `confirmed_leader` | 1,200 | It once fell at seed 6; why it no longer does was not traced. `CommitPathStoriesTest` asks a deposed leader for its position |
+| `spread_acknowledged` | 6,000 | **Nothing catches it so far.** It was not given its 20,000 seeds, and has no story |
+
+The two stories are narrower than a seed: they show that the rule acts, and not that the oracle would notice its loss.

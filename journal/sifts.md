@@ -27,10 +27,10 @@ An earlier sift [was taken out](hash-ids.md). It went up only, with no jumps, an
 
 The changes for real processes were made one after another, and the last was not measured without the other two.
 
-## Stages
+## Stages, which were taken out
 
-The flood downward used to run to its end, through whatever live tree the dead referred to. It now stops after 2,048 rows, and the floods upward decide those. The next stage starts from the referents of the dead, and may go eight times as far.
-This changes nothing about what is dead, since a flood upward proves that wherever it began.
+The flood downward runs to its end, through whatever live tree the dead refer to. In `9f29e676` it stopped after 2,048 rows, and the floods upward decided those. The next stage started from the referents of the dead, and could go eight times as far.
+That changed nothing about what is dead, since a flood upward proves that wherever it began.
 
 | step, in the simulator | rows read for a tangle of 1,000 over a live tree of 30,000 | the slowest of three histories, without a limit |
 | --- | --- | --- |
@@ -40,7 +40,8 @@ This changes nothing about what is dead, since a flood upward proves that wherev
 | and what is known to be anchored counts as an anchor | 9,283 | 6.25 s |
 
 Six other runs of histories read from 18% fewer rows to 13% more. On real processes, on three cores of an overloaded machine, a run of the history of 1.3M objects was cut short for lack of time, after about 220 s.
-Its sift had found about 800,000 of the 1.15M dead, and had not ended. So the 216 s above was not measured again. A stage can still read eight times as many live objects as the stage before it had rows.
+An independent tester (a model) then ran it to its end: **502 and 526 s, against 212 s** without the stages and the count's bound. Each stage floods upward through most of the history again, and three sweeps in turn did that.
+The simulator's histories were too small to show it. A history so near the ten minutes is worse than a live tree that is read, so the stages were reverted.
 
 ## Costs
 

@@ -23,9 +23,6 @@ Both are now decided at once, by a [sift](../sifts.md).
 It now waits for the older sweep, except at every 64th attempt, since the claim may be a walk of a live list. With that and [a shorter proof](count-walked-a-live-list.md), all went after 211 s, in one run on three cores.
 The simulator does not show this failure, since virtual time charges nothing for rows. Its histories under a limit passed before, and one of them now takes longer: its bound is twice that without a limit.
 
-**A tangle that refers to a large live tree** had that tree read three times, under claims. A sift now [goes down in stages](../sifts.md#stages).
-`aTangleThatRefersToALargeLiveTreeLeavesItUnread` read 94,504 rows, and reads 9,283.
-
 ## What is left
 
 Each has a test that is expected to fail. None has been run at a size that passes the ten minutes, and no fix was built.
@@ -35,7 +32,8 @@ Each has a test that is expected to fail. None has been run at a size that passe
 | A live list is given new ranks at two round trips a link. The lag shows it, though no orphan waits | `aLiveListIsGivenNewRanks` | Ranks must fall from the top down, so the pieces between samples need their depths first |
 | The count goes down a long detached chain in use a link at a time, and the commit's other orphans wait | `anOrphanThatIsCountedWithALongChainInUse` | Jumps in both the descent and the climb that shows each link detached |
 | A tester's mix of tangles of up to 25,000 objects, which are dropped and re-linked under a limit, still lagged 89 s and rising after two minutes. It drains in 3 to 40 s without a limit | The same test, if the cause is the same; that was not shown | |
-| A sift gives up after four million rows off a chain, so a larger history goes in many small sweeps | `aHistoryThatIsTooLargeForASift` | Another way to tell that it is among the living. Going down in stages did not change the test's result |
+| A sift gives up after four million rows off a chain, so a larger history goes in many small sweeps | `aHistoryThatIsTooLargeForASift` | Another way to tell that it is among the living |
+| A tangle that refers to a large live tree has that tree read three times, under claims | `aTangleThatRefersToALargeLiveTreeLeavesItUnread` | The same. Stopping at ranks [found almost nothing](../sifts.md), and going down in stages [slowed histories](../sifts.md#stages-which-were-taken-out) |
 | [One slow machine](../pacing.md#the-slowest-machine-decides) holds up a large sweep | `oneSlowMachineHoldsUpNoSweep` | Moving a slow worker's partitions, and a free choice of witness |
 | An index with no supports queues every survivor of a burst | `RankStoriesTest.norDoesOneWhoseFloodOfSupportsFailed` | A flood that can be run again; two floods' supports could form a cycle |
 

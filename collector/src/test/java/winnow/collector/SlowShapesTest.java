@@ -253,6 +253,7 @@ class SlowShapesTest {
   }
 
   @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aTangleThatRefersToALargeLiveTreeLeavesItUnread() {
     long[] tree = scene.plant(holder, 30_000, FAN, false);
     long[] links = chain(1_000, 2);

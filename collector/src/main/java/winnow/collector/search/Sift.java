@@ -25,9 +25,6 @@ import winnow.replica.chain.Shortcuts;
  * rest. So only a flood upward that meets no anchor finds anything dead, wherever it began, and the
  * {@link Shortcuts} that all the floods take need not be right.
  *
- * <p>It goes down in stages, each larger than the last, and goes on only below what a stage has
- * found dead. So it reads little of a large live graph that the dead refer to.
- *
  * <p>At first it ignores ranks, since the lower object that would keep a part of a dead set is then
  * often another part. That can lead it far among the living, so it is bounded, and tries again with
  * ranks.
@@ -65,8 +62,6 @@ final class Sift {
   /** Each link that a flood jumps to allows it so many more, times the distance between samples. */
   private static final int ROWS_A_JUMP = 16;
 
-  private static final int STAGE_GROWTH = 8;
-
   /** Only a commit that uses the dead meanwhile makes a third flood upward necessary. */
   private static final int MOST_ASCENTS = 3;
 
@@ -76,19 +71,12 @@ final class Sift {
   private boolean surveying;
   private boolean ended;
 
-  /** How many rows the next flood downward may visit, beyond those that it starts from. */
-  private long stageRows;
-
-  /** Whether the last flood downward was stopped there. */
-  private boolean isBetweenStages;
-
   /** Why the last flood ended. */
   private Halt halt = Halt.NONE;
 
   private Sift(Scout scout, Findings findings) {
     this.scout = scout;
     this.findings = findings;
-    stageRows = scout.limits().sweepCandidates();
     shortcuts =
         ShortcutService.shortcutsOver(
             ShortcutService.partitions(scout, scout.view(), ShortcutService.Purpose.SIFT), scout);
@@ -139,10 +127,9 @@ final class Sift {
     try {
       for (IdSet next = from.copy(); !next.isEmpty(); ) {
         next.remove(Ids.ROOT);
-        // Among the referents that a stage has left may be some with too many referrers to go up.
-        IdSet doubtful = isBetweenStages ? new IdSet() : next.copy();
-        isBetweenStages = false;
-        doubtful.addAll(flood(Along.BELOW, next, shortcuts.against(), this::undecided, _ -> {}));
+        IdSet below = flood(Along.BELOW, next, shortcuts.against(), this::undecided, _ -> {});
+        IdSet doubtful = below.copy();
+        doubtful.addAll(next);
         long known = findings.members.size() + findings.anchored.size() + doubtful.size();
         for (int ascent = 0; !doubtful.isEmpty(); ascent++) {
           if (ascent == MOST_ASCENTS) {
@@ -152,12 +139,7 @@ final class Sift {
         }
         // What it has found on the way up may refer to more.
         boolean hasGrown = findings.members.size() + findings.anchored.size() > known;
-        if (isBetweenStages) {
-          stageRows = Math.min(STAGE_GROWTH * stageRows, MOST_ROWS * scout.limits().mostShared());
-          next = undecided(findings.edge);
-        } else {
-          next = hasGrown ? undecided(findings.edge).without(next) : new IdSet();
-        }
+        next = hasGrown ? undecided(findings.edge).without(next) : new IdSet();
       }
       return Outcome.DECIDED;
     } catch (Stopped e) {
@@ -181,11 +163,7 @@ final class Sift {
             Along.ABOVE,
             from,
             shortcuts.along(),
-            ids -> {
-              // The way on to their anchor may be long, and an earlier stage has gone it.
-              anchors.addAll(ids.and(findings.anchored));
-              return undecided(ids);
-            },
+            ids -> ids.without(findings.members),
             reply -> {
               anchors.addAll(IdSet.of(reply.pairs()));
               referents.addAll(reply.aside());
@@ -209,7 +187,7 @@ final class Sift {
   }
 
   /**
-   * Returns what it has visited. Throws {@link Stopped} unless it runs out, or ends a stage.
+   * Returns what it has visited. Throws {@link Stopped} unless it runs out.
    *
    * @param filter leaves out the objects that the flood should not go to
    */
@@ -221,8 +199,7 @@ final class Sift {
       Consumer<Followed> listener) {
     Limits limits = scout.limits();
     Flood flood = new Flood(scout, along, findings);
-    boolean isStaged = along == Along.BELOW;
-    long[] mostRows = {from.size() + (isStaged ? stageRows : MOST_ROWS * limits.mostShared())};
+    long[] mostRows = {from.size() + MOST_ROWS * limits.mostShared()};
     Flood.Course course =
         reply -> {
           halt = reply.halt();
@@ -233,8 +210,7 @@ final class Sift {
             scout.replica().loop().fork(this::survey);
           }
           IdSet next = surveying ? route.beyond(reply.visited()) : new IdSet();
-          mostRows[0] +=
-              isStaged ? 0 : next.size() * ROWS_A_JUMP * limits.spreading().sampleEvery();
+          mostRows[0] += next.size() * ROWS_A_JUMP * limits.spreading().sampleEvery();
           next.addAll(reply.next());
           return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0]
               ? filter.apply(next)
@@ -251,10 +227,9 @@ final class Sift {
           scout.replica().loop().millis() - beganMs,
           ranOut ? "" : ", and stopped");
     }
-    if (!ranOut && (!isStaged || halt != Halt.NONE)) {
+    if (!ranOut) {
       throw new Stopped();
     }
-    isBetweenStages |= !ranOut;
     return flood.visited();
   }
 
