@@ -36,7 +36,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Only stories check `Reattached`, and none that `OrphanBound` covers it. No test fails if the exact count reads members again, and `aWalkThatOutlastsTheWindowIsSharedToo` may no longer walk.
 - Twice, on starved cores and with 5 s windows, a large detach was not listed inside its window.
 - Under a limit, a mix of tangles that are dropped and linked again lagged 326 s, and 104 s and rising after the first fix.
-- A small detach that refers to a large later one may get a needless question. A relink that touches no top waits for the review's rest.
+- A shared part of an approved detach that was used afterwards may need a second approval. A small detach that refers to a large later one may get a needless question. A relink that touches no top waits for the review's rest.
 - A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
 - Candidates that are counted together for the sweep limit wait for each other. The survey of a long live list gains less as the index grows.

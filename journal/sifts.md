@@ -41,7 +41,7 @@ That changed nothing about what is dead, since a flood upward proves that wherev
 
 Six other runs of histories read from 18% fewer rows to 13% more. On real processes, on three cores of an overloaded machine, a run of the history of 1.3M objects was cut short for lack of time, after about 220 s.
 An independent tester (a model) then ran it to its end: **502 and 526 s, against 212 s** without the stages and the count's bound. Each stage floods upward through most of the history again, and three sweeps in turn did that.
-The simulator's histories were too small to show it. A history so near the ten minutes is worse than a live tree that is read, so the stages were reverted.
+The simulator's histories were too small to show it. A history so near the ten minutes is worse than a live tree that is read, so the stages were reverted. The history then went in 113 s.
 
 ## Costs
 

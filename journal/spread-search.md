@@ -11,7 +11,7 @@ aged objects took minutes while about 10 cores were busy. Any failed call, or th
 | Hand the coordinator's first marks to the workers | no | What it has visited depends on timing, so the next coordinator's would leave a hole among the kept marks. The flood starts again from its seeds, which wastes about 100,000 rows |
 
 The end is found by counting. A sender is busy until its batch is acknowledged, and the receiver counts a change before it acknowledges. So two polls that find all idle
-with the same counts have a moment between them at which nothing was on its way. The mutants `spread_unchanged` and `spread_acknowledged` each raise the safety alarm within 3,000 seeds.
+with the same counts have a moment between them at which nothing was on its way. The mutants `spread_unchanged` and `spread_acknowledged` each raised the safety alarm within 3,000 seeds then; [the second no longer does](mutants.md#the-hunt-for-020).
 
 **Old marks and a new horizon.** Our first plan was to take marks over as they are. But the next sweep's horizon is the floor at its own start. With a short window that can lie
 past a commit that linked a marked object, and the set then has an outside referrer and no recent use, which is an alarm. We considered watching every use for marked rows. It is
