@@ -48,7 +48,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 - A program that ignores a failed `Import` writer can still call `finish`. During an open import, a read `at` the time of day shows what is loaded so far.
 - Streamed JSON reads were not tried with slow clients or small gateways. The ledger's rows of feed positions grow through a long hold.
-- 60 previews at once each took over 40 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`. A stopped window may keep request ids.
+- 60 previews at once each took over 40 s, and one under faults took 63 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`. A stopped window may keep request ids.
 - Under a mix of large calls, a gateway with 256 MiB refused all of 53 reads near the size limit. One gateway exited round a freeze with nothing in its log, perhaps by the tester's own harness.
 - The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token. A 3 MiB body hangs with `curl --http2` in cleartext, but not with the JDK's client.
 - The cache counts serialized bytes.

@@ -138,6 +138,22 @@ class EditedDetachStoriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/preview-lost-a-top-after-an-edit.md",
+      withExceptions = AssertionError.class)
+  void aDocumentThatMovesIntoTheTopAndOutAgainLeavesItsRow() {
+    long document = pointingChild(inner);
+    story.unlink(home, folder);
+
+    move(document, inner, folder);
+    move(document, folder, inner);
+
+    assertThat(rows())
+        .extracting(Detachment::top, Detachment::parent)
+        .contains(tuple(folder, home));
+  }
+
+  @Test
   void ofTwoParentsTheOneThatLetGoLastIsNamed() {
     long second = story.child(ROOT);
     long document = pointingChild(folder);
