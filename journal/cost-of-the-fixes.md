@@ -46,3 +46,34 @@ After the fixes to the windows' confirmation, the sets in use and full disks.
 | the ledger's resident memory, MB | 1,821 to 1,873 | 3,436 to 3,931 |
 
 Reclaiming is later by the confirmation of each window's end. The commit p99 was [a bug](bugs/sets-in-use-slowed-commits.md), which no test had shown.
+
+## `e870876c`
+
+With that bug fixed.
+
+| | `fd991a4` | `e870876c` |
+| --- | --- | --- |
+| reclaimed, s | 0.25, 0.30, 0.25 | 0.37, 0.35, 0.35 |
+| space first back, s | 1.4, 1.5, 0.9 | 1.6, 1.6, 1.3 |
+| space back to stay, s | 40.9, 42.1, 40.4 | 34.1, 35.3, 33.7 |
+| commit p99 from the detach until purged, against paused | 1.51, 1.54, 1.80 | 1.75, 2.35, 1.55 |
+| commit p99 before the detach, ms | 14.6, 14.4, 15.1 | 17.6, 15.6, 15.9 |
+| CPU for each dead object, µs | 60, 50, 50 | 49, 60, 56 |
+
+## `71e117b7`
+
+After the dated links, the count's bound and the feed's positions. It lacks the last fixes to the count, to `preview` and to placement, and still has the sift's stages.
+The host starved the runs in brackets, which waited 830 to 3,260 s for their cores; the others waited under 10 s. So one quiet run of `fd991a4` stands against two.
+
+| | `fd991a4` | `71e117b7` |
+| --- | --- | --- |
+| reclaimed, s | (0.29, 0.25), 0.31 | (0.48), 0.51, 0.43 |
+| space first back, s | (65.6, 2.1), 2.4 | (37.5), 1.7, 1.4 |
+| space back to stay, s | (not within the run, twice), 41.1 | (not within the run), 34.0, 35.2 |
+| commit p99 from the detach until purged, against paused | (38.4, 4.5), 1.51 | (22.7), 1.46, 1.65 |
+| commit p99 before the detach, ms | (5,014, 20.2), 14.1 | (76.7), 16.4, 17.3 |
+| ordinary orphans, reclaimed, p99, s | (1.23, 0.80), 0.66 | (1.23), 0.76, 0.77 |
+| CPU for each dead object, µs | (81, 58), 44 | (36), 56, 59 |
+| the collectors' cores before the detach | (3.1, 2.2), 2.0 | (4.1), 2.8, 2.9 |
+
+In all three pairs reclaiming is about 0.2 s later, and the collectors use a quarter to a half more CPU under the ordinary load. Which change costs that was not measured.

@@ -105,3 +105,14 @@ It asked for 4,000 commits/s and held 3,818, outages included.
 
 A review found that `SlowStoreStoriesTest` had stopped testing its rule: with the pacer's hurry taken out, its worst lag was the same 78 s. With steps of up to 640 ms the lag was 127 s with the rule and 151 s without.
 At 600 ms both stay under the bound of 125 s, so only a narrow range of disks could tell them apart. The story keeps its bound and has the 600 ms disk, and a case in `PacerTest` now checks the rule directly.
+
+## The seeds for 0.2.0
+
+| commit | seeds | result |
+| --- | --- | --- |
+| `e870876c` | 0 to 34,999 | [34496 failed](bugs/preview-counted-live-objects.md) |
+| `43ba6fa4` | 30,000 from 0 | [19586 failed](bugs/preview-missed-what-a-reclaimed-top-held.md) |
+| `87eb7223` | 30,000 from 25,000 | clean |
+| `7df6222e`, the last change to the code | 15,000 from 60,000 | clean |
+
+No one commit got the 100,000 that were planned. A 10-minute `chaos` with read errors, at 1,000 commits/s on `87eb7223` with seed 401, broke no promise.
