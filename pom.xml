@@ -13,7 +13,10 @@
     <module>world</module>
     <module>gate</module>
     <module>replica</module>
-    <module>database</module>
+    <module>store</module>
+    <module>ledger</module>
+    <module>gateway</module>
+    <module>transfer</module>
     <module>collector</module>
     <module>audit</module>
     <module>node</module>
@@ -22,6 +25,7 @@
     <module>platform</module>
     <module>client</module>
     <module>server</module>
+    <module>backup</module>
     <module>testkit</module>
     <module>cli</module>
   </modules>

@@ -36,7 +36,7 @@
     </dependency>
     <dependency>
       <groupId>dev.winnow</groupId>
-      <artifactId>winnow-database</artifactId>
+      <artifactId>winnow-replica</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

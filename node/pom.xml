@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.winnow</groupId>
-      <artifactId>winnow-database</artifactId>
+      <artifactId>winnow-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.winnow</groupId>
-      <artifactId>winnow-server</artifactId>
+      <artifactId>winnow-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.chain.Shortcuts;
 
 /**
@@ -15,6 +16,7 @@ final class Calls {
 
   private Calls() {}
 
+  @RequestId(0xa57441698cd76ac0L)
   record SumStore(int partition, long marker, long from) implements Request<StoreSums> {}
 
   /**
@@ -26,6 +28,7 @@ final class Calls {
    */
   record StoreSums(long next, long objects, long contents, long rows, long[] edges) {}
 
+  @RequestId(0x325f7880c22a38b0L)
   record SumIndex(int partition, long marker, long from) implements Request<IndexSums> {}
 
   /** {@code edges} covers every referrer of every living row, reclaimed referrers included. */
@@ -35,6 +38,7 @@ final class Calls {
   /** An object whose rank is to be checked, with all its referrers. */
   record Sampled(long id, Rank rank, long[] referrers) {}
 
+  @RequestId(0xb0110bae6c9ef6eaL)
   record GetRanks(int partition, long marker, long[] ids) implements Request<Ranks> {}
 
   /** In the order of the ids. */
@@ -43,12 +47,14 @@ final class Calls {
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}
 
+  @RequestId(0xeaaad3d59e5f757cL)
   record FindUnreleased(int partition, long marker, IdSet referrers, IdSet targets)
       implements Request<FoundUnreleased> {}
 
   /** The living targets that do list such a referrer, and the sum over those edges. */
   record FoundUnreleased(IdSet targets, long edges) {}
 
+  @RequestId(0x7c910643da523620L)
   record GetQueued(int partition, long marker) implements Request<Queued> {}
 
   record Queued(IdSet ids) {}
@@ -60,6 +66,7 @@ final class Calls {
    * @param referenced ids that something refers to, which must exist
    * @param seeds ids to start from, if they exist
    */
+  @RequestId(0x68247db6db70eb49L)
   record Mark(int partition, long marker, long step, IdSet referenced, IdSet seeds)
       implements Request<Marked> {}
 
@@ -67,17 +74,21 @@ final class Calls {
 
   record Frontier(int partition, IdSet ids) {}
 
+  @RequestId(0x4977763f0fc2cf40L)
   record GetUnmarked(int partition, long marker, long from) implements Request<Unmarked> {}
 
   /** Asks which of these ids are still not marked. */
+  @RequestId(0x70c02734191910bbL)
   record SiftUnmarked(int partition, long marker, IdSet ids) implements Request<Unmarked> {}
 
   record Unmarked(long next, IdSet ids) {}
 
   /** Lists one in {@code every} of the unmarked objects that have references. */
+  @RequestId(0x916f38c668b75218L)
   record GetSamples(int partition, long marker, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
   /** Leaves out the objects that are marked. */
+  @RequestId(0xf7532267b7a8e4d5L)
   record GetRefs(int partition, long marker, IdSet ids) implements Request<Shortcuts.Links> {}
 }

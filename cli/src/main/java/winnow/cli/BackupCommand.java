@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import winnow.database.backup.Courier;
-import winnow.database.backup.TransferFailure;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Backup;
+import winnow.transfer.TransferClient;
+import winnow.transfer.TransferFailure;
 
 @Command(
     name = "backup",
@@ -47,9 +47,9 @@ final class BackupCommand extends TransferCommand {
   @Override
   public void run() {
     Backup.Retention retention = retention();
-    Visit cluster = visit();
+    DirectClient cluster = visit();
     if (!once) {
-      awaitAnswer(() -> cluster.call(Courier::partitions), this::say);
+      awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
     }
     Backup backup = new Backup(cluster, folder, retention, this::say);
     say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));

@@ -17,9 +17,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.backup.DirectClient;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
-import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.bench.Scenario;
@@ -215,11 +215,11 @@ final class BenchCommand implements Runnable {
     return dir.map(TestCluster::in).orElseGet(() -> where.open(options, this::visit));
   }
 
-  private Visit visit() {
+  private DirectClient visit() {
     if (fleet == null) {
       throw new IllegalArgumentException("an import with --url also needs --ledgers and --secret");
     }
-    return new Visit(
+    return new DirectClient(
         fleet.ledgers.stream().map(Address::parse).toList(), Secret.read(fleet.secret));
   }
 

@@ -14,9 +14,9 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import winnow.backup.DirectClient;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
-import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Violation;
@@ -199,9 +199,9 @@ final class ChaosCommand implements Runnable {
     return where.open(rig.place(options), this::visit);
   }
 
-  private Visit visit() {
+  private DirectClient visit() {
     Exports given = Objects.requireNonNull(exports);
-    return new Visit(
+    return new DirectClient(
         given.ledgers.stream().map(Address::parse).toList(), Secret.read(given.secret));
   }
 }

@@ -5,7 +5,7 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import winnow.server.backup.Export;
+import winnow.backup.Export;
 
 @Command(
     name = "export",

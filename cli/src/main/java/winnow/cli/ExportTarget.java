@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.backup.Compression;
 import winnow.model.IdSet;
 import winnow.platform.Folders;
-import winnow.server.backup.Compression;
 
 /** The options of a command that writes an export. */
 final class ExportTarget {

@@ -12,10 +12,10 @@ import picocli.CommandLine.Option;
 import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.ForcedRecovery;
 import winnow.consensus.restart.Losses;
-import winnow.consensus.restart.Standing;
-import winnow.database.ledger.Consensus.Place;
+import winnow.consensus.restart.MemberStatus;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -83,7 +83,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void describe(String member, @Nullable Standing standing) {
+  private static void describe(String member, @Nullable MemberStatus standing) {
     String state;
     if (standing == null) {
       state = "NO ANSWER. It must not be running anywhere; it may hold newer commits";

@@ -6,9 +6,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import winnow.server.backup.ImportFile;
-import winnow.server.backup.Visit;
-import winnow.server.backup.reach.Unreached;
+import winnow.backup.DirectClient;
+import winnow.backup.ImportFile;
+import winnow.backup.reach.Unreached;
 
 @Command(name = "import", description = "Loads a file, or restores an export, into a new cluster.")
 final class ImportCommand extends TransferCommand {
@@ -33,7 +33,7 @@ final class ImportCommand extends TransferCommand {
       failIfBodiesAreLost(checked);
       return;
     }
-    Visit cluster = visit();
+    DirectClient cluster = visit();
     ImportFile checked = ImportFile.check(files, losses.missingAsLost, progress());
     checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));

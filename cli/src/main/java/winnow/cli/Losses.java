@@ -1,8 +1,8 @@
 package winnow.cli;
 
 import picocli.CommandLine.Option;
-import winnow.database.backup.TransferFailure;
 import winnow.model.IdSet;
+import winnow.transfer.TransferFailure;
 
 /** How commands that move a whole database treat what it had lost, or does not pass on. */
 final class Losses {

@@ -2,7 +2,7 @@ package winnow.cli;
 
 import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
-import winnow.server.backup.Progress;
+import winnow.backup.Progress;
 
 /** Says every two seconds how far a transfer is. */
 final class ProgressNotes implements Progress {

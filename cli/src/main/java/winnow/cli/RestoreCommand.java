@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import winnow.database.backup.TransferFailure;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Restore;
 import winnow.model.IdSet;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Restore;
+import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
 final class RestoreCommand extends TransferCommand {
@@ -35,7 +35,7 @@ final class RestoreCommand extends TransferCommand {
 
   @Override
   public void run() {
-    Visit cluster = checkOnly ? null : visit();
+    DirectClient cluster = checkOnly ? null : visit();
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =
         cluster != null && tid.isEmpty()

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import winnow.server.backup.Salvage;
+import winnow.backup.Salvage;
 
 @Command(
     name = "salvage",

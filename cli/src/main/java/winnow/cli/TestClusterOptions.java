@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import winnow.server.backup.Visit;
+import winnow.backup.DirectClient;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 
@@ -50,7 +50,7 @@ final class TestClusterOptions {
   }
 
   /** The cluster that was named, or else a new one with these options. */
-  TestCluster open(LocalCluster.Options options, Supplier<Visit> visits) {
+  TestCluster open(LocalCluster.Options options, Supplier<DirectClient> visits) {
     return isElsewhere()
         ? TestCluster.at(new TestCluster.Access(urls, token, authority), visits)
         : TestCluster.throwaway(scratch, options.port(port));

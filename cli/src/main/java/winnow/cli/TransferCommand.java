@@ -5,8 +5,8 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import winnow.server.backup.Progress;
-import winnow.server.backup.Visit;
+import winnow.backup.DirectClient;
+import winnow.backup.Progress;
 
 /** A command that moves objects between a file and a running cluster's stores. */
 abstract class TransferCommand implements Runnable {
@@ -20,12 +20,12 @@ abstract class TransferCommand implements Runnable {
   }
 
   /** It is left open: the process ends next, and closing amid connects only makes noise. */
-  Visit visit() {
+  DirectClient visit() {
     if (nodes == null) {
       throw new ParameterException(
           spec.commandLine(), "give either --dir, or --ledgers and --secret");
     }
-    return new Visit(nodes.ledgers(), nodes.secret());
+    return new DirectClient(nodes.ledgers(), nodes.secret());
   }
 
   void say(String sentence) {

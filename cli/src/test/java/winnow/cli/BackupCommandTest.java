@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.TransferFailure;
+import winnow.transfer.TransferFailure;
 
 class BackupCommandTest {
   @Test

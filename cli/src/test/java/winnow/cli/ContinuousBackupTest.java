@@ -31,20 +31,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.DirectClient;
+import winnow.backup.Progress;
+import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.Restore;
+import winnow.backup.continuous.Subtree;
+import winnow.backup.continuous.SubtreeRestore;
+import winnow.backup.folder.Catalog;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
-import winnow.database.backup.TransferFailure;
-import winnow.database.gateway.Api;
-import winnow.server.backup.Progress;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
-import winnow.server.backup.continuous.Graft;
-import winnow.server.backup.continuous.Restore;
-import winnow.server.backup.continuous.Subtree;
-import winnow.server.backup.folder.Catalog;
+import winnow.model.message.Api;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
+import winnow.transfer.TransferFailure;
 import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
@@ -127,7 +127,7 @@ class ContinuousBackupTest {
   void everyDamagedCutMissingOrForeignFileIsNamedAndTheClusterStaysNew() throws IOException {
     Path other = scratch.resolve("other");
     long id = child(0, "in the base");
-    try (Visit visit = live.visit();
+    try (DirectClient visit = live.visit();
         Backup one = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {});
         Backup two = new Backup(visit, other, Backup.Retention.STANDARD, _ -> {})) {
       catchUp(one, two);
@@ -166,7 +166,7 @@ class ContinuousBackupTest {
   @Test
   void anInterruptedRestoreIsNotFinishedWithAnotherStateOfItsTid() {
     long doomed = child(0, "doomed");
-    try (Visit visit = live.visit();
+    try (DirectClient visit = live.visit();
         Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
       catchUp(backup);
       client.update(tx -> tx.unlink(0, doomed));
@@ -178,7 +178,7 @@ class ContinuousBackupTest {
           });
     }
     try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
-        Visit visit = fresh.visit()) {
+        DirectClient visit = fresh.visit()) {
       Path target = fresh.local().dir();
       long tid = interruptedRestore(visit).tid();
 
@@ -196,7 +196,7 @@ class ContinuousBackupTest {
     long id = child(0, "as it was");
     backUpOnce();
     try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
-        Visit visit = fresh.visit()) {
+        DirectClient visit = fresh.visit()) {
       Path target = fresh.local().dir();
       Path second = scratch.resolve("second");
       assertThat(command("backup", "--once", "--dir", target, "--to", second).err()).isEmpty();
@@ -259,7 +259,7 @@ class ContinuousBackupTest {
     long id = child(0, "a secret");
     var retention = new Backup.Retention(Duration.ofSeconds(1), Duration.ofSeconds(1));
     long first;
-    try (Visit visit = live.visit();
+    try (DirectClient visit = live.visit();
         Backup backup = new Backup(visit, folder, retention, _ -> {})) {
       catchUp(backup);
       first = client.status().getTid();
@@ -325,7 +325,7 @@ class ContinuousBackupTest {
     Object[] restore = {
       "restore-subtree", top, "--under", shared, "--from", folder, "--map", map, "--dir", dir()
     };
-    try (Visit visit = live.visit();
+    try (DirectClient visit = live.visit();
         Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
       catchUp(backup);
       assertThat(command(restore).err()).contains("has not been reclaimed");
@@ -373,7 +373,7 @@ class ContinuousBackupTest {
 
     // As for a run that began before the first had linked.
     var subtree = new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), top);
-    assertThatThrownBy(() -> new Graft(client, subtree).linkUnder(0, false, () -> {}))
+    assertThatThrownBy(() -> new SubtreeRestore(client, subtree).linkUnder(0, false, () -> {}))
         .hasMessageContaining("already refers to " + copy);
 
     assertThat(command(ObjectArrays.concat(restore, "--again")).exitCode()).isZero();
@@ -436,7 +436,7 @@ class ContinuousBackupTest {
             WinnowClient.builder(List.of(editor.url()), live.access().token())
                 .timeout(Duration.ofMinutes(1))
                 .connect()) {
-      Graft graft = new Graft(behind, subtree);
+      SubtreeRestore graft = new SubtreeRestore(behind, subtree);
 
       graft.linkUnder(parent, false, () -> editor.beforeEachMessage(() -> rewrite(parent, "new")));
 
@@ -515,7 +515,7 @@ class ContinuousBackupTest {
     }
   }
 
-  private Restore interruptedRestore(Visit target) {
+  private Restore interruptedRestore(DirectClient target) {
     Progress interrupter =
         (step, _, _) -> {
           if (step.equals("loading")) {

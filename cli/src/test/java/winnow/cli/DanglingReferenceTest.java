@@ -10,14 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
-import winnow.database.backup.Loading;
-import winnow.database.ledger.ImportCalls;
-import winnow.database.store.BulkCalls.Item;
+import winnow.ledger.ImportCalls;
 import winnow.model.Ids;
 import winnow.model.log.Notice;
-import winnow.server.backup.Visit;
+import winnow.store.BulkCalls.Item;
 import winnow.testkit.TestCluster;
+import winnow.transfer.Loading;
 import winnow.v1.ExplainReply;
 import winnow.v1.ReferrersRequest;
 
@@ -29,7 +29,7 @@ class DanglingReferenceTest {
   void droppingItAndRebuildingLeavesACleanAudit(@TempDir Path folder) {
     var options = TestCluster.smallest().grace(Duration.ofSeconds(1));
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
-        Visit visit = cluster.visit()) {
+        DirectClient visit = cluster.visit()) {
       WinnowClient client = cluster.client();
       Path dir = cluster.local().dir();
       load(visit);
@@ -59,7 +59,7 @@ class DanglingReferenceTest {
   @Test
   void theMissingObjectIsExplainedAsAbsent(@TempDir Path folder) {
     try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
-        Visit visit = cluster.visit()) {
+        DirectClient visit = cluster.visit()) {
       load(visit);
       WinnowClient client = cluster.client();
       await("the index is audited", () -> client.status().getPauseReason().contains("audit"));
@@ -77,7 +77,7 @@ class DanglingReferenceTest {
     Path export = folder.resolve("export");
     Path backup = folder.resolve("backup");
     try (TestCluster cluster = TestCluster.throwaway(folder, TestCluster.smallest());
-        Visit visit = cluster.visit()) {
+        DirectClient visit = cluster.visit()) {
       load(visit, aboveAllIds);
       command("export", "--dir", cluster.local().dir(), export);
       command("backup", "--once", "--dir", cluster.local().dir(), "--to", backup);
@@ -98,25 +98,25 @@ class DanglingReferenceTest {
     }
   }
 
-  private static void load(Visit visit) {
+  private static void load(DirectClient visit) {
     load(visit, MISSING);
   }
 
-  private static void load(Visit visit, long missing) {
+  private static void load(DirectClient visit, long missing) {
     List<Item> items =
         List.of(
             new Item(0, new long[] {7}, new byte[0]),
             new Item(7, new long[] {missing}, new byte[0]));
     // Loading.finish would refuse these objects.
     visit.call(
-        courier -> {
-          Loading loading = Loading.begin(courier, 1, 0);
-          long[] counts = new long[courier.partitions()];
+        transferClient -> {
+          Loading loading = Loading.begin(transferClient, 1, 0);
+          long[] counts = new long[transferClient.partitions()];
           int partition = Ids.partition(Ids.ROOT, counts.length);
-          loading.send(courier, partition, items);
+          loading.send(transferClient, partition, items);
           counts[partition] = items.size();
           var base = new Notice.Base(9, counts);
-          return courier.askLedger(new ImportCalls.Finish(loading.tid(), base, "imported"));
+          return transferClient.askLedger(new ImportCalls.Finish(loading.tid(), base, "imported"));
         });
   }
 

@@ -14,12 +14,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import winnow.backup.DirectClient;
+import winnow.backup.Export;
+import winnow.backup.Import;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.model.IdSet;
-import winnow.server.backup.Export;
-import winnow.server.backup.Import;
-import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
@@ -60,7 +60,7 @@ final class FixtureWriter {
   }
 
   private void fill(Path dir) {
-    try (Visit visit = cluster.visit()) {
+    try (DirectClient visit = cluster.visit()) {
       load(Import.begin(visit, 1, 0));
       client.operator().resume();
       leaveHoles();

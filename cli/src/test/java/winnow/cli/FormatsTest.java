@@ -25,11 +25,11 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.backup.DirectClient;
+import winnow.backup.ImportFile;
+import winnow.backup.Progress;
+import winnow.backup.Salvage;
 import winnow.client.WinnowClient;
-import winnow.server.backup.ImportFile;
-import winnow.server.backup.Progress;
-import winnow.server.backup.Salvage;
-import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.AuditReply;
@@ -130,7 +130,7 @@ class FormatsTest {
 
   private void assertRestores(Path file) {
     try (TestCluster cluster = TestCluster.throwaway(scratch, TestCluster.smallest());
-        Visit visit = cluster.visit()) {
+        DirectClient visit = cluster.visit()) {
       ImportFile.check(file, QUIET).loadInto(visit);
       assertHolds(cluster.client(), expected);
     }

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.within;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
-import winnow.database.backup.Courier;
-import winnow.database.backup.Loading;
-import winnow.database.store.BulkCalls;
+import winnow.backup.Import;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.message.LedgerCalls;
-import winnow.server.backup.Import;
 import winnow.simulator.Rest;
 import winnow.simulator.Trace;
 import winnow.simulator.cluster.Client;
@@ -22,6 +19,9 @@ import winnow.simulator.cluster.Fleet;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls;
+import winnow.transfer.Loading;
+import winnow.transfer.TransferClient;
 import winnow.world.World;
 
 /** A restore's first id, against the ids that a simulated cluster gave after its backup. */
@@ -29,10 +29,12 @@ class IdsAfterRestoreTest {
   private final World world = new World(1);
   private final Fleet fleet =
       new Fleet(
-          world, new Layout(3, 0, 3, 3, 2, 4, 2_000, Limits.STANDARD), new Trace(world, null));
+          world,
+          new Layout(3, 0, 3, 3, 2, 4, 2_000, CollectorTuning.STANDARD),
+          new Trace(world, null));
   private final Client client = new Client(fleet);
   private final Rest rest = new Rest(fleet, client);
-  private final Courier courier = Exporter.visitor(fleet);
+  private final TransferClient transferClient = Exporter.visitor(fleet);
 
   @Test
   void aRestoreGoesOnAboveTheIdsGivenAfterALaterRestartOfTheLedger() {
@@ -53,11 +55,11 @@ class IdsAfterRestoreTest {
   @Test
   void soDoesOneOfADatabaseWithHighIds() {
     world.call(
-        courier.loop(),
+        transferClient.loop(),
         () -> {
-          Loading load = Loading.begin(courier, 1, 0);
-          load.send(courier, 0, List.of(new BulkCalls.Item(0, new long[0], new byte[0])));
-          load.finish(courier, 1, 3L << 60, new IdSet(), "imported");
+          Loading load = Loading.begin(transferClient, 1, 0);
+          load.send(transferClient, 0, List.of(new BulkCalls.Item(0, new long[0], new byte[0])));
+          load.finish(transferClient, 1, 3L << 60, new IdSet(), "imported");
           return true;
         });
     LedgerCalls.Newest backup = backUpAfter30Days();
@@ -99,6 +101,7 @@ class IdsAfterRestoreTest {
   }
 
   private LedgerCalls.Newest newest() {
-    return world.call(courier.loop(), () -> courier.askLedger(new LedgerCalls.GetNewest()));
+    return world.call(
+        transferClient.loop(), () -> transferClient.askLedger(new LedgerCalls.GetNewest()));
   }
 }

@@ -2,9 +2,9 @@ package winnow.collector;
 
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.FrozenIndex;
 import winnow.collector.index.IndexBuilder;
-import winnow.collector.index.Limits;
 import winnow.collector.index.PageUpgrade;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
@@ -19,13 +19,13 @@ import winnow.runtime.KeyValues;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {
-  private final Limits limits;
+  private final CollectorTuning limits;
 
   public IndexKind() {
-    this(Limits.STANDARD);
+    this(CollectorTuning.STANDARD);
   }
 
-  public IndexKind(Limits limits) {
+  public IndexKind(CollectorTuning limits) {
     this.limits = limits;
   }
 

@@ -1,18 +1,18 @@
 package winnow.collector;
 
 import winnow.collector.analyser.Share;
-import winnow.collector.bootstrap.HintSetter;
-import winnow.collector.bootstrap.RankStarter;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
 import winnow.collector.limit.Causes;
 import winnow.collector.limit.CommitPartitions;
 import winnow.collector.purge.Purger;
-import winnow.collector.reading.Copies;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.ReclaimedLookup;
+import winnow.collector.rebuild.HintSetter;
+import winnow.collector.rebuild.RankStarter;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
 import winnow.collector.sweep.PausedCount;
@@ -33,7 +33,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final Sweeper sweeper;
   private final Purger purger;
 
-  IndexPartition(Replica replica, Limits limits) {
+  IndexPartition(Replica replica, CollectorTuning limits) {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
@@ -47,7 +47,7 @@ final class IndexPartition implements PartitionState<Share> {
     SearchService.serve(replica, index);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
-    Copies copies = new Copies(replica, limits);
+    IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
     PausedCount.start(replica, index, copies);

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 
 /** What chains cost whose links lie in different partitions. {@code -Dchains=N} tries more. */
 class ChainCostTest {
@@ -19,7 +19,9 @@ class ChainCostTest {
 
   private final Scene scene =
       new Scene(
-          1, Limits.STANDARD.with(new Limits.Spreading(65_536, 64, 64, 131_072, 256, 120_000, 32)));
+          1,
+          CollectorTuning.STANDARD.with(
+              new CollectorTuning.Spreading(65_536, 64, 64, 131_072, 256, 120_000, 32)));
   private long polledBytes;
 
   /**

@@ -5,7 +5,7 @@ import static winnow.model.Ids.ROOT;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 
 /**
  * Keeping live candidates costs a few rows a commit, and delays no other garbage. It prints its
@@ -17,7 +17,7 @@ class LiveShapeCostTest {
   private static final int CHANGES = Integer.getInteger("changes", 400);
   private static final int PAUSE_MS = Integer.getInteger("pauseMs", 50);
 
-  private final Scene scene = new Scene(1, Limits.STANDARD);
+  private final Scene scene = new Scene(1, CollectorTuning.STANDARD);
 
   @ParameterizedTest
   @CsvSource({

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.search.SearchCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -105,7 +105,8 @@ class ProgressTest {
   /** A request that read them all would time out, and so would every one that repeated it. */
   @Test
   void noRequestReadsTheReferencesOfManyWideRows() {
-    Limits limits = new Limits(64, 256, 2_048, 16_384, 50_000, 1_024, 131_072, 16_384, 2 << 20);
+    CollectorTuning limits =
+        new CollectorTuning(64, 256, 2_048, 16_384, 50_000, 1_024, 131_072, 16_384, 2 << 20);
     Scene small = new Scene(1, limits);
     int width = 4_096;
     long[] files = small.plant(ROOT, width, width, false);

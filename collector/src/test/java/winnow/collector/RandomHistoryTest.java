@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Lineage;
@@ -43,7 +43,7 @@ class RandomHistoryTest {
 
     Story(long seed) {
       random = new SplittableRandom(seed);
-      scene = new Scene(seed, seed % 5 == 0 ? Limits.STANDARD : tinyLimits());
+      scene = new Scene(seed, seed % 5 == 0 ? CollectorTuning.STANDARD : tinyLimits());
       scene.ledger.early = random.nextInt(4) > 0;
     }
 
@@ -70,8 +70,8 @@ class RandomHistoryTest {
       scene.assertIndexIsTheGraph();
     }
 
-    private Limits tinyLimits() {
-      return new Limits(
+    private CollectorTuning tinyLimits() {
+      return new CollectorTuning(
           upTo(4),
           upTo(4),
           upTo(8),
@@ -81,12 +81,14 @@ class RandomHistoryTest {
           upTo(8),
           upTo(4),
           1_000,
-          Limits.STANDARD.paging(),
-          Limits.STANDARD.searching(),
-          Limits.STANDARD.sweeping(),
-          new Limits.Early(upTo(4), upTo(4), 120_000),
-          new Limits.Spreading(upTo(6) - 1, upTo(4), upTo(4), upTo(4), upTo(3), 120_000, upTo(3)),
-          new Limits.Storage(upTo(40), upTo(3), 1, 1, 1, Limits.STANDARD.storage().hinting()));
+          CollectorTuning.STANDARD.paging(),
+          CollectorTuning.STANDARD.searching(),
+          CollectorTuning.STANDARD.sweeping(),
+          new CollectorTuning.Early(upTo(4), upTo(4), 120_000),
+          new CollectorTuning.Spreading(
+              upTo(6) - 1, upTo(4), upTo(4), upTo(4), upTo(3), 120_000, upTo(3)),
+          new CollectorTuning.Storage(
+              upTo(40), upTo(3), 1, 1, 1, CollectorTuning.STANDARD.storage().hinting()));
     }
 
     /** A tree with some parent pointers, cross links and missing edges. */

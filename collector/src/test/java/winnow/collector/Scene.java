@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import winnow.collector.analyser.Share;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -82,7 +82,7 @@ final class Scene {
   final World world;
   final SmallLedger ledger;
   final Graph graph;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final Set<String> down = new TreeSet<>();
   private final List<Counters> counters = new ArrayList<>();
   private final Map<String, Map<Integer, Replica>> replicas = new TreeMap<>();
@@ -90,10 +90,10 @@ final class Scene {
   private long nextId = Ids.FIRST;
 
   Scene() {
-    this(1, Limits.STANDARD);
+    this(1, CollectorTuning.STANDARD);
   }
 
-  Scene(long seed, Limits limits) {
+  Scene(long seed, CollectorTuning limits) {
     this.limits = limits;
     world = new World(seed);
     ledger = new SmallLedger(world, topology());

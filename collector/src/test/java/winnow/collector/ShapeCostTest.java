@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -25,7 +25,8 @@ class ShapeCostTest {
   }
 
   /** The standard limits, scaled down as the shapes are. */
-  static final Limits LIMITS = new Limits(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048, 100_000);
+  static final CollectorTuning LIMITS =
+      new CollectorTuning(32, 256, 256, 512, 1_000, 2_048, 4_096, 2_048, 100_000);
 
   private final Scene scene = new Scene(1, LIMITS);
 

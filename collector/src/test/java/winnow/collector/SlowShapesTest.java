@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 
 /**
@@ -56,7 +56,7 @@ class SlowShapesTest {
   }
 
   SlowShapesTest() {
-    begin(Limits.STANDARD);
+    begin(CollectorTuning.STANDARD);
   }
 
   @Test
@@ -247,7 +247,7 @@ class SlowShapesTest {
   @Test
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aHistoryThatIsTooLargeForASift() {
-    begin(new Limits(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+    begin(new CollectorTuning(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
 
     assertGoneInRoundTrips(COMMITS, history(COMMITS, 200).tips());
   }
@@ -286,9 +286,11 @@ class SlowShapesTest {
     assertNoneLeftAfterRoundTrips(links.length / 4);
   }
 
-  private void begin(Limits limits) {
+  private void begin(CollectorTuning limits) {
     scene =
-        new Scene(1, limits.with(new Limits.Spreading(65_536, 16, 64, 131_072, 256, 120_000, 32)));
+        new Scene(
+            1,
+            limits.with(new CollectorTuning.Spreading(65_536, 16, 64, 131_072, 256, 120_000, 32)));
     holder = scene.plant(ROOT, 1, 1, false)[0];
   }
 

@@ -34,7 +34,7 @@ import winnow.model.message.Request;
 import winnow.model.message.SweepStep;
 import winnow.replica.Membership;
 import winnow.replica.Peers;
-import winnow.replica.stream.Feed;
+import winnow.replica.stream.LogServer;
 import winnow.replica.stream.StreamSink;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -75,7 +75,7 @@ final class SmallLedger implements GateLog {
     Membership membership = new Membership(host, new Peers(self, List.of(ADDRESS)));
     loop = host.newLoop("ledger");
     gate = new SweepGate(loop, this, List.of());
-    sink = Feed.serve(host, membership, List.of(new IndexKind()), (tid, _, _) -> history(tid));
+    sink = LogServer.serve(host, membership, List.of(new IndexKind()), (tid, _, _) -> history(tid));
     loop.execute(
         () -> {
           sink.restart(Position.START);

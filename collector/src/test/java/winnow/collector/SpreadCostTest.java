@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 
 /** What long walks cost where ids lie as years of editing leave them. */
@@ -25,8 +25,8 @@ class SpreadCostTest {
   private final Scene scene =
       new Scene(
           1,
-          Limits.STANDARD.with(
-              new Limits.Spreading(SPREAD_ROWS, 64, 64, 131_072, 256, 120_000, 32)));
+          CollectorTuning.STANDARD.with(
+              new CollectorTuning.Spreading(SPREAD_ROWS, 64, 64, 131_072, 256, 120_000, 32)));
 
   /** Of requests and replies, by the request's name. */
   private final Map<String, Long> bytes = new TreeMap<>();

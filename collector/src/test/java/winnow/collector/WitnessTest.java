@@ -7,11 +7,11 @@ import static winnow.model.Ids.ROOT;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
-import winnow.collector.reading.Copies;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.safety.Evidence;
-import winnow.collector.safety.Inquiry;
+import winnow.collector.safety.EvidenceGatherer;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.SweepStep;
@@ -147,9 +147,10 @@ class WitnessTest {
 
   private Evidence gather() {
     Replica asker = scene.replica(0);
-    var inquiry = new Inquiry(asker, new Copies(asker, Limits.STANDARD), close);
+    var gatherer =
+        new EvidenceGatherer(asker, new IndexClient(asker, CollectorTuning.STANDARD), close);
     var view = new Viewpoint(scene.ledger.position(), close.horizon(), false, 0);
-    return scene.world.call(asker.loop(), () -> inquiry.gather(view));
+    return scene.world.call(asker.loop(), () -> gatherer.gather(view));
   }
 
   private Evidence evidence(

@@ -38,14 +38,14 @@ final class Appender extends GrpcLogAppender {
   }
 
   private final KeptSignal signal = new KeptSignal();
-  private final Gate gate;
+  private final RaftMessageFilter gate;
   private final Events events;
 
   Appender(
       RaftServer.Division server,
       LeaderState leader,
       FollowerInfo follower,
-      Gate gate,
+      RaftMessageFilter gate,
       Events events) {
     super(server, leader, follower);
     this.gate = gate;

@@ -19,7 +19,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /**
  * Submits entries to Ratis from one thread, so that they enter the log in order and Ratis's locks
@@ -54,12 +54,12 @@ final class Appends implements AutoCloseable {
   }
 
   void append(long term, byte[] entry) {
-    thread.execute(() -> Pieces.split(entry).forEach(piece -> submit(term, piece, null)));
+    thread.execute(() -> EntryChunks.split(entry).forEach(piece -> submit(term, piece, null)));
   }
 
   /** Appends an entry of the protocol's own. The result never comes if it does not commit. */
   void appendOwn(long term, Consumer<Place> committed) {
-    thread.execute(() -> submit(term, Pieces.own(), committed));
+    thread.execute(() -> submit(term, EntryChunks.own(), committed));
   }
 
   /** Ratis asks this, under its lock, from within {@link #submit}. */

@@ -5,8 +5,8 @@ import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
-import winnow.database.ledger.Consensus;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 

@@ -1,7 +1,7 @@
 package winnow.consensus;
 
 import org.apache.ratis.protocol.RaftPeerId;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /** What a running Ratis server tells its owner, from any thread. */
 interface Events {

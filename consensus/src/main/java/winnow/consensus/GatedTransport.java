@@ -47,7 +47,8 @@ final class GatedTransport implements RaftServerRpc {
     }
   }
 
-  record Factory(RatisConsensus.Settings settings, Gate gate, Events events, Retention retention)
+  record Factory(
+      RatisConsensus.Settings settings, RaftMessageFilter gate, Events events, Retention retention)
       implements ServerFactory {
     Parameters asParameters() {
       Parameters parameters = new Parameters();
@@ -98,10 +99,10 @@ final class GatedTransport implements RaftServerRpc {
   }
 
   private final GrpcServicesImpl grpc;
-  private final Gate gate;
+  private final RaftMessageFilter gate;
   private final Redial redial;
 
-  private GatedTransport(GrpcServicesImpl grpc, Gate gate) {
+  private GatedTransport(GrpcServicesImpl grpc, RaftMessageFilter gate) {
     this.grpc = grpc;
     this.gate = gate;
     this.redial = new Redial(grpc);

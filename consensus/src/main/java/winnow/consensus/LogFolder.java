@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.disk.SetAside;
 import winnow.consensus.restart.Condition;
-import winnow.database.ledger.Consensus.Place;
 import winnow.platform.Folders;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Damaged;
 
 /**

@@ -21,8 +21,8 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
-import winnow.consensus.restart.Admission;
-import winnow.database.ledger.Consensus.Place;
+import winnow.consensus.restart.RejoinTerms;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Unavailable;
 
 /**
@@ -32,8 +32,8 @@ import winnow.runtime.Unavailable;
 final class OpenLog implements Closeable {
   private final Events events;
   private final Appends appends;
-  private final Delivery delivery;
-  private final Gate gate;
+  private final RaftStateMachine delivery;
+  private final RaftMessageFilter gate;
   private final Retention retention = new Retention();
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -47,7 +47,7 @@ final class OpenLog implements Closeable {
       RatisConsensus.Settings settings,
       LogFolder folder,
       Place saved,
-      Supplier<@Nullable Admission> admission,
+      Supplier<@Nullable RejoinTerms> admission,
       LongSupplier database,
       Events events)
       throws IOException {
@@ -56,8 +56,8 @@ final class OpenLog implements Closeable {
     this.events = events;
     pruner = new Pruner(folder);
     appends = new Appends(this::division, this::endTerm);
-    delivery = new Delivery(saved, events, folder, appends::accept);
-    gate = new Gate(this::division, admission, database, delivery, folder, events);
+    delivery = new RaftStateMachine(saved, events, folder, appends::accept);
+    gate = new RaftMessageFilter(this::division, admission, database, delivery, folder, events);
     server =
         RaftServer.newBuilder()
             .setServerId(settings.peerId(settings.self()))
@@ -176,11 +176,11 @@ final class OpenLog implements Closeable {
 
   private byte @Nullable [] entryEndingAt(long index) {
     LogEntryProto last = piece(index);
-    if (!Pieces.endsEntry(last)) {
+    if (!EntryChunks.endsEntry(last)) {
       return null;
     }
-    return Pieces.join(
-        LongStream.rangeClosed(Pieces.firstIndex(last), index).mapToObj(this::piece).toList());
+    return EntryChunks.join(
+        LongStream.rangeClosed(EntryChunks.firstIndex(last), index).mapToObj(this::piece).toList());
   }
 
   private LogEntryProto piece(long index) {
@@ -252,7 +252,7 @@ final class OpenLog implements Closeable {
 
   private CompletableFuture<Long> purge(long limit) {
     LogEntryProto edge = piece(limit);
-    long upTo = Pieces.continuesInNext(edge) ? Pieces.firstIndex(edge) - 1 : limit;
+    long upTo = EntryChunks.continuesInNext(edge) ? EntryChunks.firstIndex(edge) - 1 : limit;
     return Objects.requireNonNull(use(log -> log.purge(upTo)));
   }
 

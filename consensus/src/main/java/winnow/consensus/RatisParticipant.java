@@ -3,10 +3,10 @@ package winnow.consensus;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.consensus.restart.Condition;
+import winnow.consensus.restart.MemberStatus;
 import winnow.consensus.restart.Participant;
-import winnow.consensus.restart.Standing;
-import winnow.database.ledger.Consensus.Place;
 import winnow.runtime.Addressing;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -22,7 +22,7 @@ record RatisParticipant(
   private static final long COMMIT_TIMEOUT_MS = 3000;
 
   @Override
-  public Standing standing(boolean proven) {
+  public MemberStatus standing(boolean proven) {
     OpenLog open = log.get();
     // Off the loop, because the log's lock is held while its writer's queue is full.
     return Blocking.await(
@@ -30,7 +30,7 @@ record RatisParticipant(
         () -> {
           long term = open.term();
           long database = addressing.database();
-          return new Standing(
+          return new MemberStatus(
               member.seat(),
               database,
               database != 0 ? database : open.firstEntry().map(databaseOf::applyAsLong).orElse(0L),

@@ -16,7 +16,7 @@ import winnow.runtime.Heap;
 /** Where Ratis's defaults do not suit. */
 final class RatisTuning {
   /** The most that one message to a follower carries. */
-  static final SizeInBytes APPEND_BYTES = SizeInBytes.valueOf(2L * Pieces.MAX_BYTES);
+  static final SizeInBytes APPEND_BYTES = SizeInBytes.valueOf(2L * EntryChunks.MAX_BYTES);
 
   static final int CACHED_SEGMENTS = 16;
 

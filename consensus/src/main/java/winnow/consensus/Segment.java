@@ -21,8 +21,8 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
 import winnow.consensus.disk.SetAside;
-import winnow.database.ledger.Consensus.Place;
 import winnow.platform.Folders;
+import winnow.runtime.Consensus.Place;
 
 /** The part of one of Ratis's log files that passes its checksums. */
 final class Segment {

@@ -2,7 +2,7 @@ package winnow.consensus;
 
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /** Converts between Ratis's places and the ledger's. */
 final class Terms {

@@ -22,8 +22,8 @@ import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
-import winnow.database.ledger.Consensus.Place;
 import winnow.platform.Folders;
+import winnow.runtime.Consensus.Place;
 import winnow.world.real.Strace;
 
 /** A member's disk fails or is slow. The faults are real ones, which strace puts into its calls. */
@@ -84,7 +84,8 @@ class DiskTroubleTest {
       members.stop(leader);
       members.stop(3 - leader - follower);
       OpenLog log = members.node(follower).consensus.log();
-      Gate gate = FieldSupport.extraction().fieldValue("gate", Gate.class, log);
+      RaftMessageFilter gate =
+          FieldSupport.extraction().fieldValue("gate", RaftMessageFilter.class, log);
       AppendEntriesRequestProto append = appendAfter(log, "member-" + (leader + 1));
       CompletableFuture<?> again;
       try (var _ = Strace.inject("fdatasync", "delay_enter=4s", openFile(members, follower, log))) {
@@ -166,7 +167,7 @@ class DiskTroubleTest {
                 .setTerm(term)
                 .setIndex(log.last().index() + 1)
                 .setStateMachineLogEntry(
-                    StateMachineLogEntryProto.newBuilder().setLogData(Pieces.own())))
+                    StateMachineLogEntryProto.newBuilder().setLogData(EntryChunks.own())))
         .build();
   }
 }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /** Whatever happens to the bytes of a member's files, it starts, with a prefix of its log. */
 class LogFolderFuzzTest {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /** Saves terms as Ratis's election and its answers to peers do, in a member that never stands. */
 class VoteFileTest {

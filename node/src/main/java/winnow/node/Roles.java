@@ -8,20 +8,18 @@ import winnow.audit.Auditor;
 import winnow.audit.IndexWitness;
 import winnow.audit.StoreWitness;
 import winnow.collector.IndexKind;
-import winnow.collector.bootstrap.Bootstrap;
-import winnow.collector.bootstrap.GraphSender;
-import winnow.collector.index.Limits;
-import winnow.database.feed.FeedTuning;
-import winnow.database.gateway.Database;
-import winnow.database.gateway.Gateway;
-import winnow.database.gateway.GatewayTuning;
-import winnow.database.gateway.ReachCheck;
-import winnow.database.gateway.ReplacedRefs;
-import winnow.database.gateway.Sightings;
-import winnow.database.ledger.Consensus;
-import winnow.database.ledger.Founding;
-import winnow.database.ledger.LedgerMember;
-import winnow.database.store.StoreKind;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.rebuild.GraphSender;
+import winnow.collector.rebuild.IndexRebuild;
+import winnow.gateway.Database;
+import winnow.gateway.Gateway;
+import winnow.gateway.GatewayTuning;
+import winnow.gateway.ReachCheck;
+import winnow.gateway.RecentReadCache;
+import winnow.gateway.ReplacedRefs;
+import winnow.ledger.Founding;
+import winnow.ledger.LedgerMember;
+import winnow.ledger.feed.FeedTuning;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
@@ -29,11 +27,13 @@ import winnow.replica.Membership;
 import winnow.replica.Peers;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Replicas;
-import winnow.replica.stream.Feed;
+import winnow.replica.stream.LogServer;
 import winnow.replica.stream.Relay;
+import winnow.runtime.Consensus;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.store.StoreKind;
 
 /** Starts each role on a host. Servers and the simulator both come through here. */
 public final class Roles {
@@ -58,7 +58,7 @@ public final class Roles {
                   consensus,
                   peers,
                   founding,
-                  history -> Feed.serve(host, membership, kinds(), history));
+                  history -> LogServer.serve(host, membership, kinds(), history));
           loop.repeat(Heartbeat.INTERVAL_MS, () -> membership.report(member.progress()));
         });
   }
@@ -80,7 +80,7 @@ public final class Roles {
   }
 
   public static void startCollector(Host host, Peers peers) {
-    Limits limits = host.tuning(Limits.STANDARD);
+    CollectorTuning limits = host.tuning(CollectorTuning.STANDARD);
     IndexKind kind = new IndexKind(limits);
     Membership membership = new Membership(host, peers);
     Replicas.start(
@@ -100,7 +100,7 @@ public final class Roles {
           Auditor auditor =
               Auditor.start(
                   loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
-          Bootstrap.watch(loop, network, cluster, peers.self(), limits, auditor::seed);
+          IndexRebuild.watch(loop, network, cluster, peers.self(), limits, auditor::seed);
         });
   }
 
@@ -109,7 +109,7 @@ public final class Roles {
     Membership membership = new Membership(host, peers);
     ReachCheck.start(host, membership);
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
-    Sightings sightings = new Sightings(tuning.cache());
+    RecentReadCache sightings = new RecentReadCache(tuning.cache());
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -21,8 +22,10 @@ public final class Checkpoints implements AutoCloseable {
   private static final long LEASE_MS = 6 * KEEP_EVERY_MS;
 
   /** Waits for the checkpoint and renews its lease. */
+  @RequestId(0xd36ba062033ef30bL)
   public record Keep(int partition, long marker) implements Request<Request.Done> {}
 
+  @RequestId(0x8774689c1e517356L)
   record Release(int partition, long marker) implements Request<Request.Done> {}
 
   private final Loop loop;

@@ -24,7 +24,7 @@ final class DrainMark {
     this.disk = disk;
     this.loop = loop;
     this.self = self;
-    usedBefore = Origin.founded(disk).findAny().isPresent();
+    usedBefore = DatabaseIdentity.founded(disk).findAny().isPresent();
     set = !disk.list(FOLDER).isEmpty();
   }
 

@@ -65,7 +65,7 @@ public final class Membership {
     this.view = new View(null, peers.ledgers(), List.of());
     host.addressing().introduce(peers.self().name(), peers.ledgers().size());
     if (joins) {
-      Origin.founded(host.disk()).forEach(host.addressing()::join);
+      DatabaseIdentity.founded(host.disk()).forEach(host.addressing()::join);
     }
     this.loop = host.newLoop("membership");
     loop.execute(this::start);
@@ -109,10 +109,10 @@ public final class Membership {
   public synchronized void learn(Topology topology) {
     Topology known = topology();
     if (known != null) {
-      Origin.require(known.founded(), topology);
+      DatabaseIdentity.require(known.founded(), topology);
     } else if (joins && peers.self().role() != Role.LEDGER) {
       // A ledger member's log and state name its database.
-      Origin.claim(host.disk(), topology);
+      DatabaseIdentity.claim(host.disk(), topology);
     }
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);
@@ -180,7 +180,7 @@ public final class Membership {
           request -> announced.await(topology -> topology.version() > request.version()));
     }
     if (joins) {
-      new Pulse(host, loop, this).start();
+      new HeartbeatSender(host, loop, this).start();
       NameGuard.start(loop, network, this);
     }
     polls = loop.random().nextInt(1 << 16);

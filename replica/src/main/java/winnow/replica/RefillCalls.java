@@ -1,6 +1,7 @@
 package winnow.replica;
 
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /**
  * How a copy is built afresh, as of a {@link Notice.Rebuild}, from parts that others send it. A
@@ -13,14 +14,17 @@ public final class RefillCalls {
   private RefillCalls() {}
 
   /** Asks whether the copy's last attempt ran out of disk room, and another would too. */
+  @RequestId(0x5477589dcaf91399L)
   public record AskRoom(int partition) implements Request<Room> {}
 
   public record Room(boolean lacking) {}
 
+  @RequestId(0x1714788702d60ca5L)
   public record Begin(int partition, long marker) implements Request<Session> {}
 
   public record Session(long id) {}
 
+  @RequestId(0x5a3dd45aa1f37265L)
   public record Keep(int partition, long session) implements Request<Request.Done> {}
 
   /**
@@ -30,6 +34,7 @@ public final class RefillCalls {
    *
    * @param through the last id of the slice
    */
+  @RequestId(0xf0a157028e6d6db7L)
   public record Add(int partition, long session, int source, long through, byte[] part)
       implements Request<Progress> {}
 
@@ -37,6 +42,7 @@ public final class RefillCalls {
    * Done once the copy is durable. It then follows the log from the marker. A copy whose {@link
    * ReplicaKind.Builder#sum} is another is thrown away instead.
    */
+  @RequestId(0x4cb22894dc836ac2L)
   public record Finish(int partition, long marker, long session, long sum)
       implements Request<Progress> {}
 

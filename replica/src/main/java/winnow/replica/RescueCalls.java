@@ -2,6 +2,7 @@ package winnow.replica;
 
 import java.util.List;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** How a node gives other copies the bodies that they lack, before it deletes its old data. */
 public final class RescueCalls {
@@ -14,6 +15,7 @@ public final class RescueCalls {
    * Asks which bodies a copy has damaged or lost, ascending from one. It answers once all that it
    * has applied is durable.
    */
+  @RequestId(0xc47d3a2b7e5e9ea7L)
   public record ListDamaged(int partition, Wanted from) implements Request<DamagedBodies> {}
 
   /** A few MiB of bodies, or one larger. None at the end. */
@@ -22,6 +24,7 @@ public final class RescueCalls {
   public record Found(Wanted which, byte[] body) {}
 
   /** It is answered once the copy has written the bodies, and has read them back. */
+  @RequestId(0x801c6e3db8eb77c0L)
   public record Offer(int partition, String source, List<Found> bodies)
       implements Request<Request.Done> {}
 }

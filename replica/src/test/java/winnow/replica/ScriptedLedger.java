@@ -15,7 +15,7 @@ import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
-import winnow.replica.stream.Feed;
+import winnow.replica.stream.LogServer;
 import winnow.replica.stream.StreamSink;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -64,7 +64,7 @@ final class ScriptedLedger {
     Membership membership = new Membership(host, new Peers(self, MEMBERS));
     Seat seat = new Seat();
     seat.loop = host.newLoop("ledger");
-    seat.sink = Feed.serve(host, membership, List.of(new Notebook.Kind()), this::history);
+    seat.sink = LogServer.serve(host, membership, List.of(new Notebook.Kind()), this::history);
     seat.delivered = log.size();
     seats.put(name, seat);
     long position = position();

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;

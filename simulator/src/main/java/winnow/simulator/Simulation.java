@@ -6,7 +6,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import winnow.database.backup.Courier;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -18,6 +17,7 @@ import winnow.simulator.fault.Nemesis;
 import winnow.simulator.oracle.Violation;
 import winnow.simulator.workload.Exporter;
 import winnow.simulator.workload.Workload;
+import winnow.transfer.TransferClient;
 import winnow.world.World;
 
 /** One seed's run: a cluster is founded, worked and tormented, and must then come to rest. */
@@ -137,14 +137,14 @@ public final class Simulation {
 
   /** It begins while the faults go on. It may fail, but what it ends with must be right. */
   private static Promise<Boolean> export(Fleet fleet, Recipe recipe) {
-    Courier courier = Exporter.visitor(fleet);
-    Loop loop = courier.loop();
+    TransferClient transferClient = Exporter.visitor(fleet);
+    Loop loop = transferClient.loop();
     long beginMs = fleet.dice().below((int) recipe.busyMs());
     int slowestBatchMs = fleet.dice().oneOf(1, 50, 500);
     return loop.fork(
         () -> {
           loop.sleep(beginMs);
-          Exporter.take(courier, _ -> loop.sleep(loop.random().nextInt(slowestBatchMs)))
+          Exporter.take(transferClient, _ -> loop.sleep(loop.random().nextInt(slowestBatchMs)))
               .check(fleet.oracle());
           return true;
         });

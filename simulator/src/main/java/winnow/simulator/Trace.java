@@ -6,12 +6,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import winnow.database.gateway.Api;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
+import winnow.model.message.Api;
 import winnow.world.World;
 
 /** The story of a run in words. Nothing is formatted unless someone listens. */

@@ -1,12 +1,12 @@
 package winnow.simulator;
 
 import winnow.audit.AuditTuning;
-import winnow.collector.index.Limits;
-import winnow.database.feed.FeedTuning;
-import winnow.database.gateway.GatewayTuning;
-import winnow.database.store.StoreTuning;
+import winnow.collector.index.CollectorTuning;
+import winnow.gateway.GatewayTuning;
+import winnow.ledger.feed.FeedTuning;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
+import winnow.store.StoreTuning;
 
 /**
  * Draws each module's tuning values, mostly so small that a graph of ten objects takes the paths
@@ -17,12 +17,12 @@ final class Tunings {
 
   private Tunings() {}
 
-  static Limits collector(Dice dice) {
-    Limits standard = Limits.STANDARD;
+  static CollectorTuning collector(Dice dice) {
+    CollectorTuning standard = CollectorTuning.STANDARD;
     if (dice.chance(STANDARD_SHARE)) {
       return standard;
     }
-    return new Limits(
+    return new CollectorTuning(
         upTo(dice, 3),
         1 + upTo(dice, 3),
         upTo(dice, 8),
@@ -35,7 +35,7 @@ final class Tunings {
         either(
             dice,
             standard.paging(),
-            new Limits.Paging(
+            new CollectorTuning.Paging(
                 upTo(dice, 3),
                 upTo(dice, 3),
                 upTo(dice, 3),
@@ -47,7 +47,7 @@ final class Tunings {
         either(
             dice,
             standard.searching(),
-            new Limits.Searching(
+            new CollectorTuning.Searching(
                 dice.oneOf(1, 3, 10),
                 upTo(dice, 4),
                 dice.oneOf(1, 3, 100),
@@ -55,7 +55,7 @@ final class Tunings {
         either(
             dice,
             standard.sweeping(),
-            new Limits.Sweeping(
+            new CollectorTuning.Sweeping(
                 upTo(dice, 4),
                 dice.oneOf(2, 16),
                 dice.oneOf(1L, 5L),
@@ -67,11 +67,11 @@ final class Tunings {
         either(
             dice,
             standard.early(),
-            new Limits.Early(upTo(dice, 3), upTo(dice, 4), dice.oneOf(50L, 120_000L))),
+            new CollectorTuning.Early(upTo(dice, 3), upTo(dice, 4), dice.oneOf(50L, 120_000L))),
         either(
             dice,
             standard.spreading(),
-            new Limits.Spreading(
+            new CollectorTuning.Spreading(
                 dice.below(5),
                 upTo(dice, 4),
                 upTo(dice, 8),
@@ -82,13 +82,13 @@ final class Tunings {
         either(
             dice,
             standard.storage(),
-            new Limits.Storage(
+            new CollectorTuning.Storage(
                 dice.oneOf(1, 3, 8, 40),
                 upTo(dice, 3),
                 upTo(dice, 8),
                 upTo(dice, 3),
                 upTo(dice, 8),
-                new Limits.Hinting(dice.oneOf(2, 64), upTo(dice, 4), upTo(dice, 8)))));
+                new CollectorTuning.Hinting(dice.oneOf(2, 64), upTo(dice, 4), upTo(dice, 8)))));
   }
 
   static ReplicaTuning replica(Dice dice) {

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
-import winnow.server.backup.Visit;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 
@@ -35,13 +35,13 @@ public final class TestCluster implements AutoCloseable {
   private final @Nullable LocalCluster local;
   private final @Nullable Thread disposal;
   private final WinnowClient client;
-  private final Supplier<Visit> visits;
+  private final Supplier<DirectClient> visits;
 
   private TestCluster(
       Access access,
       @Nullable LocalCluster local,
       @Nullable Thread disposal,
-      Supplier<Visit> visits) {
+      Supplier<DirectClient> visits) {
     this.visits = visits;
     this.access = access;
     this.local = local;
@@ -67,7 +67,8 @@ public final class TestCluster implements AutoCloseable {
       LocalCluster local = LocalCluster.up(dir, options);
       var disposal = new Thread(() -> dispose(local));
       Runtime.getRuntime().addShutdownHook(disposal);
-      return new TestCluster(Access.of(local.file()), local, disposal, () -> Visit.local(dir));
+      return new TestCluster(
+          Access.of(local.file()), local, disposal, () -> DirectClient.local(dir));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot make a folder in " + parent + ": " + e, e);
     }
@@ -75,15 +76,15 @@ public final class TestCluster implements AutoCloseable {
 
   public static TestCluster in(Path dir) {
     LocalCluster local = LocalCluster.open(dir);
-    return new TestCluster(Access.of(local.file()), local, null, () -> Visit.local(dir));
+    return new TestCluster(Access.of(local.file()), local, null, () -> DirectClient.local(dir));
   }
 
-  public static TestCluster at(Access access, Supplier<Visit> visits) {
+  public static TestCluster at(Access access, Supplier<DirectClient> visits) {
     return new TestCluster(access, null, null, visits);
   }
 
   /** A way to the nodes themselves, for an import. The caller closes it. */
-  public Visit visit() {
+  public DirectClient visit() {
     return visits.get();
   }
 

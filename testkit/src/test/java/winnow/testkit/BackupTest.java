@@ -19,14 +19,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.DirectClient;
+import winnow.backup.Export;
+import winnow.backup.Import;
+import winnow.backup.ImportFile;
+import winnow.backup.Progress;
+import winnow.backup.Salvage;
 import winnow.client.WinnowClient;
 import winnow.model.IdSet;
-import winnow.server.backup.Export;
-import winnow.server.backup.Import;
-import winnow.server.backup.ImportFile;
-import winnow.server.backup.Progress;
-import winnow.server.backup.Salvage;
-import winnow.server.backup.Visit;
 import winnow.server.local.LocalCluster;
 import winnow.v1.StoredObject;
 
@@ -259,7 +259,7 @@ class BackupTest {
   private static final class LocalRun implements AutoCloseable {
     final LocalCluster cluster;
     final WinnowClient client;
-    final Visit visit;
+    final DirectClient visit;
 
     LocalRun(Path dir) {
       this(dir, Duration.ofMinutes(10));
@@ -277,7 +277,7 @@ class BackupTest {
                   .gateways(1)
                   .grace(grace));
       client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token());
-      visit = Visit.local(dir);
+      visit = DirectClient.local(dir);
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.server.backup.Visit;
+import winnow.backup.DirectClient;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Census;
 import winnow.testkit.graph.Imported;
@@ -35,7 +35,7 @@ class SmallHeapTest {
                         "_JAVA_OPTIONS=-Xms%dm -Xmx%dm -XX:-UseZGC -XX:-UseG1GC -XX:+UseSerialGC"
                             .formatted(HEAP_MIB, HEAP_MIB)));
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
-        Visit nodes = cluster.visit()) {
+        DirectClient nodes = cluster.visit()) {
       var bodies = new Bodies(1, Bodies.Sizes.SMALL);
       var session = Session.of(cluster.client(), bodies);
       Imported graph =

@@ -19,13 +19,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.backup.DirectClient;
+import winnow.backup.Export;
+import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.Restore;
 import winnow.client.Subscription;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
-import winnow.server.backup.Export;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
-import winnow.server.backup.continuous.Restore;
 import winnow.v1.AuditReply;
 import winnow.v1.ChangesReply;
 import winnow.v1.CommitRequest;
@@ -53,7 +53,7 @@ class WideObjectsTest {
       throws IOException {
     var options = TestCluster.smallest().stores(stores).partitions(16).memoryMib(256);
     try (TestCluster cluster = TestCluster.throwaway(dir, options);
-        Visit nodes = cluster.visit()) {
+        DirectClient nodes = cluster.visit()) {
       cluster.awaitHealthy();
       WinnowClient client = cluster.client();
       long folder = client.allocate(BLOCK * (1 + LARGE_BODIES));

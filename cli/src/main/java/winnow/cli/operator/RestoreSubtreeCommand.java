@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.backup.continuous.Subtree;
+import winnow.backup.continuous.SubtreeRestore;
+import winnow.backup.folder.Catalog;
 import winnow.client.WinnowClient;
-import winnow.database.backup.TransferFailure;
 import winnow.platform.Folders;
-import winnow.server.backup.continuous.Graft;
-import winnow.server.backup.continuous.Subtree;
-import winnow.server.backup.folder.Catalog;
+import winnow.transfer.TransferFailure;
 import winnow.v1.StoredObject;
 
 @Command(
@@ -88,7 +88,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       }
     }
     if (!again) {
-      Graft.requireNoCopy(client, under, id);
+      SubtreeRestore.requireNoCopy(client, under, id);
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -109,7 +109,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
               + lost
               + ". An earlier --at may have older versions. With --lost-as-empty they come back empty");
     }
-    Graft graft = new Graft(client, subtree);
+    SubtreeRestore graft = new SubtreeRestore(client, subtree);
     long linked =
         screen.whileWaiting(
             "committing", () -> graft.linkUnder(parent, again, () -> draftMap(graft)));
@@ -180,7 +180,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   }
 
   /** The new ids are nowhere else, so they are durable before the subtree is linked. */
-  private void draftMap(Graft graft) {
+  private void draftMap(SubtreeRestore graft) {
     if (map != null) {
       Path draft = draftOf(graft);
       try (Writer lines = Files.newBufferedWriter(draft)) {
@@ -209,7 +209,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   }
 
   /** Each run has its own, since any of them may be the one that links. */
-  private Path draftOf(Graft graft) {
+  private Path draftOf(SubtreeRestore graft) {
     return Path.of(map + "." + graft.newId(id) + ".partial");
   }
 }

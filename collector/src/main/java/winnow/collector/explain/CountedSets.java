@@ -18,9 +18,9 @@ final class CountedSets {
    * In a fiber: the set as one subtree, if all its candidates hang from one top that has not been
    * used since it was detached. Otherwise the count proves nothing, and they must be walked.
    */
-  static Optional<Subtree> asSubtree(CountedSet set, IdSet candidates, Atlas atlas) {
+  static Optional<Subtree> asSubtree(CountedSet set, IdSet candidates, ExplainReader reader) {
     List<Facts> newestFirst =
-        atlas.load(candidates).stream()
+        reader.load(candidates).stream()
             .sorted(Comparator.comparingLong((Facts row) -> row.drop().commit()).reversed())
             .toList();
     if (newestFirst.isEmpty() || newestFirst.getFirst().used() > set.horizon()) {
@@ -28,26 +28,28 @@ final class CountedSets {
     }
     Facts top = newestFirst.getFirst();
     List<Facts> others = newestFirst.subList(1, newestFirst.size());
-    if (!others.stream().allMatch(other -> isBelow(other, top, atlas))) {
+    if (!others.stream().allMatch(other -> isBelow(other, top, reader))) {
       return Optional.empty();
     }
-    Ascent ascent = Ascent.from(top.id(), atlas.briefly(), new IdSet(), new IdSet());
+    PathToRoot ascent = PathToRoot.from(top.id(), reader.briefly(), new IdSet(), new IdSet());
     if (ascent.fate() == Fate.REACHABLE || ascent.top() != top.id()) {
       return Optional.empty();
     }
     Detachment how =
         ascent
             .detachment()
-            .judgingParent(id -> Ascent.from(id, atlas.briefly(), new IdSet(), new IdSet()).fate());
+            .judgingParent(
+                id -> PathToRoot.from(id, reader.briefly(), new IdSet(), new IdSet()).fate());
     return Optional.of(new Subtree(how, set.objects(), set.bytes(), ascent.lastUse(), true));
   }
 
   /** One that the same commit cut off is a top as well, wherever it lies. */
-  private static boolean isBelow(Facts other, Facts top, Atlas atlas) {
+  private static boolean isBelow(Facts other, Facts top, ExplainReader reader) {
     if (other.drop().commit() == top.drop().commit()) {
       return false;
     }
-    Ascent ascent = Ascent.from(other.id(), atlas.briefly(), IdSet.of(top.id()), new IdSet());
+    PathToRoot ascent =
+        PathToRoot.from(other.id(), reader.briefly(), IdSet.of(top.id()), new IdSet());
     return ascent.fate() == Fate.REACHABLE && ascent.top() == top.id();
   }
 }

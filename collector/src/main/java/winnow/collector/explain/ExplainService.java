@@ -2,10 +2,10 @@ package winnow.collector.explain;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.LastDrop;
-import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
@@ -21,7 +21,7 @@ public final class ExplainService {
 
   private final Replica replica;
   private final Index index;
-  private final Limits.Paging paging;
+  private final CollectorTuning.Paging paging;
   private final ReclaimHistory history;
 
   private ExplainService(Replica replica, Index index, ReclaimHistory history) {

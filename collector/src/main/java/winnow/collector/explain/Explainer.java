@@ -1,6 +1,6 @@
 package winnow.collector.explain;
 
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
@@ -18,7 +18,7 @@ final class Explainer {
 
   static Explanation explain(
       Replica replica,
-      Limits.Paging paging,
+      CollectorTuning.Paging paging,
       ReclaimHistory history,
       ExplainCalls.Explain question) {
     long id = question.id();
@@ -26,14 +26,14 @@ final class Explainer {
     long deadlineMs = replica.loop().millis() + PATIENCE_MS;
     while (true) {
       long position = replica.position();
-      Atlas atlas = new Atlas(replica, paging, position, deadlineMs);
-      Ascent ascent = Ascent.from(id, atlas, new IdSet(), new IdSet());
+      ExplainReader reader = new ExplainReader(replica, paging, position, deadlineMs);
+      PathToRoot ascent = PathToRoot.from(id, reader, new IdSet(), new IdSet());
       if (replica.reclaimed().contains(id)) {
         long at = history.reclaimedAt(id);
         return new Explanation(
             Fate.RECLAIMED,
             new long[0],
-            new Detachment(Cause.UNKNOWN, id, 0, detachedBy(atlas, id)),
+            new Detachment(Cause.UNKNOWN, id, 0, detachedBy(reader, id)),
             0,
             at);
       }
@@ -45,13 +45,13 @@ final class Explainer {
       }
       // Rows are read at different moments, so a move during the walk can hide a path.
       boolean steady = ascent.lastUse() <= position;
-      if (steady || atlas.isOutOfTime()) {
+      if (steady || reader.isOutOfTime()) {
         Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
         Detachment detachment = ascent.detachment();
         if (fate == Fate.DETACHED) {
           detachment =
               detachment.judgingParent(
-                  parent -> Ascent.from(parent, atlas, new IdSet(), ascent.found()).fate());
+                  parent -> PathToRoot.from(parent, reader, new IdSet(), ascent.found()).fate());
         }
         return new Explanation(fate, ascent.path(), detachment, ascent.lastUse(), 0);
       }
@@ -60,16 +60,16 @@ final class Explainer {
   }
 
   /** The newest loss on the way up through reclaimed referrers; 0 if part of that is forgotten. */
-  private static long detachedBy(Atlas atlas, long id) {
+  private static long detachedBy(ExplainReader reader, long id) {
     long newest = 0;
     IdSet seen = IdSet.of(id);
     for (IdSet level = IdSet.of(id); !level.isEmpty(); ) {
-      if (atlas.isOutOfTime()) {
+      if (reader.isOutOfTime()) {
         return 0;
       }
       IdSet forgotten = level.copy();
       IdSet above = new IdSet();
-      for (Questions.Link link : atlas.recall(level)) {
+      for (Questions.Link link : reader.recall(level)) {
         forgotten.remove(link.id());
         newest = Math.max(newest, link.lost());
         if (link.parent() >= 0 && seen.add(link.parent())) {

@@ -10,8 +10,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import winnow.collector.explain.Questions.Facts;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.LastDrop;
-import winnow.collector.index.Limits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
@@ -46,7 +46,7 @@ final class Previewer {
   private record Top(Detachment how, long lastUse) {}
 
   private final Replica replica;
-  private final Atlas atlas;
+  private final ExplainReader reader;
   private final long beganAt;
   private final IdSet candidates = new IdSet();
   private final IdSet detached = new IdSet();
@@ -82,35 +82,36 @@ final class Previewer {
   /** Whether an object may have been reclaimed since then, before its referents were read. */
   private boolean metTheDead;
 
-  private Previewer(Replica replica, Atlas atlas) {
+  private Previewer(Replica replica, ExplainReader reader) {
     this.replica = replica;
-    this.atlas = atlas;
-    beganAt = atlas.position();
+    this.reader = reader;
+    beganAt = reader.position();
   }
 
   static ExplainCalls.Pending preview(
-      Replica replica, Limits.Paging paging, ExplainCalls.Preview question) {
-    Atlas atlas =
-        new Atlas(
+      Replica replica, CollectorTuning.Paging paging, ExplainCalls.Preview question) {
+    ExplainReader reader =
+        new ExplainReader(
             replica, paging, question.need(), replica.loop().millis() + ExplainCalls.PREVIEW_MS);
-    Previewer previewer = new Previewer(replica, atlas);
+    Previewer previewer = new Previewer(replica, reader);
     previewer.runRounds(question);
     previewer.subtrees.removeIf(
         subtree -> subtree.detachedBy() != 0 && subtree.detachedBy() <= question.since());
     previewer.checkParentsOfTheLargest();
-    return new ExplainCalls.Pending(previewer.subtrees, previewer.complete && !atlas.isOutOfTime());
+    return new ExplainCalls.Pending(
+        previewer.subtrees, previewer.complete && !reader.isOutOfTime());
   }
 
   /** Each round takes the candidates that were queued during the one before. */
   private void runRounds(ExplainCalls.Preview question) {
-    for (int round = 1; round <= MOST_ROUNDS && !atlas.isOutOfTime(); round++) {
+    for (int round = 1; round <= MOST_ROUNDS && !reader.isOutOfTime(); round++) {
       stirred = false;
       IdSet fresh = gather(question, round == 1);
       if (round > 2) {
         fresh = thatLostAReference(fresh);
       }
       reachable = IdSet.of(Ids.ROOT);
-      for (IdSet rest = fresh.copy(); !rest.isEmpty() && !atlas.isOutOfTime(); ) {
+      for (IdSet rest = fresh.copy(); !rest.isEmpty() && !reader.isOutOfTime(); ) {
         examine(rest.take(CANDIDATES_AT_ONCE).without(listed));
       }
       fresh.without(reachable).forEach(this::reconsider);
@@ -133,10 +134,10 @@ final class Previewer {
 
   /** Empties {@code ids}. */
   private IdSet having(IdSet ids, Predicate<Facts> test) {
-    atlas.forgetPrefetched();
+    reader.forgetPrefetched();
     IdSet found = new IdSet();
     while (!ids.isEmpty()) {
-      atlas.load(ids.take(ROWS_AT_ONCE)).stream().filter(test).forEach(row -> found.add(row.id()));
+      reader.load(ids.take(ROWS_AT_ONCE)).stream().filter(test).forEach(row -> found.add(row.id()));
     }
     return found;
   }
@@ -146,23 +147,23 @@ final class Previewer {
     int limit = Math.ceilDiv(question.limit(), replica.partitions());
     long since = Math.max(question.since(), gatheredAt);
     List<Questions.Referents> unreleased =
-        atlas.askAll(
-            at -> new Questions.Unreleased(at, atlas.newestRead(), question.since(), limit));
+        reader.askAll(
+            at -> new Questions.Unreleased(at, reader.newestRead(), question.since(), limit));
     IdSet held = new IdSet();
     unreleased.forEach(share -> held.addAll(share.ids()));
     goneWithTheirReferrers.addAll(having(held, row -> !row.isPresent()));
     long need = unreleased.stream().mapToLong(Questions.Referents::position).max().orElseThrow();
     List<Questions.Candidates> queued =
-        atlas.askAll(at -> new Questions.Queued(at, need, since, limit, question.sets()));
+        reader.askAll(at -> new Questions.Queued(at, need, since, limit, question.sets()));
     gatheredAt = need;
-    atlas.advanceTo(need);
+    reader.advanceTo(need);
     IdSet fresh = new IdSet();
     unreleased.forEach(share -> take(share.ids().without(candidates), share.all(), fresh));
     queued.forEach(share -> take(share.ids(), share.all(), fresh));
     if (metTheDead) {
       metTheDead = false;
       // What it held waits under its own last use, which may be long before the last round.
-      atlas
+      reader
           .askAll(at -> new Questions.Queued(at, need, question.since(), limit, List.of()))
           .forEach(share -> take(share.ids().without(candidates), share.all(), fresh));
     }
@@ -175,7 +176,7 @@ final class Previewer {
           members.addAll(share.inSets().get(at));
         }
         if (isFirst) {
-          CountedSets.asSubtree(set, members, atlas)
+          CountedSets.asSubtree(set, members, reader)
               .ifPresent(
                   subtree -> {
                     subtrees.add(subtree);
@@ -214,27 +215,28 @@ final class Previewer {
   }
 
   private void examine(IdSet batch) {
-    atlas.forgetPrefetched();
-    atlas.prefetch(batch, row -> new long[] {row.lead()});
-    List<Ascent> orphans = new ArrayList<>();
+    reader.forgetPrefetched();
+    reader.prefetch(batch, row -> new long[] {row.lead()});
+    List<PathToRoot> orphans = new ArrayList<>();
     IdSet tops = new IdSet();
     for (long candidate : batch.toArray()) {
       if (!detached.contains(candidate) && !doubtful.contains(candidate)) {
-        Ascent ascent = classify(candidate, new IdSet());
+        PathToRoot ascent = classify(candidate, new IdSet());
         if (ascent.fate() == Fate.DETACHED && !mayHaveMovedInside(ascent)) {
           orphans.add(ascent);
           tops.add(ascent.top());
         }
       }
     }
-    atlas.prefetch(tops, Facts::referents);
+    reader.prefetch(tops, Facts::referents);
     // What an older orphan shares with a newer one was detached by the newer.
-    orphans.sort(Comparator.comparingLong((Ascent each) -> each.detachment().commit()).reversed());
+    orphans.sort(
+        Comparator.comparingLong((PathToRoot each) -> each.detachment().commit()).reversed());
     orphans.forEach(ascent -> countBelow(ascent, new IdSet()));
   }
 
   /** Such a candidate is left until the subtree that it may belong to has been counted. */
-  private boolean mayHaveMovedInside(Ascent ascent) {
+  private boolean mayHaveMovedInside(PathToRoot ascent) {
     Detachment how = ascent.detachment();
     return how.cause() == Cause.DROPPED
         && ascent.objects() > 1
@@ -246,11 +248,11 @@ final class Previewer {
     if (listed.contains(candidate)) {
       return;
     }
-    if (unfinished.contains(candidate) || atlas.isOutOfTime()) {
+    if (unfinished.contains(candidate) || reader.isOutOfTime()) {
       complete = false;
       return;
     }
-    Ascent ascent = classify(candidate, listed);
+    PathToRoot ascent = classify(candidate, listed);
     if (ascent.fate() == Fate.DETACHED) {
       countBelow(ascent, listed);
     } else if (ascent.fate() == Fate.UNDECIDED) {
@@ -260,15 +262,15 @@ final class Previewer {
     }
   }
 
-  private Top topOf(Ascent ascent, IdSet notToEnter) {
-    Ascent fromTop =
+  private Top topOf(PathToRoot ascent, IdSet notToEnter) {
+    PathToRoot fromTop =
         ascent.path().length == 1
             ? ascent
-            : Ascent.from(ascent.top(), atlas, reachable, notToEnter);
+            : PathToRoot.from(ascent.top(), reader, reachable, notToEnter);
     return new Top(ascent.detachment(), fromTop.lastUse());
   }
 
-  private void countBelow(Ascent ascent, IdSet notToEnter) {
+  private void countBelow(PathToRoot ascent, IdSet notToEnter) {
     if (!listed.contains(ascent.top())) {
       Queue<Top> tops = new ArrayDeque<>(List.of(topOf(ascent, notToEnter)));
       while (!tops.isEmpty()) {
@@ -307,7 +309,7 @@ final class Previewer {
 
     /** Returns the other tops that it met. */
     List<Top> run() {
-      while (!edge.isEmpty() && !atlas.isOutOfTime()) {
+      while (!edge.isEmpty() && !reader.isOutOfTime()) {
         IdSet batch = edge.take(ROWS_AT_ONCE).without(listed).without(setAside);
         orphansAmong(batch).forEach(this::meet);
         postponed.addAll(batch.and(doubtful).without(detached));
@@ -370,7 +372,7 @@ final class Previewer {
       stirred |= row.used() > gatheredAt;
       for (long[] page = row.referents();
           page.length > 0;
-          page = atlas.pageAfter(row.id(), false, page)) {
+          page = reader.pageAfter(row.id(), false, page)) {
         Arrays.stream(page).filter(id -> !reachable.contains(id)).forEach(edge::add);
       }
     }
@@ -402,12 +404,12 @@ final class Previewer {
   /** The top's row has the drop also if it is not known to be the one that left it an orphan. */
   private long droppedAt(Detachment how) {
     return how.cause() == Cause.DROPPED
-        ? atlas.load(IdSet.of(how.top())).getFirst().drop().byParent().commit()
+        ? reader.load(IdSet.of(how.top())).getFirst().drop().byParent().commit()
         : NEVER;
   }
 
   private List<Facts> orphansAmong(IdSet ids) {
-    List<Facts> read = atlas.load(ids);
+    List<Facts> read = reader.load(ids);
     metTheDead |=
         read.stream()
             .anyMatch(
@@ -417,7 +419,7 @@ final class Previewer {
     List<Facts> rows = read.stream().filter(Facts::isPresent).toList();
     IdSet shared = new IdSet();
     for (Facts row : rows) {
-      boolean whole = !atlas.mayGoOn(row.referrers());
+      boolean whole = !reader.mayGoOn(row.referrers());
       if (whole
           && row.drop().commit() <= beganAt
           && Arrays.stream(row.referrers()).allMatch(detached::contains)
@@ -430,7 +432,7 @@ final class Previewer {
         shared.add(row.id());
       }
     }
-    atlas.prefetch(shared, row -> new long[] {row.lead()});
+    reader.prefetch(shared, row -> new long[] {row.lead()});
     shared.forEach(id -> classify(id, detached));
     return rows.stream().filter(row -> detached.contains(row.id())).toList();
   }
@@ -448,15 +450,15 @@ final class Previewer {
     return Arrays.stream(ids).anyMatch(detachedMeanwhile::contains);
   }
 
-  private Ascent classify(long id, IdSet notToEnter) {
+  private PathToRoot classify(long id, IdSet notToEnter) {
     replica.loop().giveWay();
-    Ascent ascent = Ascent.from(id, atlas, reachable, notToEnter);
-    long readAt = notToEnter.isEmpty() ? atlas.position() : beganAt;
+    PathToRoot ascent = PathToRoot.from(id, reader, reachable, notToEnter);
+    long readAt = notToEnter.isEmpty() ? reader.position() : beganAt;
     if (ascent.fate() == Fate.DETACHED
         && (ascent.steadySince() > readAt
             || ascent.usedMeanwhile().contains(id)
             || !followsFrom(ascent.notEntered(), ascent.lastUse()))) {
-      Ascent again = walkUntilSteady(id, ascent);
+      PathToRoot again = walkUntilSteady(id, ascent);
       note(id, again);
       return again.fate() == Fate.DETACHED && !notToEnter.isEmpty() ? ascent : again;
     }
@@ -465,12 +467,12 @@ final class Previewer {
   }
 
   /** It trusts no earlier verdict of detached, since that object may have been linked since. */
-  private Ascent walkUntilSteady(long id, Ascent first) {
-    Ascent ascent = first;
+  private PathToRoot walkUntilSteady(long id, PathToRoot first) {
+    PathToRoot ascent = first;
     for (int walks = 1; walks < MOST_WALKS; walks++) {
-      atlas.advanceTo(Math.max(ascent.steadySince(), ascent.lastUse()));
-      ascent = Ascent.from(id, atlas, reachable, new IdSet());
-      if (ascent.fate() != Fate.DETACHED || ascent.steadySince() <= atlas.position()) {
+      reader.advanceTo(Math.max(ascent.steadySince(), ascent.lastUse()));
+      ascent = PathToRoot.from(id, reader, reachable, new IdSet());
+      if (ascent.fate() != Fate.DETACHED || ascent.steadySince() <= reader.position()) {
         return ascent;
       }
     }
@@ -478,7 +480,7 @@ final class Previewer {
     return ascent;
   }
 
-  private void note(long id, Ascent ascent) {
+  private void note(long id, PathToRoot ascent) {
     if (ascent.fate() == Fate.REACHABLE) {
       Arrays.stream(ascent.path()).forEach(reachable::add);
     } else if (ascent.fate() == Fate.DETACHED) {

@@ -5,6 +5,7 @@ import winnow.collector.index.LastDrop;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls.CountedSet;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.model.message.StoreCalls;
 
 /** What an explanation or a preview asks the index partitions. */
@@ -12,6 +13,7 @@ final class Questions {
 
   private Questions() {}
 
+  @RequestId(0x1e287d1ec77b7faaL)
   record Describe(int partition, long need, IdSet ids) implements Request<Described> {}
 
   record Described(List<Facts> rows, long position) {}
@@ -33,11 +35,13 @@ final class Questions {
   }
 
   /** A later page of an object's referrers ({@code up}) or referents. */
+  @RequestId(0xf269c59724158e1dL)
   record More(int partition, long need, long id, boolean up, long from) implements Request<Ids> {}
 
   record Ids(long[] ids) {}
 
   /** Up to about {@code limit} candidates that were queued after {@code since}. */
+  @RequestId(0x760d05a7aa78f367L)
   record Queued(int partition, long need, long since, int limit, List<CountedSet> sets)
       implements Request<Candidates> {}
 
@@ -45,6 +49,7 @@ final class Questions {
   record Candidates(IdSet ids, boolean all, List<IdSet> inSets) {}
 
   /** Up to {@code limit} references that objects reclaimed after {@code since} still hold. */
+  @RequestId(0x73b431a7a142909aL)
   record Unreleased(int partition, long need, long since, int limit)
       implements Request<Referents> {}
 
@@ -52,6 +57,7 @@ final class Questions {
   record Referents(IdSet ids, boolean all, long position) {}
 
   /** Asks for the way up from objects that may be reclaimed, and even purged. */
+  @RequestId(0xb295b1fc37505b30L)
   record Recall(int partition, long need, IdSet ids) implements Request<Recalled> {}
 
   record Recalled(List<Link> links) {}

@@ -98,7 +98,7 @@ public final class CandidateQueue {
 
   private final NavigableMap<Long, IdSet> queuedBehindOffer = new TreeMap<>();
 
-  CandidateQueue(Replica replica, Limits limits) {
+  CandidateQueue(Replica replica, CollectorTuning limits) {
     tickEntries = limits.paging().tickEntries();
     this.replica = replica;
     stored = replica.rows();

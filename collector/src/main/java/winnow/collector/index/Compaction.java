@@ -21,12 +21,12 @@ final class Compaction {
   private static final long BUSY_PAUSE_MS = 120_000;
 
   private final Replica replica;
-  private final Census census;
+  private final IndexHeader census;
   private long removedAtLastCheck;
   private long lastRemovalMs;
   private long lastRunMs;
 
-  Compaction(Replica replica, Census census) {
+  Compaction(Replica replica, IndexHeader census) {
     this.replica = replica;
     this.census = census;
     lastRunMs = replica.loop().millis();

@@ -17,7 +17,7 @@ public final class FrozenIndex implements IndexView {
   private final LinkChunks referents;
   private final LinkChunks referrers;
 
-  public FrozenIndex(Replica.Checkpoint checkpoint, Limits limits) {
+  public FrozenIndex(Replica.Checkpoint checkpoint, CollectorTuning limits) {
     stored = checkpoint.rows();
     reclaimed = checkpoint.reclaimed();
     referents = new LinkChunks(stored, LinkChunks.REFERENTS, limits);

@@ -44,9 +44,9 @@ public final class Index {
   }
 
   private final Replica replica;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final Alarm alarm;
-  private final Census census;
+  private final IndexHeader census;
   private final RankEra era;
   private final RowTable rows;
   private final LinkEditor referents;
@@ -64,14 +64,15 @@ public final class Index {
    *
    * @param beforeUse is shown the old row of each object that a commit uses
    */
-  public Index(Replica replica, Limits limits, Consumer<Row> beforeUse, Departures departures) {
+  public Index(
+      Replica replica, CollectorTuning limits, Consumer<Row> beforeUse, Departures departures) {
     this.departures = departures;
     this.replica = replica;
     this.limits = limits;
     this.beforeUse = beforeUse;
     Rows stored = replica.rows();
     alarm = new Alarm(replica);
-    census = new Census(stored);
+    census = new IndexHeader(stored);
     era = new RankEra(stored);
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
@@ -105,7 +106,7 @@ public final class Index {
     return era;
   }
 
-  public Limits limits() {
+  public CollectorTuning limits() {
     return limits;
   }
 

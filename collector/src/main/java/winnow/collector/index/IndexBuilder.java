@@ -52,8 +52,8 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   }
 
   private final long marker;
-  private final Limits limits;
-  private final Census census;
+  private final CollectorTuning limits;
+  private final IndexHeader census;
   private final BlockWriter rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
@@ -71,10 +71,10 @@ public final class IndexBuilder implements ReplicaKind.Builder {
 
   private long sum;
 
-  public IndexBuilder(Rows stored, DataFile scratch, long marker, Limits limits) {
+  public IndexBuilder(Rows stored, DataFile scratch, long marker, CollectorTuning limits) {
     this.marker = marker;
     this.limits = limits;
-    census = new Census(stored);
+    census = new IndexHeader(stored);
     new RankEra(stored).built(marker);
     rows = new BlockWriter(stored, limits.storage().blockRows());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);

@@ -31,7 +31,7 @@ public final class LinkChunks {
   private final char kind;
   private final int pageIds;
 
-  LinkChunks(KeyValueReader stored, char kind, Limits limits) {
+  LinkChunks(KeyValueReader stored, char kind, CollectorTuning limits) {
     pageIds = limits.paging().linkIds();
     this.stored = stored;
     this.kind = kind;

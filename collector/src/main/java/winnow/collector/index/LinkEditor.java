@@ -23,13 +23,13 @@ final class LinkEditor {
 
   private final Rows stored;
   private final LinkChunks chunks;
-  private final Limits limits;
+  private final CollectorTuning limits;
 
   /** For chunks that were edited lately, the lowest id that each is known to cover. */
   private final NavigableMap<ChunkName, Long> ranges =
       new TreeMap<>(Comparator.comparingLong(ChunkName::owner).thenComparingLong(ChunkName::bound));
 
-  LinkEditor(Rows stored, char kind, Limits limits) {
+  LinkEditor(Rows stored, char kind, CollectorTuning limits) {
     this.stored = stored;
     this.limits = limits;
     chunks = new LinkChunks(stored, kind, limits);

@@ -29,8 +29,8 @@ public final class PageUpgrade {
   private PageUpgrade() {}
 
   /** Blocks until the table is of the present format. */
-  public static void run(KeyValues table, Limits limits) {
-    Census.raiseFormat(table);
+  public static void run(KeyValues table, CollectorTuning limits) {
+    IndexHeader.raiseFormat(table);
     byte[] from = Keys.of(PAGE);
     for (List<KeyValues.Change> changes = convertSome(table, from, limits.storage());
         !changes.isEmpty();
@@ -48,7 +48,7 @@ public final class PageUpgrade {
 
   /** New blocks, and then the removal of their pages in ascending order. */
   private static List<KeyValues.Change> convertSome(
-      KeyValues table, byte[] from, Limits.Storage limits) {
+      KeyValues table, byte[] from, CollectorTuning.Storage limits) {
     List<KeyValues.Change> blocks = new ArrayList<>();
     List<KeyValues.Change> removals = new ArrayList<>();
     try (KeyValueReader.Scan scan = table.scan(from, Keys.after(PAGE))) {

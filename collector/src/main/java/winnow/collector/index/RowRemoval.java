@@ -25,7 +25,7 @@ final class RowRemoval {
   private final Replica replica;
   private final DeadRows unreleased;
   private final DeadRows released;
-  private final Census census;
+  private final IndexHeader census;
   private final Compaction compaction;
   private final LongConsumer removeRow;
   private final Runnable afterBatch;
@@ -34,7 +34,7 @@ final class RowRemoval {
       Replica replica,
       DeadRows unreleased,
       DeadRows released,
-      Census census,
+      IndexHeader census,
       LongConsumer removeRow,
       Runnable afterBatch) {
     this.replica = replica;

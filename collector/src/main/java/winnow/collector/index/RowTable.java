@@ -19,13 +19,13 @@ import winnow.runtime.KeyValueReader;
  */
 final class RowTable {
   private final BlockStore store;
-  private final Limits.Storage limits;
+  private final CollectorTuning.Storage limits;
   private final int cacheBytes;
   private final Long2ObjectLinkedOpenHashMap<Block> cache = new Long2ObjectLinkedOpenHashMap<>();
   private long cachedBytes;
   private @Nullable Block open;
 
-  RowTable(Rows stored, Limits limits) {
+  RowTable(Rows stored, CollectorTuning limits) {
     this.limits = limits.storage();
     store = new BlockStore(stored, this.limits.blockRows());
     cacheBytes = limits.cacheBytes();

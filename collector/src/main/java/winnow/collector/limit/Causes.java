@@ -14,10 +14,11 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.LimitCalls.Terms;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -35,6 +36,7 @@ public record Causes(
     Map<Long, int[]> partitions,
     long lastUse,
     boolean anyReclaimed) {
+  @RequestId(0x9e4ab8657f9059e3L)
   record Classify(int partition, Viewpoint view, IdSet ids) implements Request<Classified> {}
 
   record Classified(List<Cause> causes, long lastUse, boolean anyReclaimed) {}
@@ -42,6 +44,7 @@ public record Causes(
   /** {@code partitions} is empty if the copy does not know them. */
   record Cause(long commit, IdSet ids, int[] partitions) {}
 
+  @RequestId(0x1f3eadf78d4e39d6L)
   record GetCandidates(int partition, long position, IdSet commits)
       implements Request<Candidates> {}
 
@@ -76,17 +79,18 @@ public record Causes(
   }
 
   /** In a fiber. */
-  public static Causes of(IdSet ids, Scout scout) {
+  public static Causes of(IdSet ids, SearchContext context) {
     NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
     Map<Long, int[]> partitions = new TreeMap<>();
     long lastUse = 0;
     boolean anyReclaimed = false;
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      IdSet chunk = rest.take(scout.limits().condemnIds());
+      IdSet chunk = rest.take(context.limits().condemnIds());
       for (Classified reply :
-          scout
+          context
               .copies()
-              .askEach(chunk, scout.view(), (to, share) -> new Classify(to, scout.view(), share))) {
+              .askEach(
+                  chunk, context.view(), (to, share) -> new Classify(to, context.view(), share))) {
         for (Cause cause : reply.causes()) {
           byCommit.computeIfAbsent(cause.commit(), _ -> new IdSet()).addAll(cause.ids());
           if (cause.partitions().length > 0) {
@@ -114,7 +118,7 @@ public record Causes(
   }
 
   /** In a fiber: the due candidates of some of the commits, wherever they are. */
-  NavigableMap<Long, IdSet> candidatesOf(IdSet commits, Scout scout) {
+  NavigableMap<Long, IdSet> candidatesOf(IdSet commits, SearchContext context) {
     Map<Integer, IdSet> questions = new TreeMap<>();
     IdSet unplaced = commits.copy();
     partitions.forEach(
@@ -125,15 +129,15 @@ public record Causes(
           }
         });
     if (!unplaced.isEmpty()) {
-      scout.replica().counters().get("counts_of_all_partitions").increment();
-      IntStream.range(0, scout.replica().partitions())
+      context.replica().counters().get("counts_of_all_partitions").increment();
+      IntStream.range(0, context.replica().partitions())
           .forEach(to -> questions.computeIfAbsent(to, _ -> new IdSet()).addAll(unplaced));
     }
     List<Promise<Candidates>> replies = new ArrayList<>();
-    Viewpoint view = scout.view();
+    Viewpoint view = context.view();
     questions.forEach(
         (to, asked) ->
-            replies.add(scout.copies().ask(new GetCandidates(to, view.position(), asked), view)));
+            replies.add(context.copies().ask(new GetCandidates(to, view.position(), asked), view)));
     NavigableMap<Long, IdSet> found = new TreeMap<>();
     for (Candidates reply : Promise.awaitAll(replies)) {
       reply

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import winnow.collector.index.LastDrop;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.InUseCalls.Cut;
 
@@ -15,18 +15,18 @@ import winnow.model.message.InUseCalls.Cut;
 public final class Cuts {
   private static final int AT_EACH_END = 4;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Neighbours neighbours;
   private int roundTrips;
 
-  private Cuts(Scout scout) {
-    this.scout = scout;
-    neighbours = new Neighbours(scout, _ -> spend());
+  private Cuts(SearchContext context) {
+    this.context = context;
+    neighbours = new Neighbours(context, _ -> spend());
   }
 
   /** In a fiber: the oldest and the newest among a sample of the search's members. */
-  public static List<Cut> into(Search search, Scout scout) {
-    List<Cut> all = new Cuts(scout).find(search);
+  public static List<Cut> into(Search search, SearchContext context) {
+    List<Cut> all = new Cuts(context).find(search);
     return IntStream.range(0, all.size())
         .filter(at -> at < AT_EACH_END || at >= all.size() - AT_EACH_END)
         .mapToObj(all::get)
@@ -34,8 +34,8 @@ public final class Cuts {
   }
 
   /** In a fiber: those that a short walk finds reachable or reclaimed. */
-  public static IdSet mendedAmong(IdSet ids, Scout scout) {
-    return ids.without(new Cuts(scout).detachedAmong(ids, new IdSet(), ids));
+  public static IdSet mendedAmong(IdSet ids, SearchContext context) {
+    return ids.without(new Cuts(context).detachedAmong(ids, new IdSet(), ids));
   }
 
   private List<Cut> find(Search search) {
@@ -50,7 +50,7 @@ public final class Cuts {
         .forEach(parents::add);
     IdSet inside = detachedAmong(parents, search.members(), search.members());
     Map<Long, LastDrop> holders = new HashMap<>();
-    new Neighbours(scout, _ -> {})
+    new Neighbours(context, _ -> {})
         .above(parents.without(inside))
         .forEach(row -> holders.put(row.id(), row.drop()));
     return rows.stream()
@@ -83,7 +83,7 @@ public final class Cuts {
   }
 
   private void spend() {
-    if (roundTrips++ > scout.limits().searching().quickRoundTrips()) {
+    if (roundTrips++ > context.limits().searching().quickRoundTrips()) {
       throw new OrphanCount.Unfinished();
     }
   }

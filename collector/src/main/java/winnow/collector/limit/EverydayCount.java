@@ -4,8 +4,8 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.LimitCalls.Terms;
 
@@ -31,7 +31,7 @@ final class EverydayCount {
 
   private static final long ROWS_A_CANDIDATE = 128;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Search search;
   private final Terms terms;
   private final Neighbours neighbours;
@@ -45,18 +45,19 @@ final class EverydayCount {
   private long rowsRead;
   private long roundTrips;
 
-  private EverydayCount(Scout scout, Search search, Terms terms, IdSet candidates, Causes known) {
-    this.scout = scout;
+  private EverydayCount(
+      SearchContext context, Search search, Terms terms, IdSet candidates, Causes known) {
+    this.context = context;
     this.search = search;
     this.terms = terms;
-    neighbours = new Neighbours(scout, this::spend);
+    neighbours = new Neighbours(context, this::spend);
     // The parts of a job that is split would each take nearly as many round trips as the whole.
-    mostRows = scout.limits().quickRows() + ROWS_A_CANDIDATE * candidates.size();
+    mostRows = context.limits().quickRows() + ROWS_A_CANDIDATE * candidates.size();
     mostRoundTrips =
         2 * Reachability.HINT_STEPS
-            + scout.limits().searching().quickRoundTrips()
+            + context.limits().searching().quickRoundTrips()
             + candidates.size();
-    causes = known.and(Causes.of(search.queuedMembers().without(candidates), scout));
+    causes = known.and(Causes.of(search.queuedMembers().without(candidates), context));
     unmet = new TreeMap<>(causes.byCommit());
   }
 
@@ -67,17 +68,17 @@ final class EverydayCount {
    * @throws OrphanCount.Unfinished if it takes more rows than a quick sweep may read
    */
   static OptionalLong bound(
-      Scout scout,
+      SearchContext context,
       Search search,
       Terms terms,
       IdSet candidates,
       Causes causes,
       ClimbedPaths paths) {
-    if (search.members().size() > Math.min(terms.limit(), scout.limits().quickRows())) {
+    if (search.members().size() > Math.min(terms.limit(), context.limits().quickRows())) {
       return OptionalLong.empty();
     }
     try {
-      long bound = new EverydayCount(scout, search, terms, candidates, causes).run(paths);
+      long bound = new EverydayCount(context, search, terms, candidates, causes).run(paths);
       return bound <= terms.limit() ? OptionalLong.of(bound) : OptionalLong.empty();
     } catch (LeftToTheCount e) {
       return OptionalLong.empty();
@@ -95,7 +96,8 @@ final class EverydayCount {
     unmet.values().forEach(next::addAll);
     next.addAll(meet(ids -> ids.size() <= FEW_CANDIDATES || ids.intersects(members)));
     while (true) {
-      IdSet counted = bound.extend(next, held -> giveUpIfLarge(held > scout.limits().quickRows()));
+      IdSet counted =
+          bound.extend(next, held -> giveUpIfLarge(held > context.limits().quickRows()));
       next = meet(counted::intersects);
       if (next.isEmpty()) {
         return counted.size();
@@ -114,23 +116,23 @@ final class EverydayCount {
         });
     commits.forEach(unmet::remove);
     IdSet all = new IdSet();
-    for (IdSet candidates : causes.candidatesOf(commits, scout).values()) {
+    for (IdSet candidates : causes.candidatesOf(commits, context).values()) {
       // Each of the commit's many jobs would read them all. The exact count takes them at once.
-      leaveIf(candidates.size() > scout.limits().sweepCandidates());
+      leaveIf(candidates.size() > context.limits().sweepCandidates());
       all.addAll(candidates);
     }
     return all;
   }
 
   private void spend(long rows) {
-    scout.checkStillWanted();
+    context.checkStillWanted();
     rowsRead += rows;
     giveUpIfLarge(rowsRead > mostRows);
     leaveIf(++roundTrips > mostRoundTrips);
   }
 
   private void giveUpIfLarge(boolean isLarge) {
-    if (isLarge && !scout.view().background()) {
+    if (isLarge && !context.view().background()) {
       throw new OrphanCount.Unfinished();
     }
     leaveIf(isLarge);

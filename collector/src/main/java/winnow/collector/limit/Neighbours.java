@@ -13,9 +13,10 @@ import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.RootSurvey;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 
@@ -44,6 +45,7 @@ final class Neighbours {
       long[] referents,
       boolean allReferents) {}
 
+  @RequestId(0x0a6bc51addab22fbL)
   record GetAbove(int partition, Viewpoint view, IdSet ids) implements Request<Aboves> {}
 
   record Aboves(List<Above> rows, Surveyed surveyed) {}
@@ -58,8 +60,10 @@ final class Neighbours {
   }
 
   /** Losing it costs only time. */
+  @RequestId(0x1e507ec87f8b6578L)
   record NoteReached(int partition, Surveyed survey, IdSet ids) implements Request<Request.Done> {}
 
+  @RequestId(0x1b6b87f9f98bc979L)
   record GetLinks(int partition, Viewpoint view, IdSet ids, boolean up) implements Request<Links> {}
 
   /** {@code left} are those of the request that it did not get to, since others were wide. */
@@ -68,7 +72,7 @@ final class Neighbours {
   /** Times the round trips after which a flood spreads. A survey scans the whole index. */
   private static final long SURVEY_PATIENCE = 8;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final LongConsumer beforeRead;
 
   /** A row that was used after the count began may name objects that are as new. */
@@ -79,10 +83,10 @@ final class Neighbours {
   /**
    * @param beforeRead hears how many rows each round trip asks for, and may throw to end the work
    */
-  Neighbours(Scout scout, LongConsumer beforeRead) {
-    this.scout = scout;
+  Neighbours(SearchContext context, LongConsumer beforeRead) {
+    this.context = context;
     this.beforeRead = beforeRead;
-    view = scout.view();
+    view = context.view();
   }
 
   static void serve(Replica replica, Index index) {
@@ -105,7 +109,7 @@ final class Neighbours {
 
   /** How many ids {@link #above} should get at once. */
   int batchSize() {
-    return scout.limits().sweepCandidates();
+    return context.limits().sweepCandidates();
   }
 
   /** No row that it reads from now on is older. */
@@ -117,7 +121,7 @@ final class Neighbours {
   List<Above> above(IdSet ids) {
     beforeRead.accept(ids.size());
     List<Above> rows = new ArrayList<>();
-    scout
+    context
         .copies()
         .askEach(ids, view, (to, share) -> new GetAbove(to, view, share))
         .forEach(
@@ -136,7 +140,7 @@ final class Neighbours {
 
   /** How many round trips a walk makes before it is worth a {@link #survey}. */
   long surveyAfter() {
-    return SURVEY_PATIENCE * scout.limits().spreading().roundTrips();
+    return SURVEY_PATIENCE * context.limits().spreading().roundTrips();
   }
 
   /**
@@ -144,21 +148,22 @@ final class Neighbours {
    * So the walks of all partitions gain by it.
    */
   Promise<Boolean> survey(BooleanSupplier wanted) {
-    return scout
+    return context
         .replica()
         .loop()
         .fork(
             () -> {
-              RootSurvey.run(scout.with(view.inBackground(true)), wanted).ifPresent(this::announce);
+              RootSurvey.run(context.with(view.inBackground(true)), wanted)
+                  .ifPresent(this::announce);
               return true;
             });
   }
 
   private void announce(RootSurvey.Reached reached) {
     Surveyed survey = new Surveyed(reached.position(), reached.every());
-    Map<Integer, IdSet> shares = reached.samples().byPartition(scout.replica().partitions());
-    for (int to = 0; to < scout.replica().partitions(); to++) {
-      scout.copies().tellAll(new NoteReached(to, survey, shares.getOrDefault(to, new IdSet())));
+    Map<Integer, IdSet> shares = reached.samples().byPartition(context.replica().partitions());
+    for (int to = 0; to < context.replica().partitions(); to++) {
+      context.copies().tellAll(new NoteReached(to, survey, shares.getOrDefault(to, new IdSet())));
     }
   }
 
@@ -183,10 +188,10 @@ final class Neighbours {
   private IdSet links(IdSet ids, boolean up) {
     IdSet found = new IdSet();
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      IdSet batch = rest.take(scout.limits().followRows());
+      IdSet batch = rest.take(context.limits().followRows());
       beforeRead.accept(batch.size());
       for (Links reply :
-          scout.copies().askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))) {
+          context.copies().askEach(batch, view, (to, share) -> new GetLinks(to, view, share, up))) {
         found.addAll(reply.ids());
         rest.addAll(reply.left());
       }

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import winnow.collector.index.LastDrop;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord.AskApproval;
 import winnow.model.message.LimitCalls.Question;
@@ -36,7 +36,7 @@ public final class OrphanCount {
   /** What the operator has been told of one commit, or is about to be. */
   private record Asked(long objects, IdSet tops) {}
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Search search;
   private final Terms terms;
   private final Neighbours neighbours;
@@ -55,12 +55,12 @@ public final class OrphanCount {
   private long rowsRead;
   private long roundTrips;
 
-  public OrphanCount(Scout scout, Search search, Terms terms, LongPaths longPaths) {
+  public OrphanCount(SearchContext context, Search search, Terms terms, LongPaths longPaths) {
     this.longPaths = longPaths;
-    this.scout = scout;
+    this.context = context;
     this.search = search;
     this.terms = terms;
-    neighbours = new Neighbours(scout, this::spend);
+    neighbours = new Neighbours(context, this::spend);
     reattached = new Reattached(neighbours);
   }
 
@@ -78,19 +78,19 @@ public final class OrphanCount {
     search.beginCounting(id -> longPaths.findSoon(id, pathsSince, neighbours, search.members()));
     searchFrom(candidates);
     OptionalLong bound =
-        EverydayCount.bound(scout, search, terms, candidates, causes, longPaths.climbed());
+        EverydayCount.bound(context, search, terms, candidates, causes, longPaths.climbed());
     return bound.isPresent() ? bound.getAsLong() : countExactly(candidates, newestCommit);
   }
 
   /** A quick search may leave some undecided, as it does with no limit. */
   private void searchFrom(IdSet candidates) {
-    if (scout.view().background()) {
+    if (context.view().background()) {
       decide(candidates);
       return;
     }
     undecided = search.confirm(candidates);
     // A thorough sweep takes all of one candidate's set, and spares the rest another count.
-    if (!search.extend(scout.limits().quickRows())
+    if (!search.extend(context.limits().quickRows())
         || (search.hasLeftOut() && candidates.size() == 1)) {
       throw new Unfinished();
     }
@@ -98,11 +98,11 @@ public final class OrphanCount {
   }
 
   private long countExactly(IdSet candidates, long newestCommit) {
-    if (!scout.view().background() && (!undecided.isEmpty() || search.hasLeftOut())) {
+    if (!context.view().background() && (!undecided.isEmpty() || search.hasLeftOut())) {
       throw new Unfinished();
     }
     search.skipReachable(); // The candidates that it goes on to are other jobs' to settle.
-    Reachability first = asOf(scout.view().horizon());
+    Reachability first = asOf(context.view().horizon());
     first.countOnlyThrough(newestCommit);
     first.assumeDetached(search.members());
     IdSet detached = first.detachedAmong(candidates);
@@ -120,7 +120,7 @@ public final class OrphanCount {
       return members.size(); // There is no commit to ask about.
     }
     long newestMet = candidatesByCommit.lastKey();
-    Reachability graph = newestMet <= newestCommit ? first : asOf(scout.view().horizon());
+    Reachability graph = newestMet <= newestCommit ? first : asOf(context.view().horizon());
     graph.countOnlyThrough(Math.max(newestMet, newestCommit));
     graph.assumeDetached(members);
     searched.addAll(search.survivors());
@@ -195,11 +195,11 @@ public final class OrphanCount {
         return commit;
       }
     }
-    Causes queued = Causes.of(search.queuedMembers().and(members), scout);
+    Causes queued = Causes.of(search.queuedMembers().and(members), context);
     if (queued.byCommit().isEmpty() && terms.approves(search.due())) {
       return search.due();
     }
-    return (queued.byCommit().isEmpty() ? Causes.of(members, scout) : queued).main();
+    return (queued.byCommit().isEmpty() ? Causes.of(members, context) : queued).main();
   }
 
   /** It matters only to a commit that has an orphan left, and no question yet. */
@@ -224,12 +224,12 @@ public final class OrphanCount {
   private IdSet widen(IdSet detachedCandidates, IdSet searched) {
     IdSet queued = search.queuedMembers();
     queued.addAll(detachedCandidates);
-    Causes causes = Causes.of(queued, scout);
+    Causes causes = Causes.of(queued, context);
     IdSet fresh = causes.commits().without(commitsMet);
     commitsMet.addAll(fresh);
     IdSet next = new IdSet();
     causes
-        .candidatesOf(fresh.without(IdSet.of(terms.approved())), scout)
+        .candidatesOf(fresh.without(IdSet.of(terms.approved())), context)
         .forEach(
             (commit, ids) -> {
               candidatesByCommit.put(commit, ids);
@@ -310,15 +310,15 @@ public final class OrphanCount {
   }
 
   private void spend(long rows) {
-    scout.checkStillWanted();
+    context.checkStillWanted();
     rowsRead += rows;
     // A job of many commits that is given up is split, and each part costs nearly as much again.
     long mostRoundTrips =
         2 * Reachability.HINT_STEPS
-            + scout.limits().searching().quickRoundTrips()
+            + context.limits().searching().quickRoundTrips()
             + commitsMet.size();
-    if (!scout.view().background()
-        && (rowsRead > scout.limits().quickRows() || ++roundTrips > mostRoundTrips)) {
+    if (!context.view().background()
+        && (rowsRead > context.limits().quickRows() || ++roundTrips > mostRoundTrips)) {
       throw new Unfinished();
     }
   }

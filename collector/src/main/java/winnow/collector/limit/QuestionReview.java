@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.collector.index.RankEra;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.LedgerRecord;
@@ -25,16 +25,17 @@ public final class QuestionReview {
   private final Replica replica;
   private final RankEra era;
   private final Approvals approvals;
-  private final Supplier<Scout> scouts;
+  private final Supplier<SearchContext> contexts;
 
   /** This partition's tops that have had a brief look, and have not been used since. */
   private IdSet seen = new IdSet();
 
-  public QuestionReview(Replica replica, RankEra era, Approvals approvals, Supplier<Scout> scouts) {
+  public QuestionReview(
+      Replica replica, RankEra era, Approvals approvals, Supplier<SearchContext> contexts) {
     this.replica = replica;
     this.era = era;
     this.approvals = approvals;
-    this.scouts = scouts;
+    this.contexts = contexts;
   }
 
   public void start() {
@@ -74,8 +75,8 @@ public final class QuestionReview {
     try {
       for (Question question : questions) {
         for (IdSet rest = used.and(question.tops()); !rest.isEmpty(); ) {
-          Scout scout = scouts.get();
-          reviewBriefly(question, rest.take(scout.limits().sweepCandidates()), scout);
+          SearchContext context = contexts.get();
+          reviewBriefly(question, rest.take(context.limits().sweepCandidates()), context);
         }
       }
     } catch (Unavailable e) {
@@ -84,8 +85,10 @@ public final class QuestionReview {
     }
   }
 
-  private void reviewBriefly(Question question, IdSet tops, Scout scout) {
-    int[] roundTripsLeft = {Reachability.HINT_STEPS + scout.limits().searching().quickRoundTrips()};
+  private void reviewBriefly(Question question, IdSet tops, SearchContext context) {
+    int[] roundTripsLeft = {
+      Reachability.HINT_STEPS + context.limits().searching().quickRoundTrips()
+    };
     LongConsumer spend =
         _ -> {
           if (roundTripsLeft[0]-- == 0) {
@@ -93,7 +96,7 @@ public final class QuestionReview {
           }
         };
     try {
-      withdrawUnlessDetached(question, tops, asItIs(new Neighbours(scout, spend)), scout);
+      withdrawUnlessDetached(question, tops, asItIs(new Neighbours(context, spend)), context);
     } catch (OrphanCount.Unfinished e) {
       // The review of all tops decides these.
     }
@@ -102,16 +105,16 @@ public final class QuestionReview {
   private void reviewAllTops() {
     List<Question> questions = questions();
     if (!questions.isEmpty()) {
-      Scout scout = scouts.get();
-      Reachability graph = asItIs(new Neighbours(scout, _ -> require(mayReview())));
-      questions.forEach(it -> withdrawUnlessDetached(it, ownTops(it), graph, scout));
+      SearchContext context = contexts.get();
+      Reachability graph = asItIs(new Neighbours(context, _ -> require(mayReview())));
+      questions.forEach(it -> withdrawUnlessDetached(it, ownTops(it), graph, context));
     }
   }
 
   private void withdrawUnlessDetached(
-      Question question, IdSet tops, Reachability graph, Scout scout) {
+      Question question, IdSet tops, Reachability graph, SearchContext context) {
     for (IdSet settled = tops.without(graph.detachedAmong(tops)); !settled.isEmpty(); ) {
-      IdSet piece = settled.take(scout.limits().condemnIds());
+      IdSet piece = settled.take(context.limits().condemnIds());
       var withdrawal = new LedgerRecord.WithdrawQuestion(question.commit(), piece);
       replica.cluster().askLedger(new LimitCalls.Withdraw(withdrawal));
     }
@@ -127,8 +130,8 @@ public final class QuestionReview {
       if (first == replica.partition()
           && needsRecount(question)
           && !approvals.terms(0).approves(question.commit())) {
-        Scout scout = scouts.get();
-        Neighbours neighbours = new Neighbours(scout, _ -> require(needsRecount(question)));
+        SearchContext context = contexts.get();
+        Neighbours neighbours = new Neighbours(context, _ -> require(needsRecount(question)));
         long left = neighbours.descend(question.tops(), asItIs(neighbours)::detachedAmong).size();
         if (left > 0 && left < question.objects()) {
           var count = new LedgerRecord.AskApproval(question.commit(), left, new IdSet());

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.DeadRows;
 import winnow.collector.index.DueTimes;
 import winnow.collector.index.Index;
-import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
-import winnow.collector.reading.Copies;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Records;
@@ -43,12 +43,16 @@ public final class Purger {
 
   private final Replica replica;
   private final Index index;
-  private final Copies copies;
+  private final IndexClient copies;
   private final BooleanSupplier sweepsAreBehind;
   private final int batchSize;
 
   public Purger(
-      Replica replica, Index index, Copies copies, Limits limits, BooleanSupplier sweepsAreBehind) {
+      Replica replica,
+      Index index,
+      IndexClient copies,
+      CollectorTuning limits,
+      BooleanSupplier sweepsAreBehind) {
     this.sweepsAreBehind = sweepsAreBehind;
     this.replica = replica;
     this.index = index;

@@ -3,8 +3,8 @@ package winnow.collector.reading;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.Limits;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
@@ -22,7 +22,7 @@ public final class Reading {
 
   private final Replica replica;
   private final Index index;
-  private final Limits.Paging paging;
+  private final CollectorTuning.Paging paging;
   private final Viewpoint view;
   private final LongAdder rowsRead;
   private long linksRead;

@@ -2,10 +2,12 @@ package winnow.collector.reading;
 
 import winnow.model.IdSet;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 
 /** Finds out which ids of any partition are reclaimed. */
 public final class ReclaimedLookup {
+  @RequestId(0xc3e8d3dd1d0f1fd1L)
   record Ask(int partition, long position, IdSet ids) implements Request<Answer> {}
 
   record Answer(IdSet ids) {}
@@ -25,7 +27,7 @@ public final class ReclaimedLookup {
   }
 
   /** In a fiber: those of the ids that are reclaimed, at or after the viewpoint's position. */
-  public static IdSet among(IdSet ids, Copies copies, Viewpoint view) {
+  public static IdSet among(IdSet ids, IndexClient copies, Viewpoint view) {
     IdSet reclaimed = new IdSet();
     copies
         .askEach(ids, view, (partition, share) -> new Ask(partition, view.position(), share))

@@ -4,6 +4,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** What a sweep asks its witnesses, and what they ask the partitions that own other ids. */
 final class EvidenceCalls {
@@ -13,6 +14,7 @@ final class EvidenceCalls {
    * Asks for the evidence on a partition's share of a closed set, at or past the viewpoint's
    * position. The first such request makes the copy a witness.
    */
+  @RequestId(0x367a9c68e61769deL)
   record Report(int partition, Viewpoint view, long sweep) implements Request<Testimony> {}
 
   /** The answer to a {@link Report}. */
@@ -26,10 +28,12 @@ final class EvidenceCalls {
   record Reported(Evidence evidence) implements Testimony {}
 
   /** Asks which of these ids the sweep never condemned, and no other has reclaimed. */
+  @RequestId(0x42266245bddf1bc5L)
   record FindOutsiders(int partition, long position, long sweep, IdSet ids)
       implements Request<Found> {}
 
   /** Asks which of these ids are members of the sweep's set. */
+  @RequestId(0xd4e256e44f275fa2L)
   record FindMembers(int partition, long position, long sweep, IdSet ids)
       implements Request<Found> {}
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
-import winnow.collector.reading.Copies;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.safety.EvidenceCalls.FindMembers;
 import winnow.collector.safety.EvidenceCalls.FindOutsiders;
@@ -23,17 +23,17 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * One copy's evidence about open sets. A {@link Watch} outlives the coordinator that asked for it,
- * so that another can finish the sweep and read nothing again.
+ * One copy's evidence about open sets. A {@link WitnessedSet} outlives the coordinator that asked
+ * for it, so that another can finish the sweep and read nothing again.
  */
 public final class Witness {
   /** A watch, with the reading that it does for a report at {@code position}. */
   private static final class Case {
-    final Watch watch;
+    final WitnessedSet watch;
     @Nullable Promise<Boolean> catchingUp;
     long position;
 
-    Case(Watch watch) {
+    Case(WitnessedSet watch) {
       this.watch = watch;
     }
   }
@@ -45,7 +45,7 @@ public final class Witness {
     this.replica = replica;
   }
 
-  public void serve(Index index, Copies copies) {
+  public void serve(Index index, IndexClient copies) {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(Report.class, partition, request -> report(request, index, copies));
@@ -69,7 +69,7 @@ public final class Witness {
     cases.remove(set);
   }
 
-  private Testimony report(Report request, Index index, Copies copies) {
+  private Testimony report(Report request, Index index, IndexClient copies) {
     Viewpoint view = request.view();
     replica.awaitPosition(view.position());
     OpenSet set =
@@ -78,7 +78,8 @@ public final class Witness {
             .openSet(request.sweep())
             .filter(open -> open.close().isPresent() && open.closedAt() <= view.position())
             .orElseThrow(() -> new Unavailable("sweep " + request.sweep() + " has ended"));
-    Case open = cases.computeIfAbsent(set, _ -> new Case(new Watch(replica, index, copies, set)));
+    Case open =
+        cases.computeIfAbsent(set, _ -> new Case(new WitnessedSet(replica, index, copies, set)));
     if (open.catchingUp == null) {
       open.position = view.position();
       open.catchingUp = replica.loop().fork(() -> catchUp(set, open, view));

@@ -20,7 +20,7 @@ import winnow.model.log.CollectorRecord;
  *
  * <p>Each round reads one more level. It follows only hints until they run out, or for a few
  * rounds, and then tries more referrers of whatever is still in doubt. Walks share the rows above
- * them. One that needs too many rows or rounds is left to {@link Climb}.
+ * them. One that needs too many rows or rounds is left to {@link UnboundedConfirm}.
  */
 final class Confirm {
   private static final int WIDEN_EVERY = 8;
@@ -61,7 +61,7 @@ final class Confirm {
     }
   }
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Findings findings;
 
   /** Whether the walks start at candidates, and not at referents of the members. */
@@ -75,12 +75,12 @@ final class Confirm {
   /** A row that was used after the sweep began may name referrers that are as new. */
   private long position;
 
-  private Confirm(Scout scout, Findings findings, boolean ofCandidates) {
-    this.scout = scout;
+  private Confirm(SearchContext context, Findings findings, boolean ofCandidates) {
+    this.context = context;
     this.findings = findings;
     this.ofCandidates = ofCandidates;
-    lowering = new Lowering(scout);
-    position = scout.view().position();
+    lowering = new Lowering(context);
+    position = context.view().position();
     node(Ids.ROOT).rank = Rank.BOTTOM;
   }
 
@@ -88,16 +88,16 @@ final class Confirm {
    * Adds the dead to the findings, and returns those that are neither dead nor kept. Each that is
    * kept has a support or another turn.
    */
-  static IdSet candidates(Scout scout, Findings findings, IdSet ids) {
-    return new Confirm(scout, findings, true).run(ids);
+  static IdSet candidates(SearchContext context, Findings findings, IdSet ids) {
+    return new Confirm(context, findings, true).run(ids);
   }
 
   /**
    * The same for referents of the members, whose release will queue them if need be. What ranks
    * above a member may hang from it, so only what ranks below all of them keeps a referent.
    */
-  static IdSet referents(Scout scout, Findings findings, IdSet ids) {
-    return new Confirm(scout, findings, false).run(ids);
+  static IdSet referents(SearchContext context, Findings findings, IdSet ids) {
+    return new Confirm(context, findings, false).run(ids);
   }
 
   private IdSet run(IdSet ids) {
@@ -114,10 +114,10 @@ final class Confirm {
   }
 
   private void explore() {
-    int mostRows = starts.size() * WIDEN_EVERY + scout.limits().confirmRows();
+    int mostRows = starts.size() * WIDEN_EVERY + context.limits().confirmRows();
     long widthBefore = starts.size();
     for (int round = 1;
-        round <= scout.limits().searching().confirmRounds() && nodes.size() <= mostRows;
+        round <= context.limits().searching().confirmRounds() && nodes.size() <= mostRows;
         round++) {
       List<Node> open = open();
       IdSet unread = unread(open);
@@ -133,7 +133,7 @@ final class Confirm {
         }
         unread = unread(open());
       }
-      scout.with(scout.view().at(position)).sketch(unread).forEach(this::note);
+      context.with(context.view().at(position)).sketch(unread).forEach(this::note);
       keepThoseUnderLower();
     }
   }
@@ -180,7 +180,8 @@ final class Confirm {
     node.row = row;
     node.due = row.due();
     node.rank = row.rank();
-    node.kept = node.isStart && (ofCandidates ? findings.keepsItself(row, scout) : node.isInUse());
+    node.kept =
+        node.isStart && (ofCandidates ? findings.keepsItself(row, context) : node.isInUse());
     if (node.isStart && !ofCandidates && row.anchor() == Anchor.USED) {
       findings.referentUsedAt = Math.max(findings.referentUsedAt, row.used());
     }
@@ -280,7 +281,7 @@ final class Confirm {
     if (orTop) {
       SearchCalls.Sketch top = Objects.requireNonNull(path.getLast().row);
       if (top.anchor().isAUse()) {
-        scout.keptByUse().accept(top.id());
+        context.keptByUse().accept(top.id());
       }
       var slots = Lowering.Slots.below(start.rank);
       lower(start, path.reversed(), CollectorRecord.Lowered.NO_SUPPORT, slots);
@@ -309,7 +310,7 @@ final class Confirm {
     for (Node node : dead) {
       if (node.up == null) {
         findings.due = Math.min(findings.due, node.due);
-        if (!node.hangsFromAMember && !scout.view().background()) {
+        if (!node.hangsFromAMember && !context.view().background()) {
           findings.tops.add(node.id, node.due);
         }
       }

@@ -4,10 +4,10 @@ import winnow.model.IdSet;
 
 /** A flood down the references, which asks nothing about what is alive. Each call waits. */
 public final class Descent {
-  private final Flood flood;
+  private final PartitionedWalk flood;
 
-  Descent(Scout scout) {
-    flood = new Flood(scout, SearchCalls.Along.REFERENTS);
+  Descent(SearchContext context) {
+    flood = new PartitionedWalk(context, SearchCalls.Along.REFERENTS);
   }
 
   /** All that these objects refer to. For use before the sweep condemns anything. */
@@ -39,8 +39,8 @@ public final class Descent {
    * The members of the sweep's open set that {@code from} reaches, itself included. It stops once
    * it has found more than {@code most}.
    */
-  public static IdSet throughMembers(Scout scout, IdSet from, long most) {
-    Flood flood = new Flood(scout, SearchCalls.Along.MEMBERS);
+  public static IdSet throughMembers(SearchContext context, IdSet from, long most) {
+    PartitionedWalk flood = new PartitionedWalk(context, SearchCalls.Along.MEMBERS);
     flood.run(from, reply -> flood.rowsVisited() > most ? null : reply.next());
     return flood.visited();
   }

@@ -29,10 +29,10 @@ final class Extend {
   /** About how many it takes to go down and to confirm what is shared. */
   private static final int ROUND_TRIPS_A_ROUND = 4;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Findings findings;
   private final long mostRows;
-  private final Flood flood;
+  private final PartitionedWalk flood;
 
   /** Pairs of a referent and its lead. */
   private LongArrayList shared = new LongArrayList();
@@ -55,12 +55,12 @@ final class Extend {
   /** How many members there were before those rounds. */
   private long membersBefore;
 
-  private Extend(Scout scout, Findings findings, long mostRows) {
-    this.scout = scout;
+  private Extend(SearchContext context, Findings findings, long mostRows) {
+    this.context = context;
     this.findings = findings;
     this.mostRows = mostRows;
-    flood = new Flood(scout, SearchCalls.Along.ORPHANS, findings);
-    confirmAt = 2 * scout.limits().sweepCandidates();
+    flood = new PartitionedWalk(context, SearchCalls.Along.ORPHANS, findings);
+    confirmAt = 2 * context.limits().sweepCandidates();
     membersBefore = findings.members.size();
   }
 
@@ -68,8 +68,8 @@ final class Extend {
    * Returns false if it stopped at {@code mostRows}, at too long a chain, at too many references,
    * or at an older sweep's claim.
    */
-  static boolean run(Scout scout, Findings findings, long mostRows) {
-    Extend extend = new Extend(scout, findings, mostRows);
+  static boolean run(SearchContext context, Findings findings, long mostRows) {
+    Extend extend = new Extend(context, findings, mostRows);
     while (!(findings.edge.isEmpty() && findings.wide.isEmpty())) {
       if (!extend.descend() || !extend.confirmShared()) {
         return false;
@@ -88,7 +88,7 @@ final class Extend {
 
   private boolean descend() {
     IdSet edge = findings.edge;
-    edge.addAll(new Descent(scout).referentsOf(findings.wide));
+    edge.addAll(new Descent(context).referentsOf(findings.wide));
     findings.edge = new IdSet();
     findings.wide = new IdSet();
     IdSet from = edge.without(findings.members);
@@ -106,7 +106,7 @@ final class Extend {
     for (int i = 0; findings.counted && i < reply.pairs().length; i += 2) {
       findings.notTaken.add(reply.pairs()[i]);
     }
-    if (shared.size() < 2 * scout.limits().mostShared()) {
+    if (shared.size() < 2 * context.limits().mostShared()) {
       shared.addElements(shared.size(), reply.pairs());
     }
     if (mostRows == UNBOUNDED && shared.size() >= confirmAt) {
@@ -127,8 +127,8 @@ final class Extend {
   private void confirmEarly() {
     long before = findings.members.size();
     confirmShared();
-    confirmAt = 2 * shared.size() + 2 * scout.limits().sweepCandidates();
-    if (findings.members.size() - before > scout.limits().confirmRows()) {
+    confirmAt = 2 * shared.size() + 2 * context.limits().sweepCandidates();
+    if (findings.members.size() - before > context.limits().confirmRows()) {
       flood.skip(findings.members);
     }
   }
@@ -149,13 +149,13 @@ final class Extend {
     likelyDead.removeAll(findings.anchored);
     while (!likelyDead.isEmpty() && isWorthConfirming()) {
       long before = findings.members.size();
-      IdSet batch = likelyDead.take(scout.limits().sweepCandidates());
+      IdSet batch = likelyDead.take(context.limits().sweepCandidates());
       rowsConfirmed += batch.size();
       if (isOverBudget(0) || mustYield()) {
         return false;
       }
-      scout.checkStillWanted();
-      IdSet undecided = Confirm.referents(scout, findings, batch);
+      context.checkStillWanted();
+      IdSet undecided = Confirm.referents(context, findings, batch);
       if (mostRows == UNBOUNDED) {
         undecided.forEach(this::climb);
         likelyDead.removeAll(findings.members);
@@ -176,10 +176,10 @@ final class Extend {
    * Their release will queue them, and then every partition confirms its own.
    */
   private boolean isWorthConfirming() {
-    long batches = scout.isEarly() ? VAIN_BATCHES_WHEN_EARLY : 1;
+    long batches = context.isEarly() ? VAIN_BATCHES_WHEN_EARLY : 1;
     return findings.counted
         || findings.followsARelease
-        || vainlyConfirmed < batches * scout.limits().sweepCandidates();
+        || vainlyConfirmed < batches * context.limits().sweepCandidates();
   }
 
   /** Released one by one, the members of a component would each start a search of all of it. */
@@ -190,28 +190,33 @@ final class Extend {
         || findings.anchored.contains(id)) {
       return;
     }
-    Climb.Verdict verdict = Climb.referent(scout, findings, id, !findings.siftedInVain, !mixed);
-    findings.metAClaim |= verdict == Climb.Verdict.PARKED;
-    mixed |= verdict == Climb.Verdict.DEAD;
-    if (verdict == Climb.Verdict.TANGLED && !Sift.run(scout, findings, IdSet.of(id))) {
-      Climb.referent(scout, findings, id, false, false);
+    UnboundedConfirm.Verdict verdict =
+        UnboundedConfirm.referent(context, findings, id, !findings.siftedInVain, !mixed);
+    findings.metAClaim |= verdict == UnboundedConfirm.Verdict.PARKED;
+    mixed |= verdict == UnboundedConfirm.Verdict.DEAD;
+    if (verdict == UnboundedConfirm.Verdict.TANGLED
+        && !SharedReferentSearch.run(context, findings, IdSet.of(id))) {
+      UnboundedConfirm.referent(context, findings, id, false, false);
     }
     // The claim may be on a live list, which a sift reaches from below. Its lowering takes minutes.
     if (mustYield() && findings.doubtsClaims) {
-      findings.metAClaim = Climb.referent(scout, findings, id, false, true) == Climb.Verdict.PARKED;
+      findings.metAClaim =
+          UnboundedConfirm.referent(context, findings, id, false, true)
+              == UnboundedConfirm.Verdict.PARKED;
     }
     vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
   }
 
   /** A chain whose links have several referrers would take a round for every link or two. */
   private void siftIfSlow() {
-    int patience = Math.ceilDiv(scout.limits().spreading().roundTrips(), ROUND_TRIPS_A_ROUND);
+    int patience = Math.ceilDiv(context.limits().spreading().roundTrips(), ROUND_TRIPS_A_ROUND);
     if (mostRows != UNBOUNDED || findings.siftedInVain || mustYield() || ++rounds < patience) {
       return;
     }
     IdSet edge = findings.edge.without(findings.members);
-    if (!edge.isEmpty() && Sift.isNarrow(findings.members.size() - membersBefore, rounds)) {
-      Sift.run(scout, findings, edge);
+    if (!edge.isEmpty()
+        && SharedReferentSearch.isNarrow(findings.members.size() - membersBefore, rounds)) {
+      SharedReferentSearch.run(context, findings, edge);
     }
     rounds = 0;
     membersBefore = findings.members.size();
@@ -219,6 +224,7 @@ final class Extend {
 
   private boolean isOverBudget(long more) {
     return flood.rowsVisited() + rowsConfirmed + more > mostRows
-        || (mostRows != UNBOUNDED && flood.depth() > scout.limits().searching().quickRoundTrips());
+        || (mostRows != UNBOUNDED
+            && flood.depth() > context.limits().searching().quickRoundTrips());
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import winnow.collector.search.spread.SpreadFlood;
+import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 
@@ -23,7 +23,7 @@ final class Findings {
   final Set<Integer> claimedIn = new TreeSet<>();
 
   /** The floods whose marks workers hold. */
-  final List<SpreadFlood> spread = new ArrayList<>();
+  final List<DistributedWalk> spread = new ArrayList<>();
 
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
@@ -31,7 +31,7 @@ final class Findings {
   /** While it counts: the members' referents that a descent did not take by itself. */
   final IdSet notTaken = new IdSet();
 
-  /** Objects that a {@link Sift} has found to hang from an anchor. */
+  /** Objects that a {@link SharedReferentSearch} has found to hang from an anchor. */
   final IdSet anchored = new IdSet();
 
   /** Whether a bounded Extend has stopped at referents that it could not decide. */
@@ -89,12 +89,12 @@ final class Findings {
   IdSet wide = new IdSet();
 
   /** Whether a candidate's own row settles it, once the suspects are in the log. */
-  boolean keepsItself(SearchCalls.Sketch row, Scout scout) {
+  boolean keepsItself(SearchCalls.Sketch row, SearchContext context) {
     if (!row.supported() && row.anchor() == Anchor.USED) {
       suspects.add(row.id());
     }
     if (!row.supported() && row.anchor().isAUse()) {
-      scout.keptByUse().accept(row.id());
+      context.keptByUse().accept(row.id());
     }
     return row.supported() || row.anchor() != Anchor.NONE;
   }

@@ -1,6 +1,6 @@
 package winnow.collector.search;
 
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -31,7 +31,7 @@ public final class Inbox {
   }
 
   /** Requests start small and grow, so that a flood that could end early does not run far past. */
-  public static int budget(long visited, int requests, Limits limits) {
+  public static int budget(long visited, int requests, CollectorTuning limits) {
     long share = visited / GROWTH_DIVISOR / requests;
     return (int) Math.min(Math.max(share, LEAST_BUDGET), limits.followRows());
   }

@@ -21,7 +21,7 @@ final class LocalWalk {
   private final Reading reading;
 
   private final SearchCalls.Follow request;
-  private final Trails.Open trail;
+  private final VisitedSets.Open trail;
   private final LongArrayList stack = new LongArrayList();
   private final IdBits visited = new IdBits();
   private final IdBits next = new IdBits();
@@ -47,7 +47,7 @@ final class LocalWalk {
       Replica replica,
       Reading reading,
       SearchCalls.Follow request,
-      Trails.Open trail,
+      VisitedSets.Open trail,
       int orderedIds) {
     this.replica = replica;
     this.reading = reading;
@@ -58,7 +58,7 @@ final class LocalWalk {
     inOrder = request.along().findsTheDead() && request.ids().size() >= orderedIds;
   }
 
-  SearchCalls.Followed run(Trails trails) {
+  SearchCalls.Followed run(VisitedSets trails) {
     request.leads().forEach(this::walkFrom);
     request.ids().forEach(this::walkFrom);
     if (halt == Halt.NONE && request.along().isContested()) {
@@ -88,7 +88,7 @@ final class LocalWalk {
         pairs.toLongArray());
   }
 
-  private void contest(Trails trails) {
+  private void contest(VisitedSets trails) {
     trails.claimed(request.walker(), visited).keySet().stream()
         .findFirst()
         .ifPresent(sweep -> end(Halt.CLAIMED, sweep, Rank.TOP));
@@ -169,7 +169,7 @@ final class LocalWalk {
       return;
     }
     markAsDead(row);
-    if (Sift.isAnchor(row, request.view(), request.walker().ceiling())) {
+    if (SharedReferentSearch.isAnchor(row, request.view(), request.walker().ceiling())) {
       noteAnchor(id);
       return;
     }
@@ -194,7 +194,8 @@ final class LocalWalk {
 
   private void descendIfMayBeDead(long id) {
     Row row = id == Ids.ROOT ? null : reading.findIfAnalysed(id);
-    if (row != null && Sift.mayBeDead(row, request.view(), request.walker().ceiling())) {
+    if (row != null
+        && SharedReferentSearch.mayBeDead(row, request.view(), request.walker().ceiling())) {
       mark(id);
       reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
     }

@@ -47,12 +47,12 @@ final class Lowering {
     }
   }
 
-  private final Scout scout;
+  private final SearchContext context;
   private final List<CollectorRecord.Lowered> lines = new ArrayList<>();
   private final Map<Integer, List<SearchCalls.Supported>> supported = new TreeMap<>();
 
-  Lowering(Scout scout) {
-    this.scout = scout;
+  Lowering(SearchContext context) {
+    this.context = context;
   }
 
   /** Paths must come from the top down. */
@@ -63,7 +63,7 @@ final class Lowering {
   /** For an object whose referrer ranks below it, or will. */
   void support(long id, Rank rank, long referrer) {
     supported
-        .computeIfAbsent(Ids.partition(id, scout.replica().partitions()), _ -> new ArrayList<>())
+        .computeIfAbsent(Ids.partition(id, context.replica().partitions()), _ -> new ArrayList<>())
         .add(new SearchCalls.Supported(id, rank, referrer));
   }
 
@@ -72,18 +72,21 @@ final class Lowering {
    * below its only referrer. The candidates may be settled once this has returned.
    */
   void send() {
-    long position = scout.view().position();
-    for (var some : Lists.partition(lines, scout.limits().paging().recordIds())) {
-      scout
+    long position = context.view().position();
+    for (var some : Lists.partition(lines, context.limits().paging().recordIds())) {
+      context
           .replica()
           .cluster()
-          .submit(new CollectorRecord.Rerank(position, List.copyOf(some), scout.view().horizon()));
-      scout.replica().counters().get("ranks_lowered").add(some.size());
+          .submit(
+              new CollectorRecord.Rerank(position, List.copyOf(some), context.view().horizon()));
+      context.replica().counters().get("ranks_lowered").add(some.size());
     }
     lines.clear();
     supported.forEach(
         (to, objects) ->
-            scout.copies().ask(new SearchCalls.NoteSupports(to, position, objects), scout.view()));
+            context
+                .copies()
+                .ask(new SearchCalls.NoteSupports(to, position, objects), context.view()));
     supported.clear();
   }
 }

@@ -20,23 +20,23 @@ public final class RootSurvey implements Shortcuts.Graph {
    */
   public record Reached(IdSet samples, long position, int every) {}
 
-  private final Scout scout;
+  private final SearchContext context;
   private Viewpoint view;
 
-  private RootSurvey(Scout scout) {
-    this.scout = scout;
-    view = scout.view();
+  private RootSurvey(SearchContext context) {
+    this.context = context;
+    view = context.view();
   }
 
   /** In a fiber. Returns nothing if it is no longer wanted before it has ended. */
-  public static Optional<Reached> run(Scout scout, BooleanSupplier wanted) {
-    scout.replica().counters().get("searches_surveyed").increment();
-    RootSurvey survey = new RootSurvey(scout);
-    Shortcuts shortcuts = ShortcutService.shortcutsOver(survey, scout);
+  public static Optional<Reached> run(SearchContext context, BooleanSupplier wanted) {
+    context.replica().counters().get("searches_surveyed").increment();
+    RootSurvey survey = new RootSurvey(context);
+    Shortcuts shortcuts = ShortcutService.shortcutsOver(survey, context);
     while (wanted.getAsBoolean() && !shortcuts.isDone()) {
       shortcuts.advance();
     }
-    ShortcutService.endTurn(scout, ShortcutService.Purpose.PROOF);
+    ShortcutService.endTurn(context, ShortcutService.Purpose.PROOF);
     if (!shortcuts.isDone()) {
       return Optional.empty();
     }
@@ -49,14 +49,14 @@ public final class RootSurvey implements Shortcuts.Graph {
    */
   @Override
   public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
-    view = view.at(Math.max(view.position(), scout.replica().position()));
-    return ShortcutService.partitions(scout, view, ShortcutService.Purpose.PROOF)
+    view = view.at(Math.max(view.position(), context.replica().position()));
+    return ShortcutService.partitions(context, view, ShortcutService.Purpose.PROOF)
         .samples(partition, from, every);
   }
 
   @Override
   public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
-    return ShortcutService.partitions(scout, view, ShortcutService.Purpose.PROOF)
+    return ShortcutService.partitions(context, view, ShortcutService.Purpose.PROOF)
         .links(partition, ids);
   }
 }

@@ -3,8 +3,8 @@ package winnow.collector.search;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import winnow.collector.index.Limits;
-import winnow.collector.search.spread.SpreadFlood;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
 import winnow.runtime.Unavailable;
 
@@ -16,7 +16,7 @@ public final class Search {
   /** Once so many of its candidates have met claims, the rest are likely to. */
   private static final int MOST_PARKED = 3;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Findings findings = new Findings();
 
   /** The candidate that {@link #exhaust} is walking up from, and since when. */
@@ -25,8 +25,8 @@ public final class Search {
   private long climbBeganMs;
   private boolean othersLeft;
 
-  public Search(Scout scout) {
-    this.scout = scout;
+  public Search(SearchContext context) {
+    this.context = context;
   }
 
   /** The dead set: nothing outside it refers to a member, and none was used after the horizon. */
@@ -36,7 +36,7 @@ public final class Search {
 
   /** No member's window ended before this TID's, or will. */
   public long due() {
-    return Math.min(findings.due, scout.view().horizon());
+    return Math.min(findings.due, context.view().horizon());
   }
 
   /**
@@ -47,11 +47,11 @@ public final class Search {
    * @param ageMs for how long a TID has been due
    */
   public IdSet ofOneAge(IdSet members, LongUnaryOperator ageMs) {
-    IdSet others = findings.tops.ofOtherAges(members, ageMs, scout);
+    IdSet others = findings.tops.ofOtherAges(members, ageMs, context);
     if (others.isEmpty()) {
       return members;
     }
-    IdSet alike = members.without(new Descent(scout).within(members, others));
+    IdSet alike = members.without(new Descent(context).within(members, others));
     if (alike.isEmpty()) {
       return members;
     }
@@ -65,8 +65,8 @@ public final class Search {
   }
 
   /** The newest use among a sample of the objects, or 0. */
-  public static long lastUse(Scout scout, IdSet ids) {
-    return scout.sketch(ids.copy().take(scout.limits().sweepCandidates())).stream()
+  public static long lastUse(SearchContext context, IdSet ids) {
+    return context.sketch(ids.copy().take(context.limits().sweepCandidates())).stream()
         .mapToLong(SearchCalls.Sketch::used)
         .max()
         .orElse(0);
@@ -110,7 +110,7 @@ public final class Search {
     IdSet referents =
         findings.spread.isEmpty()
             ? findings.notTaken
-            : new Descent(scout).referentsOf(findings.members);
+            : new Descent(context).referentsOf(findings.members);
     return referents.without(findings.members);
   }
 
@@ -136,7 +136,7 @@ public final class Search {
 
   /** Confirms candidates with bounded work, and returns those that need more. */
   public IdSet confirm(IdSet candidates) {
-    return Confirm.candidates(scout, findings, candidates);
+    return Confirm.candidates(context, findings, candidates);
   }
 
   /**
@@ -148,12 +148,13 @@ public final class Search {
     IdSet waiting = new IdSet();
     int parked = 0;
     for (long candidate : candidates.toArray()) {
-      Climb.Verdict verdict =
-          parked < MOST_PARKED && !othersLeft ? climb(candidate) : Climb.Verdict.PARKED;
-      parked += verdict == Climb.Verdict.PARKED ? 1 : 0;
-      if (verdict == Climb.Verdict.PARKED || verdict == Climb.Verdict.UNKNOWN) {
+      UnboundedConfirm.Verdict verdict =
+          parked < MOST_PARKED && !othersLeft ? climb(candidate) : UnboundedConfirm.Verdict.PARKED;
+      parked += verdict == UnboundedConfirm.Verdict.PARKED ? 1 : 0;
+      if (verdict == UnboundedConfirm.Verdict.PARKED
+          || verdict == UnboundedConfirm.Verdict.UNKNOWN) {
         waiting.add(candidate);
-      } else if (verdict == Climb.Verdict.REACHABLE) {
+      } else if (verdict == UnboundedConfirm.Verdict.REACHABLE) {
         findings.reachable.add(candidate);
       } else if (!extend(Extend.UNBOUNDED)) {
         throw new Unavailable("an older sweep is extending the same set");
@@ -167,8 +168,8 @@ public final class Search {
    * a quick sweep for want of rows or rounds, and in a thorough one because they must wait.
    */
   public boolean decide(IdSet candidates) {
-    Limits limits = scout.limits();
-    if (!scout.view().background()) {
+    CollectorTuning limits = context.limits();
+    if (!context.view().background()) {
       return candidates.size() <= limits.quickRows()
           && confirmInBatches(candidates).isEmpty()
           && extend(limits.quickRows())
@@ -183,19 +184,19 @@ public final class Search {
    * meets a claim.
    */
   public boolean extend(long mostRows) {
-    return Extend.run(scout, findings, mostRows);
+    return Extend.run(context, findings, mostRows);
   }
 
   /**
    * The view under which the members must be condemned. Marks that were taken over from an earlier
    * sweep know nothing of later commits, so whatever those used must count as in use.
    */
-  public Scout scoutForMembers() {
-    long horizon = scout.view().horizon();
-    for (SpreadFlood flood : findings.spread) {
+  public SearchContext scoutForMembers() {
+    long horizon = context.view().horizon();
+    for (DistributedWalk flood : findings.spread) {
       horizon = Math.min(horizon, flood.since());
     }
-    return scout.with(scout.view().withHorizon(horizon));
+    return context.with(context.view().withHorizon(horizon));
   }
 
   /**
@@ -204,10 +205,10 @@ public final class Search {
    * @param interrupted whether the next attempt should go on from this one's marks
    */
   public void end(boolean interrupted) {
-    boolean keepMarks = interrupted && scout.wanted().getAsBoolean();
+    boolean keepMarks = interrupted && context.wanted().getAsBoolean();
     findings.spread.forEach(flood -> flood.dismiss(keepMarks));
     for (int partition : findings.claimedIn) {
-      scout.copies().tellAll(new SearchCalls.Forget(partition, scout.sweep()));
+      context.copies().tellAll(new SearchCalls.Forget(partition, context.sweep()));
     }
   }
 
@@ -216,8 +217,8 @@ public final class Search {
    * counted together for the sweep limit have to wait. It may be called at any time.
    */
   public OptionalLong longClimb() {
-    long climbedMs = scout.replica().loop().millis() - climbBeganMs;
-    boolean isLong = climbedMs > scout.limits().sweeping().quickTimeoutMs() / 2;
+    long climbedMs = context.replica().loop().millis() - climbBeganMs;
+    boolean isLong = climbedMs > context.limits().sweeping().quickTimeoutMs() / 2;
     return isLong && !findings.counted ? climbing : OptionalLong.empty();
   }
 
@@ -230,10 +231,10 @@ public final class Search {
     return first;
   }
 
-  private Climb.Verdict climb(long candidate) {
+  private UnboundedConfirm.Verdict climb(long candidate) {
     climbing = OptionalLong.of(candidate);
-    climbBeganMs = scout.replica().loop().millis();
-    Climb.Verdict verdict = Climb.candidate(scout, findings, candidate);
+    climbBeganMs = context.replica().loop().millis();
+    UnboundedConfirm.Verdict verdict = UnboundedConfirm.candidate(context, findings, candidate);
     climbing = OptionalLong.empty();
     return verdict;
   }
@@ -241,8 +242,8 @@ public final class Search {
   private IdSet confirmInBatches(IdSet candidates) {
     IdSet undecided = new IdSet();
     for (IdSet rest = candidates.copy(); !rest.isEmpty(); ) {
-      scout.checkStillWanted();
-      undecided.addAll(confirm(rest.take(scout.limits().sweepCandidates())));
+      context.checkStillWanted();
+      undecided.addAll(confirm(rest.take(context.limits().sweepCandidates())));
     }
     return undecided.without(findings.members);
   }

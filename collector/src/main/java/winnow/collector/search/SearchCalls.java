@@ -1,18 +1,20 @@
 package winnow.collector.search;
 
 import java.util.List;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.LastDrop;
-import winnow.collector.index.Limits;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** What a search asks the index partitions. */
 public final class SearchCalls {
   private SearchCalls() {}
 
   /** Reads single rows, for {@link Confirm}. */
+  @RequestId(0x80e1dac4938db7e5L)
   record Read(int partition, Viewpoint view, Walker walker, IdSet ids)
       implements Request<Sketches> {}
 
@@ -48,6 +50,7 @@ public final class SearchCalls {
   }
 
   /** Saves one copy the next walk from these objects. Losing it costs only time. */
+  @RequestId(0x1548f396ac4869daL)
   record NoteSupports(int partition, long position, List<Supported> objects)
       implements Request<Request.Done> {}
 
@@ -62,7 +65,7 @@ public final class SearchCalls {
     REFERRERS,
     /** Referents that only the dead refer to. */
     ORPHANS,
-    /** All referents that {@link Sift#mayBeDead may be dead}. */
+    /** All referents that {@link SharedReferentSearch#mayBeDead may be dead}. */
     BELOW,
     /** All referrers that are not reclaimed. It lists the anchors, and goes on elsewhere. */
     ABOVE,
@@ -105,11 +108,12 @@ public final class SearchCalls {
 
   /**
    * Visits {@code leads} and {@code ids}, and up to {@code budget} more rows along local edges. It
-   * stops early after {@link Limits#followLinks} references.
+   * stops early after {@link CollectorTuning#followLinks} references.
    *
    * @param trail from this partition's last reply to the flood, or 0
    * @param fence this partition's share of it, in the first request only
    */
+  @RequestId(0x505b971597f0993eL)
   public record Follow(
       int partition,
       Viewpoint view,
@@ -209,5 +213,6 @@ public final class SearchCalls {
   }
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
+  @RequestId(0xbfdf6ded894c976aL)
   record Forget(int partition, long sweep) implements Request<Request.Done> {}
 }

@@ -32,12 +32,12 @@ public final class SearchService {
   private final Replica replica;
   private final Index index;
 
-  private final Trails trails;
+  private final VisitedSets trails;
 
   private SearchService(Replica replica, Index index) {
     this.replica = replica;
     this.index = index;
-    trails = new Trails(replica.loop(), replica.reclaimed(), index.limits());
+    trails = new VisitedSets(replica.loop(), replica.reclaimed(), index.limits());
   }
 
   public static void serve(Replica replica, Index index) {

@@ -15,13 +15,14 @@ import winnow.collector.search.chain.ChainService;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Promise;
 
 /**
- * Reads one partition for the {@link Shortcuts} of a {@link Sift} or a {@link RootSurvey}. The
- * walks go up, since a link may have much below it that leads nowhere.
+ * Reads one partition for the {@link Shortcuts} of a {@link SharedReferentSearch} or a {@link
+ * RootSurvey}. The walks go up, since a link may have much below it that leads nowhere.
  *
  * <p>Each sift's walks go over the whole index, and many sweeps may be sifting one dead set. So a
  * younger one gets no samples while an older one walks, whose claims are likely to stop it. Surveys
@@ -40,32 +41,35 @@ final class ShortcutService {
     PROOF
   }
 
+  @RequestId(0x98ad77cad3e26659L)
   record GetSamples(
       int partition, Viewpoint view, Walker walker, Purpose purpose, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
+  @RequestId(0x6c3ad7aa85c2bc39L)
   record GetReferrers(int partition, Viewpoint view, Walker walker, Purpose purpose, IdSet ids)
       implements Request<Shortcuts.Links> {}
 
   /** Losing it costs the next walker a wait. */
+  @RequestId(0xaa7d8d6bfc93f2cdL)
   record EndTurn(int partition, long sweep, Purpose purpose) implements Request<Request.Done> {}
 
   private record Turn(Walker oldest, long endsMs) {}
 
-  private record Partitions(Scout scout, Viewpoint view, Purpose purpose)
+  private record Partitions(SearchContext context, Viewpoint view, Purpose purpose)
       implements Shortcuts.Graph {
     @Override
     public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
-      return ask(new GetSamples(partition, view, scout.walker(false), purpose, from, every));
+      return ask(new GetSamples(partition, view, context.walker(false), purpose, from, every));
     }
 
     @Override
     public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
-      return ask(new GetReferrers(partition, view, scout.walker(false), purpose, ids));
+      return ask(new GetReferrers(partition, view, context.walker(false), purpose, ids));
     }
 
     private <R> Promise<R> ask(Request<R> request) {
-      return scout.copies().ask(request, view);
+      return context.copies().ask(request, view);
     }
   }
 
@@ -86,22 +90,22 @@ final class ShortcutService {
   }
 
   /** The view may be later than the scout's, which gives its place in the queue for a turn. */
-  static Shortcuts.Graph partitions(Scout scout, Viewpoint view, Purpose purpose) {
-    return new Partitions(scout, view, purpose);
+  static Shortcuts.Graph partitions(SearchContext context, Viewpoint view, Purpose purpose) {
+    return new Partitions(context, view, purpose);
   }
 
-  static Shortcuts shortcutsOver(Shortcuts.Graph graph, Scout scout) {
+  static Shortcuts shortcutsOver(Shortcuts.Graph graph, SearchContext context) {
     return new Shortcuts(
         graph,
-        scout.replica().partitions(),
-        scout.limits().spreading().sampleEvery(),
-        scout.limits().followRows());
+        context.replica().partitions(),
+        context.limits().spreading().sampleEvery(),
+        context.limits().followRows());
   }
 
   /** Does not wait: lets the next sweep's walks begin. */
-  static void endTurn(Scout scout, Purpose purpose) {
-    for (int partition = 0; partition < scout.replica().partitions(); partition++) {
-      scout.copies().tellAll(new EndTurn(partition, scout.sweep(), purpose));
+  static void endTurn(SearchContext context, Purpose purpose) {
+    for (int partition = 0; partition < context.replica().partitions(); partition++) {
+      context.copies().tellAll(new EndTurn(partition, context.sweep(), purpose));
     }
   }
 
@@ -156,7 +160,7 @@ final class ShortcutService {
     }
     return switch (purpose) {
       case SIFT ->
-          Sift.mayBeDead(row, view, walker.ceiling())
+          SharedReferentSearch.mayBeDead(row, view, walker.ceiling())
               ? row.referrers().inline()
               : LongArrays.EMPTY_ARRAY;
       case PROOF ->

@@ -27,14 +27,14 @@ final class Tops {
    *
    * @param ageMs for how long a TID has been due
    */
-  IdSet ofOtherAges(IdSet members, LongUnaryOperator ageMs, Scout scout) {
+  IdSet ofOtherAges(IdSet members, LongUnaryOperator ageMs, SearchContext context) {
     IdSet others = new IdSet();
     if (dues.isEmpty()) {
       return others;
     }
     long[] sorted = dues.values().longStream().sorted().toArray();
     long middleMs = ageMs.applyAsLong(sorted[(sorted.length - 1) / 2]);
-    long spanMs = Math.max(scout.limits().sweeping().ageSpanMs(), middleMs / SPANS_AN_AGE);
+    long spanMs = Math.max(context.limits().sweeping().ageSpanMs(), middleMs / SPANS_AN_AGE);
     dues.forEach(
         (id, due) -> {
           if (ageMs.applyAsLong(due) > middleMs + spanMs) {
@@ -42,7 +42,7 @@ final class Tops {
           }
         });
     for (IdSet rest = members.copy(); middleMs > spanMs && !rest.isEmpty(); ) {
-      scout.sketch(rest.take(scout.limits().sweepCandidates())).stream()
+      context.sketch(rest.take(context.limits().sweepCandidates())).stream()
           .filter(row -> ageMs.applyAsLong(row.due()) < middleMs - spanMs)
           .forEach(row -> others.add(row.id()));
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
@@ -20,20 +20,21 @@ final class Condemnation {
 
   private static final int LEAST_PIECE_IDS = 8_192;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Steps steps;
 
-  private Condemnation(Scout scout) {
-    this.scout = scout;
-    steps = new Steps(scout.replica(), scout.sweep(), 0);
+  private Condemnation(SearchContext context) {
+    this.context = context;
+    steps = new Steps(context.replica(), context.sweep(), 0);
   }
 
   /**
    * In a fiber. Returns the TID of the Close, or nothing if another sweep holds some of the members
    * or the ledger has no room for them. Unless the set is closed, it is ended.
    */
-  static OptionalLong run(Scout scout, IdSet members, long limit, SweepRecord.Handover handover) {
-    Condemnation condemnation = new Condemnation(scout);
+  static OptionalLong run(
+      SearchContext context, IdSet members, long limit, SweepRecord.Handover handover) {
+    Condemnation condemnation = new Condemnation(context);
     OptionalLong closedAt = OptionalLong.empty();
     try {
       closedAt = condemnation.condemnAndClose(members, limit, handover);
@@ -51,10 +52,11 @@ final class Condemnation {
     int pieceIds = pieceIds(members);
     long pieces = Math.ceilDiv(rest.size(), pieceIds);
     // Inside the window there is time, and one piece after another delays commits least.
-    long atOnce = scout.isEarly() ? 1 : Math.min(pieces, scout.limits().sweeping().condemnPieces());
+    long atOnce =
+        context.isEarly() ? 1 : Math.min(pieces, context.limits().sweeping().condemnPieces());
     List<Promise<Boolean>> senders = new ArrayList<>();
     while (senders.size() < atOnce) {
-      senders.add(scout.replica().loop().fork(() -> condemnFrom(rest, pieceIds)));
+      senders.add(context.replica().loop().fork(() -> condemnFrom(rest, pieceIds)));
     }
     // A piece that arrived after the End would open the set again.
     senders.forEach(sender -> sender.doneWithin(SweepStep.LEASE_MS));
@@ -67,7 +69,7 @@ final class Condemnation {
 
   /** Commits queue behind the pieces, and ids that lie far apart take ten times the bytes. */
   private int pieceIds(IdSet members) {
-    int most = scout.limits().condemnIds();
+    int most = context.limits().condemnIds();
     long bytesEach = Math.max(1, members.bytes() / Math.max(1, members.size()));
     return Math.clamp(most / bytesEach, Math.min(most, LEAST_PIECE_IDS), most);
   }
@@ -89,15 +91,15 @@ final class Condemnation {
 
   /** The older of two sweeps waits and the younger gives way, so they cannot wait on each other. */
   private boolean condemn(IdSet chunk) {
-    var step = new SweepStep.Condemn(scout.startedAt(), scout.view().horizon(), chunk);
-    for (int waits = 0; scout.view().background() || waits <= QUICK_WAITS; waits++) {
-      scout.checkStillWanted();
+    var step = new SweepStep.Condemn(context.startedAt(), context.view().horizon(), chunk);
+    for (int waits = 0; context.view().background() || waits <= QUICK_WAITS; waits++) {
+      context.checkStillWanted();
       Optional<Outcome.Reason> refusal = steps.attempt(step);
       if (refusal.isEmpty()) {
         return true;
       }
       switch (refusal.get()) {
-        case YOUNGER_HOLDS -> scout.replica().loop().sleep(HELD_PAUSE_MS);
+        case YOUNGER_HOLDS -> context.replica().loop().sleep(HELD_PAUSE_MS);
         case OLDER_HOLDS, NO_ROOM -> {
           return false;
         }

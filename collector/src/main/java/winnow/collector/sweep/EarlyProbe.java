@@ -6,11 +6,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.Limits;
 import winnow.collector.index.Row;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -26,8 +26,8 @@ final class EarlyProbe {
   private final Replica replica;
   private final Index index;
   private final CandidateQueue queue;
-  private final Scouts scouts;
-  private final Limits limits;
+  private final SearchContexts contexts;
+  private final CollectorTuning limits;
 
   /** By due TID: what has been taken from the queue and not yet looked at. */
   private final NavigableMap<Long, IdSet> unseen = new TreeMap<>();
@@ -37,10 +37,10 @@ final class EarlyProbe {
 
   private final IdSet allPostponed = new IdSet();
 
-  EarlyProbe(Replica replica, Index index, Scouts scouts) {
+  EarlyProbe(Replica replica, Index index, SearchContexts contexts) {
     this.replica = replica;
     this.index = index;
-    this.scouts = scouts;
+    this.contexts = contexts;
     queue = index.queue();
     limits = index.limits();
   }
@@ -72,9 +72,9 @@ final class EarlyProbe {
   private void probe(List<Long> commits, Consumer<Job> onLarge) {
     IdSet candidates = new IdSet();
     commits.forEach(commit -> candidates.addAll(unseen.getOrDefault(commit, new IdSet())));
-    Scout scout = scouts.forProbe(commits.getLast());
-    Search search = new Search(scout);
-    boolean large = mayBeLarge(candidates, scout, search);
+    SearchContext context = contexts.forProbe(commits.getLast());
+    Search search = new Search(context);
+    boolean large = mayBeLarge(candidates, context, search);
     if (commits.size() > 1 && (large || search.referentUsedAt() != 0)) {
       Lists.partition(commits, Math.ceilDiv(commits.size(), 2))
           .forEach(half -> probe(half, onLarge));
@@ -113,7 +113,7 @@ final class EarlyProbe {
     ready.clear();
   }
 
-  private boolean mayBeLarge(IdSet candidates, Scout scout, Search search) {
+  private boolean mayBeLarge(IdSet candidates, SearchContext context, Search search) {
     int large = limits.early().objects();
     if (candidates.size() >= large) {
       return true;
@@ -124,7 +124,7 @@ final class EarlyProbe {
           || search.hasLeftOut()
           || search.members().size() >= large;
     } finally {
-      scouts.payFor(scout, candidates.size(), -Replica.LAZY_MS);
+      contexts.payFor(context, candidates.size(), -Replica.LAZY_MS);
     }
   }
 }

@@ -7,9 +7,9 @@ import winnow.collector.limit.Approvals;
 import winnow.collector.limit.Causes;
 import winnow.collector.limit.LongPaths;
 import winnow.collector.limit.OrphanCount;
-import winnow.collector.reading.Copies;
-import winnow.collector.search.Scout;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
@@ -23,7 +23,7 @@ import winnow.runtime.Unavailable;
 public final class PausedCount {
   private final Replica replica;
   private final Index index;
-  private final Scouts scouts;
+  private final SearchContexts contexts;
   private final Approvals approvals;
   private final LongPaths longPaths = new LongPaths();
 
@@ -32,14 +32,14 @@ public final class PausedCount {
 
   private long countedLimit;
 
-  private PausedCount(Replica replica, Index index, Copies copies) {
+  private PausedCount(Replica replica, Index index, IndexClient copies) {
     this.replica = replica;
     this.index = index;
-    scouts = new Scouts(replica, index, copies, _ -> {});
+    contexts = new SearchContexts(replica, index, copies, _ -> {});
     approvals = new Approvals(replica);
   }
 
-  public static void start(Replica replica, Index index, Copies copies) {
+  public static void start(Replica replica, Index index, IndexClient copies) {
     replica.loop().repeat(LimitCalls.POLL_MS, new PausedCount(replica, index, copies)::run);
   }
 
@@ -73,24 +73,24 @@ public final class PausedCount {
 
   /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
   private void count(Job job) {
-    Scout scout = scouts.forCount(this::isNeeded);
-    LimitCalls.Terms terms = approvals.terms(scout.view().horizon());
+    SearchContext context = contexts.forCount(this::isNeeded);
+    LimitCalls.Terms terms = approvals.terms(context.view().horizon());
     IdSet candidates = job.candidates().without(replica.reclaimed().among(job.candidates()));
     candidates.removeAll(terms.awaitedAmong(candidates));
     if (candidates.isEmpty()) {
       return;
     }
-    Causes causes = Causes.of(candidates, scout);
+    Causes causes = Causes.of(candidates, context);
     List<IdSet> groups = causes.divide(candidates);
-    Search search = new Search(scout);
+    Search search = new Search(context);
     search.skipReachable();
     try {
-      OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
+      OrphanCount count = new OrphanCount(context, search, terms, longPaths);
       if (count.run(candidates, causes) <= terms.limit()) {
         return;
       }
       if (groups.size() == 1) {
-        approvals.ask(count.questions(), scout.limits().condemnIds());
+        approvals.ask(count.questions(), context.limits().condemnIds());
         return;
       }
     } catch (OrphanCount.Unfinished e) {

@@ -6,11 +6,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.safety.Evidence;
-import winnow.collector.safety.Inquiry;
+import winnow.collector.safety.EvidenceGatherer;
 import winnow.collector.safety.SafetyRule;
 import winnow.collector.search.Descent;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
@@ -42,12 +42,12 @@ final class Reclamation {
     GIVEN_UP
   }
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Replica replica;
   private final SweepRecord.Close close;
   private final Steps steps;
   private final BooleanSupplier anyTopUnused;
-  private final Inquiry inquiry;
+  private final EvidenceGatherer gatherer;
   private final boolean large;
   private long outlastedBy;
   private long sealedAtMs;
@@ -58,21 +58,22 @@ final class Reclamation {
    */
   private long repairAllowanceMs;
 
-  Reclamation(Scout scout, SweepRecord.Close close, Steps steps, BooleanSupplier anyTopUnused) {
+  Reclamation(
+      SearchContext context, SweepRecord.Close close, Steps steps, BooleanSupplier anyTopUnused) {
     this.anyTopUnused = anyTopUnused;
-    this.scout = scout;
+    this.context = context;
     this.close = close;
     this.steps = steps;
-    replica = scout.replica();
-    inquiry = new Inquiry(replica, scout.copies(), close);
-    large = close.objects() > scout.limits().quickRows();
-    repairAllowanceMs = scout.limits().sweeping().sealedRepairMs();
+    replica = context.replica();
+    gatherer = new EvidenceGatherer(replica, context.copies(), close);
+    large = close.objects() > context.limits().quickRows();
+    repairAllowanceMs = context.limits().sweeping().sealedRepairMs();
   }
 
   /** In a fiber. After it has thrown {@link Unavailable}, it may be called again. */
   Result finish() {
-    while (scout.isEarly()) {
-      scout.checkStillWanted();
+    while (context.isEarly()) {
+      context.checkStillWanted();
       boolean topWasUnused = anyTopUnused.getAsBoolean();
       if (!isWorthKeeping()) {
         return giveUp();
@@ -80,7 +81,7 @@ final class Reclamation {
       awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());
     }
     while (true) {
-      scout.checkStillWanted();
+      context.checkStillWanted();
       Optional<Result> result = repairUnsealed() ? sealAndExecute() : Optional.of(giveUp());
       if (result.isPresent()) {
         return result.get();
@@ -101,21 +102,21 @@ final class Reclamation {
    * sweep has taken over still refers to members, but will be gone when they are due.
    */
   private boolean isWorthKeeping() {
-    Evidence evidence = inquiry.gather(present());
+    Evidence evidence = gatherer.gather(present());
     steps.take(new SweepStep.Renew(evidence.bytes()));
     IdSet tops = close.handover().tops();
     if (evidence.members() == 0) {
       return false;
     }
     if (!tops.isEmpty() && tops.without(evidence.used()).isEmpty()) {
-      outlastedBy = Search.lastUse(scout.with(present()), tops);
+      outlastedBy = Search.lastUse(context.with(present()), tops);
       return false;
     }
     IdSet unfit = evidence.used().copy();
     unfit.addAll(evidence.reclaimed());
-    IdSet spared = Descent.throughMembers(scout.with(now()), unfit, evidence.members() / 2);
+    IdSet spared = Descent.throughMembers(context.with(now()), unfit, evidence.members() / 2);
     if (spared.size() > evidence.members() / 2) {
-      outlastedBy = Search.lastUse(scout.with(now()), evidence.used());
+      outlastedBy = Search.lastUse(context.with(now()), evidence.used());
       return false;
     }
     spare(spared);
@@ -126,8 +127,8 @@ final class Reclamation {
     long pauseMs =
         Math.max(LEAST_LOOK_PAUSE_MS, (close.dueMs() - replica.time().clockMs()) / LOOKS);
     for (long until = replica.loop().millis() + pauseMs;
-        scout.isEarly() && replica.loop().millis() < until && !isUrgent.getAsBoolean(); ) {
-      scout.checkStillWanted();
+        context.isEarly() && replica.loop().millis() < until && !isUrgent.getAsBoolean(); ) {
+      context.checkStillWanted();
       replica.loop().sleep(FLOOR_CHECK_MS);
     }
   }
@@ -138,13 +139,13 @@ final class Reclamation {
    */
   private boolean repairUnsealed() {
     for (long before = Long.MAX_VALUE; ; ) {
-      Evidence evidence = inquiry.gather(now());
+      Evidence evidence = gatherer.gather(now());
       IdSet unfit = evidence.unfit();
       long count = unfit.size();
       if (count == 0) {
         return evidence.members() > 0;
       }
-      spare(reachedFrom(unfit, count > scout.limits().followRows()));
+      spare(reachedFrom(unfit, count > context.limits().followRows()));
       if (count > before / 2) {
         return true;
       }
@@ -172,12 +173,12 @@ final class Reclamation {
   }
 
   private Optional<Result> underSeal() {
-    Evidence evidence = inquiry.gather(now().inBackground(false));
+    Evidence evidence = gatherer.gather(now().inBackground(false));
     if (!evidence.unfit().isEmpty()) {
       if (!repairSealed(evidence.unfit())) {
         return Optional.empty();
       }
-      evidence = inquiry.gather(now().inBackground(false));
+      evidence = gatherer.gather(now().inBackground(false));
       if (!evidence.unfit().isEmpty()) {
         unseal();
         return Optional.empty();
@@ -203,13 +204,13 @@ final class Reclamation {
   }
 
   private IdSet reachedFrom(IdSet unfit, boolean paced) {
-    return Descent.throughMembers(scout.with(now().inBackground(paced)), unfit, Long.MAX_VALUE);
+    return Descent.throughMembers(context.with(now().inBackground(paced)), unfit, Long.MAX_VALUE);
   }
 
   private void spare(IdSet spared) {
     replica.counters().get("objects_spared").add(spared.size());
     while (!spared.isEmpty()) {
-      steps.take(new SweepStep.Spare(spared.take(scout.limits().condemnIds())));
+      steps.take(new SweepStep.Spare(spared.take(context.limits().condemnIds())));
     }
   }
 
@@ -219,13 +220,13 @@ final class Reclamation {
     if (breach.isPresent()) {
       // Unlike a renewal, this step goes through the log, so a deposed leader cannot accept it.
       unseal();
-      scout
+      context
           .alarm()
           .raise(
               "safety_alarms",
               "the safety rule stopped a sweep, which deleted nothing: " + breach.get());
       giveUp();
-      throw new Unavailable("sweep " + scout.sweep() + " broke the safety rule");
+      throw new Unavailable("sweep " + context.sweep() + " broke the safety rule");
     }
   }
 
@@ -244,7 +245,7 @@ final class Reclamation {
     if (large) {
       LOG.info(
           "sweep {} reclaimed {} objects and spared {}, {} ms after they were due; it was sealed for at most {} ms at a time",
-          scout.sweep(),
+          context.sweep(),
           evidence.members(),
           close.objects() - evidence.members(),
           replica.time().clockMs() - close.dueMs(),
@@ -274,6 +275,6 @@ final class Reclamation {
 
   /** Reads that see the set's newest record. */
   private Viewpoint now() {
-    return scout.view().at(steps.newest()).inBackground(large);
+    return context.view().at(steps.newest()).inBackground(large);
   }
 }

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
@@ -25,7 +25,7 @@ final class Reclamations {
   private static final long RETRY_MS = 100;
 
   private final Replica replica;
-  private final Scouts scouts;
+  private final SearchContexts contexts;
   private final WasteBudget waste;
   private final Consumer<Job> onLost;
   private final Set<Long> running = new HashSet<>();
@@ -34,10 +34,10 @@ final class Reclamations {
    * @param onLost takes the job of finding an early set again, after the ledger or a use has ended
    *     it
    */
-  Reclamations(Replica replica, Scouts scouts, WasteBudget waste, Consumer<Job> onLost) {
+  Reclamations(Replica replica, SearchContexts contexts, WasteBudget waste, Consumer<Job> onLost) {
     this.onLost = onLost;
     this.replica = replica;
-    this.scouts = scouts;
+    this.contexts = contexts;
     this.waste = waste;
   }
 
@@ -50,42 +50,42 @@ final class Reclamations {
    */
   boolean run(
       Search search, IdSet members, IdSet candidates, long limit, long approval, long searchMs) {
-    Scout scout = search.scoutForMembers();
+    SearchContext context = search.scoutForMembers();
     var handover =
         new SweepRecord.Handover(
             replica.partition(),
             approval,
             candidates.and(members),
-            scout.copies().asked(),
+            context.copies().asked(),
             search.due());
-    running.add(scout.sweep());
+    running.add(context.sweep());
     try {
       long beganMs = replica.loop().millis();
-      OptionalLong closedAt = Condemnation.run(scout, members, limit, handover);
+      OptionalLong closedAt = Condemnation.run(context, members, limit, handover);
       if (closedAt.isEmpty()) {
         return false;
       }
-      if (members.size() > scout.limits().quickRows()) {
+      if (members.size() > context.limits().quickRows()) {
         LOG.info(
             "sweep {} searched for {} ms, and condemned {} objects in {} ms",
-            scout.sweep(),
+            context.sweep(),
             searchMs,
             members.size(),
             replica.loop().millis() - beganMs);
       }
       replica.awaitPosition(closedAt.getAsLong());
     } finally {
-      running.remove(scout.sweep());
+      running.remove(context.sweep());
     }
-    if (scout.isEarly()) {
+    if (context.isEarly()) {
       replica.counters().get("sweeps_early").increment();
     }
     replica
         .reclaimed()
-        .openSet(scout.sweep())
+        .openSet(context.sweep())
         .filter(set -> set.close().isPresent()) // A late copy of a step can reopen an ended set.
-        .map(set -> start(set, scout.isEarly() ? searchMs : 0))
-        .filter(_ -> !scout.isEarly())
+        .map(set -> start(set, context.isEarly() ? searchMs : 0))
+        .filter(_ -> !context.isEarly())
         .ifPresent(Promise::await);
     return true;
   }
@@ -152,10 +152,10 @@ final class Reclamations {
     Steps steps = new Steps(replica, set.sweep(), set.newestRecord());
     Reclamation reclamation =
         new Reclamation(
-            scouts.forSet(close, isOpen),
+            contexts.forSet(close, isOpen),
             close,
             steps,
-            scouts.anyUnused(close.handover().tops(), close.horizon()));
+            contexts.anyUnused(close.handover().tops(), close.horizon()));
     boolean givenUp = false;
     while (isOpen.getAsBoolean() && replica.leads()) {
       try {

@@ -3,7 +3,7 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.limit.Cuts;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.InUseCalls;
 import winnow.replica.Replica;
@@ -35,7 +35,7 @@ final class SightedSets {
   }
 
   /** In a fiber. */
-  void lookAgain(Scouts scouts) {
+  void lookAgain(SearchContexts contexts) {
     if (replica.time().floor() >= newerSince) {
       older = newer;
       newer = new ArrayList<>();
@@ -48,13 +48,13 @@ final class SightedSets {
     List<IdSet> samples = new ArrayList<>(older);
     samples.addAll(newer);
     for (IdSet sample : samples) {
-      Scout scout = scouts.ignoringUses(false);
-      IdSet back = Cuts.mendedAmong(sample, scout);
+      SearchContext context = contexts.ignoringUses(false);
+      IdSet back = Cuts.mendedAmong(sample, context);
       if (!back.isEmpty()) {
         replica.cluster().askLedger(new InUseCalls.Report(List.of(), back, false));
         sample.removeAll(back);
       }
-      scouts.payFor(scout, sample.size(), -Replica.LAZY_MS);
+      contexts.payFor(context, sample.size(), -Replica.LAZY_MS);
     }
     older.removeIf(IdSet::isEmpty);
     newer.removeIf(IdSet::isEmpty);

@@ -10,8 +10,8 @@ import winnow.collector.limit.Approvals;
 import winnow.collector.limit.Causes;
 import winnow.collector.limit.LongPaths;
 import winnow.collector.limit.OrphanCount;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord.AskApproval;
 import winnow.model.message.LimitCalls.Terms;
@@ -33,7 +33,7 @@ final class Sweep {
    */
   private static final int TRIES_WHOLE = 3;
 
-  private final Scout scout;
+  private final SearchContext context;
   private final Job job;
   private final IdSet candidates;
   private final Search search;
@@ -68,7 +68,7 @@ final class Sweep {
    * @param ageMs for how long a TID has been due
    */
   Sweep(
-      Scout scout,
+      SearchContext context,
       Job job,
       Approvals approvals,
       LongPaths longPaths,
@@ -77,22 +77,22 @@ final class Sweep {
     this.ageMs = ageMs;
     this.longPaths = longPaths;
     this.reclamations = reclamations;
-    beganMs = scout.replica().loop().millis();
+    beganMs = context.replica().loop().millis();
     this.approvals = approvals;
-    this.scout = scout;
+    this.context = context;
     this.job = job;
     candidates = job.candidates();
-    search = new Search(scout);
+    search = new Search(context);
   }
 
   /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
   List<Job> run() {
     try {
-      Terms terms = approvals.terms(scout.view().horizon());
+      Terms terms = approvals.terms(context.view().horizon());
       limit = terms.limit();
       List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
       // A candidate that was spared, or whose set is still open, is swept again.
-      IdSet unsettled = condemned.without(scout.replica().reclaimed().among(condemned));
+      IdSet unsettled = condemned.without(context.replica().reclaimed().among(condemned));
       if (!unsettled.isEmpty() && !job.isEarly()) {
         leftOver.add(job.later(unsettled));
       }
@@ -101,7 +101,7 @@ final class Sweep {
       }
       return leftOver;
     } catch (Unavailable e) {
-      LOG.debug("sweep {} will be tried again: {}", scout.sweep(), e.getMessage());
+      LOG.debug("sweep {} will be tried again: {}", context.sweep(), e.getMessage());
       count("sweeps_retried", 1);
       interrupted = true;
       return List.of(job.later(job.candidates()));
@@ -135,7 +135,7 @@ final class Sweep {
 
   /** Commits that are approved, or known to wait, get jobs of their own. */
   private List<Job> withinTheLimit(Terms terms) {
-    Causes causes = Causes.of(candidates, scout);
+    Causes causes = Causes.of(candidates, context);
     IdSet rest = candidates.copy();
     List<Job> apart = new ArrayList<>();
     for (Map.Entry<Long, IdSet> entry : causes.byCommit().entrySet()) {
@@ -167,7 +167,7 @@ final class Sweep {
       search.yieldToOlderSweeps((job.failures() + 1) % DOUBT_CLAIMS_EVERY == 0);
     }
     try {
-      OrphanCount count = new OrphanCount(scout, search, terms, longPaths);
+      OrphanCount count = new OrphanCount(context, search, terms, longPaths);
       if (count.run(candidates, causes) > terms.limit() && groups.size() > 1) {
         return job.split(groups);
       }
@@ -240,7 +240,7 @@ final class Sweep {
 
   private Terms ask(List<AskApproval> questions) {
     count("sweeps_past_the_limit", questions.size());
-    Terms terms = approvals.ask(questions, scout.limits().condemnIds());
+    Terms terms = approvals.ask(questions, context.limits().condemnIds());
     if (!questions.stream().allMatch(terms::answersOrHas)) {
       throw new Unavailable("the terms of the sweep limit changed while a question was put");
     }
@@ -249,7 +249,7 @@ final class Sweep {
 
   private List<Job> quickly() {
     IdSet undecided = search.confirm(candidates);
-    if (!search.extend(scout.limits().quickRows())) {
+    if (!search.extend(context.limits().quickRows())) {
       return outgrown();
     }
     if (!settle(undecided)) {
@@ -297,8 +297,8 @@ final class Sweep {
   }
 
   private boolean settle(IdSet members, IdSet unsettled) {
-    scout.suspect(search.suspects());
-    if (members.size() >= (job.isEarly() ? scout.limits().early().objects() : 1)) {
+    context.suspect(search.suspects());
+    if (members.size() >= (job.isEarly() ? context.limits().early().objects() : 1)) {
       IdSet alike = staysWhole ? members : search.ofOneAge(members, ageMs);
       if (!reclamations.run(search, alike, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
@@ -316,10 +316,10 @@ final class Sweep {
   }
 
   long elapsedMs() {
-    return scout.replica().loop().millis() - beganMs;
+    return context.replica().loop().millis() - beganMs;
   }
 
   private void count(String counter, long amount) {
-    scout.replica().counters().get(counter).add(amount);
+    context.replica().counters().get(counter).add(amount);
   }
 }

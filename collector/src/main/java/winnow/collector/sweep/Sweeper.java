@@ -7,16 +7,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import winnow.collector.index.CandidateQueue;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.Limits;
 import winnow.collector.index.RankEra;
 import winnow.collector.limit.Approvals;
 import winnow.collector.limit.LongPaths;
 import winnow.collector.limit.QuestionReview;
-import winnow.collector.reading.Copies;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Records;
-import winnow.collector.search.Scout;
 import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;
@@ -46,9 +46,9 @@ public final class Sweeper {
   private final CandidateQueue queue;
 
   private final RankEra era;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final long gatherMs;
-  private final Scouts scouts;
+  private final SearchContexts contexts;
   private final WasteBudget waste;
   private final Reclamations reclamations;
   private final EarlyProbe probe;
@@ -72,7 +72,7 @@ public final class Sweeper {
   private int tasks;
   private int earlyTasks;
 
-  public Sweeper(Replica replica, Index index, Copies copies, Limits limits) {
+  public Sweeper(Replica replica, Index index, IndexClient copies, CollectorTuning limits) {
 
     this.replica = replica;
 
@@ -80,20 +80,20 @@ public final class Sweeper {
     era = index.era();
     SightedSets sighted = new SightedSets(replica);
     UseInspector inspector = new UseInspector(replica, index.limits(), sighted);
-    scouts = new Scouts(replica, index, copies, inspector::note);
+    contexts = new SearchContexts(replica, index, copies, inspector::note);
     waste = new WasteBudget(replica, limits.early().wasteMs());
-    reclamations = new Reclamations(replica, scouts, waste, this::scheduleEarly);
-    probe = new EarlyProbe(replica, index, scouts);
+    reclamations = new Reclamations(replica, contexts, waste, this::scheduleEarly);
+    probe = new EarlyProbe(replica, index, contexts);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
     approvals = new Approvals(replica);
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
-    review = new QuestionReview(replica, era, approvals, () -> scouts.ignoringUses(true));
+    review = new QuestionReview(replica, era, approvals, () -> contexts.ignoringUses(true));
     review.start();
-    replica.loop().repeat(2 * gatherMs, () -> inspector.run(scouts));
-    replica.loop().repeat(2 * gatherMs, () -> sighted.lookAgain(scouts));
+    replica.loop().repeat(2 * gatherMs, () -> inspector.run(contexts));
+    replica.loop().repeat(2 * gatherMs, () -> sighted.lookAgain(contexts));
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
@@ -255,15 +255,16 @@ public final class Sweeper {
     free.removeAll(busy);
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
-      Scout scout = scouts.forDue(job, task.ticket());
+      SearchContext context = contexts.forDue(job, task.ticket());
       Sweep sweep =
-          new Sweep(scout, job.only(free), approvals, longPaths, reclamations, scouts::ageMs);
+          new Sweep(context, job.only(free), approvals, longPaths, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
         // Failures come from overload as often as not, so their age buys them no haste.
-        long overdueMs = replica.time().clockMs() - scout.view().dueMs();
-        scouts.payFor(scout, free.size(), sweep.wasInterrupted() ? -Replica.LAZY_MS : overdueMs);
+        long overdueMs = replica.time().clockMs() - context.view().dueMs();
+        contexts.payFor(
+            context, free.size(), sweep.wasInterrupted() ? -Replica.LAZY_MS : overdueMs);
       }
     }
     return leftOver;
@@ -279,12 +280,12 @@ public final class Sweeper {
       return List.of(job.later(free));
     }
     try {
-      Scout scout = scouts.forEarly(free, job.earlyDue());
+      SearchContext context = contexts.forEarly(free, job.earlyDue());
       Sweep sweep =
-          new Sweep(scout, job.only(free), approvals, longPaths, reclamations, scouts::ageMs);
+          new Sweep(context, job.only(free), approvals, longPaths, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
-      List<Job> leftOver = scout.wanted().getAsBoolean() ? sweep.run() : List.of();
-      if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && scout.wanted().getAsBoolean())) {
+      List<Job> leftOver = context.wanted().getAsBoolean() ? sweep.run() : List.of();
+      if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && context.wanted().getAsBoolean())) {
         waste.charge(sweep.elapsedMs());
       }
       return leftOver;

@@ -78,6 +78,6 @@ class CandidateQueueTest {
                 Replica.class.getClassLoader(),
                 new Class<?>[] {Replica.class},
                 (_, method, _) -> method.getName().equals("rows") ? rows : time);
-    return new CandidateQueue(replica, Limits.STANDARD);
+    return new CandidateQueue(replica, CollectorTuning.STANDARD);
   }
 }

@@ -18,7 +18,8 @@ class IndexBuilderTest {
   /** Every partition of a collector would otherwise hold one at the same time. */
   @Test
   void aWideListStaysOnDiskUntilItsRowIsWritten() {
-    IndexBuilder builder = new IndexBuilder(new Unbuffered(), watched(), 1, Limits.STANDARD);
+    IndexBuilder builder =
+        new IndexBuilder(new Unbuffered(), watched(), 1, CollectorTuning.STANDARD);
     long[] below = LongStream.range(0, WIDTH).toArray();
     var folder = new IndexBuilder.Own(WIDTH, 10, below);
     long[] referrers = LongStream.generate(folder::id).limit(WIDTH).toArray();

@@ -12,7 +12,7 @@ class LinkEditorTest {
 
   private final Unbuffered stored = new Unbuffered();
   private final LinkEditor editor =
-      new LinkEditor(stored, LinkChunks.REFERRERS, new Limits(1, 4, 1, 1, 1, 1, 1, 1, 1));
+      new LinkEditor(stored, LinkChunks.REFERRERS, new CollectorTuning(1, 4, 1, 1, 1, 1, 1, 1, 1));
 
   @Test
   void chunksThatSplitAndVanishHoldOneSet() {

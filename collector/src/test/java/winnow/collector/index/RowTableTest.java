@@ -29,7 +29,7 @@ class RowTableTest {
   @ParameterizedTest
   @CsvSource({"0, 1", "60000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
   void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes, long stride) {
-    var limits = new Limits(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
+    var limits = new CollectorTuning(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
     var table = new RowTable(stored, limits);
     var random = new SplittableRandom(cacheBytes);
     NavigableMap<Long, Long> uses = new TreeMap<>();
@@ -99,14 +99,14 @@ class RowTableTest {
       stored.put(Keys.of('p', page), out.toArray());
     }
 
-    assertThatThrownBy(() -> PageUpgrade.run(failingAfterOneWrite(), Limits.STANDARD))
+    assertThatThrownBy(() -> PageUpgrade.run(failingAfterOneWrite(), CollectorTuning.STANDARD))
         .isInstanceOf(Unavailable.class);
     assertThat(stored.keys('m', 'm')).isPositive();
-    PageUpgrade.run(stored.table, Limits.STANDARD);
+    PageUpgrade.run(stored.table, CollectorTuning.STANDARD);
 
     assertThat(stored.keys('p', 'p')).isZero();
     assertThat(flushed(0)).isEqualTo(uses);
-    var table = new RowTable(stored, Limits.STANDARD);
+    var table = new RowTable(stored, CollectorTuning.STANDARD);
     assertThat(uses.keySet()).allMatch(id -> Objects.requireNonNull(table.get(id)).size() == 9);
   }
 
@@ -125,7 +125,7 @@ class RowTableTest {
   }
 
   private RowTable filled() {
-    var table = new RowTable(stored, Limits.STANDARD);
+    var table = new RowTable(stored, CollectorTuning.STANDARD);
     LongStream.range(0, IDS).forEach(i -> table.put(row(i * FAR, 1, 1)));
     table.flush();
     return table;

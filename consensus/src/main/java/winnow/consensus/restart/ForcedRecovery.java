@@ -2,7 +2,7 @@ package winnow.consensus.restart;
 
 import java.util.List;
 import java.util.Map;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -16,9 +16,9 @@ public final class ForcedRecovery {
 
   private final Network network;
   private final List<String> members;
-  private final Survey survey;
+  private final MemberPoll survey;
 
-  private ForcedRecovery(Network network, List<String> members, Survey survey) {
+  private ForcedRecovery(Network network, List<String> members, MemberPoll survey) {
     this.members = members;
     this.network = network;
     this.survey = survey;
@@ -30,7 +30,8 @@ public final class ForcedRecovery {
    * @throws IllegalStateException if force is not needed, or cannot help
    */
   public static ForcedRecovery prepare(Network network, List<String> members) {
-    Survey survey = Survey.take(network, members, members, new MemberCalls.Ask(), TIMEOUT_MS);
+    MemberPoll survey =
+        MemberPoll.take(network, members, members, new MemberCalls.Ask(), TIMEOUT_MS);
     if (survey.leader().isPresent() || survey.hasProvenMajority() || survey.isConclusive()) {
       throw new IllegalStateException(
           "the ledger needs no force: its members have a leader, or can safely elect one."
@@ -51,7 +52,7 @@ public final class ForcedRecovery {
   }
 
   /** By address, for those that answered. */
-  public Map<String, Standing> standings() {
+  public Map<String, MemberStatus> standings() {
     return survey.answers();
   }
 
@@ -77,12 +78,12 @@ public final class ForcedRecovery {
     List<String> present = List.copyOf(survey.answers().keySet());
     long above = Math.max(aboveTid, survey.epochAbove() + 1);
     long term = Math.max(survey.fenceTerm(), above);
-    Survey fenced =
-        Survey.take(network, members, present, new MemberCalls.Fence(term, above), TIMEOUT_MS);
+    MemberPoll fenced =
+        MemberPoll.take(network, members, present, new MemberCalls.Fence(term, above), TIMEOUT_MS);
     if (fenced.answers().size() < present.size()) {
       throw new Unavailable("a ledger member stopped answering; run the command again");
     }
-    MemberCalls.Force force = new MemberCalls.Force(new Admission(term, fenced.newest()));
+    MemberCalls.Force force = new MemberCalls.Force(new RejoinTerms(term, fenced.newest()));
     Promise.awaitAll(present.stream().map(each -> network.call(each, force, TIMEOUT_MS)).toList());
   }
 }

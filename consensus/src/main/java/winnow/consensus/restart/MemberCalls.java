@@ -1,27 +1,34 @@
 package winnow.consensus.restart;
 
-import winnow.database.ledger.Consensus.Place;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+import winnow.runtime.Consensus.Place;
 
 /** What ledger members ask each other outside Raft. */
 public final class MemberCalls {
   private MemberCalls() {}
 
-  public record Ask() implements Request<Standing> {}
+  @RequestId(0xd7a671fb13f0c2d1L)
+  public record Ask() implements Request<MemberStatus> {}
 
   /** Durably refuse every older term from now on, and remember the epoch; then answer. */
-  public record Fence(long term, long epochAbove) implements Request<Standing> {}
+  @RequestId(0x555b1585c91e2e10L)
+  public record Fence(long term, long epochAbove) implements Request<MemberStatus> {}
 
   /** Asks a leader to commit a fresh entry. */
+  @RequestId(0xf6d748d4967b5becL)
   public record Vouch() implements Request<Place> {}
 
   /** Asks for the newest entry after the saved state, committed or not. Empty if there is none. */
+  @RequestId(0xfe589c2a28b42b5eL)
   public record GetNewestEntry() implements Request<byte[]> {}
 
   /** Asks for the newest cut after the saved state, committed or not, or else for one at 0. */
+  @RequestId(0x34c2c0284089dd3cL)
   public record GetNewestCut() implements Request<LedgerRecord.Cut> {}
 
   /** An operator's order to take part on these terms, without the evidence that the rule needs. */
-  public record Force(Admission admission) implements Request<Request.Done> {}
+  @RequestId(0xbf5f6dfacf2cced2L)
+  public record Force(RejoinTerms admission) implements Request<Request.Done> {}
 }

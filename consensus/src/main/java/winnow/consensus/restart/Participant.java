@@ -1,6 +1,6 @@
 package winnow.consensus.restart;
 
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /**
  * The Raft member that the restart rule guards. Methods run in fibers on the rule's loop, may wait,
@@ -8,7 +8,7 @@ import winnow.database.ledger.Consensus.Place;
  */
 public interface Participant {
   /** Its standing, with the rule's own verdict filled in. */
-  Standing standing(boolean proven);
+  MemberStatus standing(boolean proven);
 
   /** The end of what it has fsynced. */
   Place durable();

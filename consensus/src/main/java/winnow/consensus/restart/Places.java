@@ -1,7 +1,7 @@
 package winnow.consensus.restart;
 
 import java.util.Comparator;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 
 /** Orders logs as Raft does: by the term of their last entry, then by its index. */
 final class Places {

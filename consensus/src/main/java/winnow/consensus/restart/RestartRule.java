@@ -5,8 +5,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.database.ledger.Consensus.Place;
 import winnow.model.message.Request;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -41,7 +41,7 @@ public final class RestartRule {
   private final List<String> members;
   private final Participant participant;
 
-  private volatile @Nullable Admission admission;
+  private volatile @Nullable RejoinTerms admission;
   private boolean proven;
   private long complainAt;
   private long leaderlessSince;
@@ -82,7 +82,7 @@ public final class RestartRule {
   }
 
   /** Null while the member is shut. Any thread may ask. */
-  public @Nullable Admission admission() {
+  public @Nullable RejoinTerms admission() {
     return admission;
   }
 
@@ -104,15 +104,15 @@ public final class RestartRule {
     }
     int began = life;
     if (members.size() == 1) {
-      admit(new Admission(0, Place.START), 0, began);
+      admit(new RejoinTerms(0, Place.START), 0, began);
       return;
     }
-    Admission held = admission;
+    RejoinTerms held = admission;
     if (held != null && Places.reaches(participant.durable(), held.bar())) {
       admit(held, 0, began);
       return;
     }
-    Survey survey = Survey.take(network, members, new MemberCalls.Ask());
+    MemberPoll survey = MemberPoll.take(network, members, new MemberCalls.Ask());
     survey.agreedDatabase().ifPresent(participant::join);
     Optional<String> leader = survey.trustedLeader();
     if (leader.isPresent()) {
@@ -120,7 +120,7 @@ public final class RestartRule {
     }
     if (held == null && leader.isPresent()) {
       Place fresh = network.call(leader.get(), new MemberCalls.Vouch(), VOUCH_TIMEOUT_MS).await();
-      admit(new Admission(fresh.term(), fresh), survey.epochAbove(), began);
+      admit(new RejoinTerms(fresh.term(), fresh), survey.epochAbove(), began);
     } else if (needsComparison(survey, held) && suffices(survey)) {
       compare(survey, began);
     } else {
@@ -129,24 +129,25 @@ public final class RestartRule {
   }
 
   /** An admitted member compares again only if the log that set its bar is gone. */
-  private boolean needsComparison(Survey survey, @Nullable Admission held) {
+  private boolean needsComparison(MemberPoll survey, @Nullable RejoinTerms held) {
     return (!survey.hasProvenMajority() || loop.millis() - leaderlessSince > ELECTION_PATIENCE_MS)
         && (held == null || !Places.reaches(survey.newest(), held.bar()));
   }
 
-  private boolean suffices(Survey survey) {
+  private boolean suffices(MemberPoll survey) {
     return survey.isConclusive() && survey.answers().containsKey(self);
   }
 
-  private void compare(Survey first, int began) {
+  private void compare(MemberPoll first, int began) {
     long term = first.fenceTerm();
-    Survey fenced = Survey.take(network, members, new MemberCalls.Fence(term, first.epochAbove()));
+    MemberPoll fenced =
+        MemberPoll.take(network, members, new MemberCalls.Fence(term, first.epochAbove()));
     if (suffices(fenced)) {
-      admit(new Admission(term, fenced.newest()), fenced.epochAbove(), began);
+      admit(new RejoinTerms(term, fenced.newest()), fenced.epochAbove(), began);
     }
   }
 
-  private void admit(Admission terms, long epochAbove, int began) {
+  private void admit(RejoinTerms terms, long epochAbove, int began) {
     participant.fence(terms.term(), epochAbove);
     boolean reached = life == began && Places.reaches(participant.durable(), terms.bar());
     if (reached) {
@@ -154,12 +155,12 @@ public final class RestartRule {
     }
     if (life == began && !proven) {
       proven = reached;
-      admission = reached ? new Admission(terms.term(), Place.START) : terms;
+      admission = reached ? new RejoinTerms(terms.term(), Place.START) : terms;
       LOG.info("this member is {} at {}", reached ? "proven" : "admitted, and catching up", terms);
     }
   }
 
-  private void complain(Survey survey) {
+  private void complain(MemberPoll survey) {
     if (survey.trustedLeader().isEmpty() && loop.millis() >= complainAt) {
       complainAt = loop.millis() + COMPLAIN_MS;
       LOG.warn(

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import winnow.consensus.restart.ModelRaft.Append;
 import winnow.consensus.restart.ModelRaft.Disk;
 import winnow.consensus.restart.ModelRaft.Vote;
-import winnow.database.ledger.Consensus.Place;
+import winnow.runtime.Consensus.Place;
 import winnow.world.Wires;
 import winnow.world.World;
 

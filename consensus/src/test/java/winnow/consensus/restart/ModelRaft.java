@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import winnow.database.ledger.Consensus.Place;
 import winnow.model.message.Request;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -38,7 +38,7 @@ final class ModelRaft implements Participant {
   private final String self;
   private final Loop loop;
   private final Network network;
-  private final Supplier<Admission> admission;
+  private final Supplier<RejoinTerms> admission;
   private final BooleanSupplier proven;
   private final Map<String, Integer> acknowledged = new HashMap<>();
   private final Map<String, Long> heardFrom = new HashMap<>();
@@ -55,7 +55,7 @@ final class ModelRaft implements Participant {
     network = host.network(loop);
     quietSince = loop.millis();
     RestartRule rule = new RestartRule(loop, network, self, history.members, this);
-    admission = withRule ? rule::admission : () -> new Admission(0, Place.START);
+    admission = withRule ? rule::admission : () -> new RejoinTerms(0, Place.START);
     proven = withRule ? rule::proven : () -> true;
     loop.execute(
         () -> {
@@ -198,8 +198,8 @@ final class ModelRaft implements Participant {
     return new Reply(disk.term(), true);
   }
 
-  private Admission admitted() {
-    Admission terms = admission.get();
+  private RejoinTerms admitted() {
+    RejoinTerms terms = admission.get();
     if (terms == null) {
       throw new Unavailable("shut");
     }
@@ -211,8 +211,8 @@ final class ModelRaft implements Participant {
   }
 
   @Override
-  public Standing standing(boolean isProven) {
-    return new Standing(
+  public MemberStatus standing(boolean isProven) {
+    return new MemberStatus(
         Seat.of(self, history.members),
         1,
         1,

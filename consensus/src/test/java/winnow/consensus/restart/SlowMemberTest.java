@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.database.ledger.Consensus.Place;
 import winnow.model.message.Request;
+import winnow.runtime.Consensus.Place;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -49,7 +49,8 @@ class SlowMemberTest {
     Loop loop = host.newLoop("ledger");
     Network network = host.network(loop);
     Condition condition = last.equals(Place.START) ? Condition.EMPTY : Condition.WHOLE;
-    var standing = new Standing(Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0);
+    var standing =
+        new MemberStatus(Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0);
     network.serve(MemberCalls.Ask.class, _ -> after(loop, delayMs, standing));
     network.serve(MemberCalls.Fence.class, _ -> after(loop, delayMs, standing));
     network.serve(
@@ -60,7 +61,7 @@ class SlowMemberTest {
         });
   }
 
-  private static Standing after(Loop loop, long delayMs, Standing standing) {
+  private static MemberStatus after(Loop loop, long delayMs, MemberStatus standing) {
     loop.sleep(delayMs);
     return standing;
   }

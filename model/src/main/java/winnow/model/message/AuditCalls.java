@@ -8,6 +8,7 @@ public final class AuditCalls {
   private AuditCalls() {}
 
   /** Starts the audit named by a random number, or asks how it is doing. */
+  @RequestId(0xc7c77701e09ef02bL)
   public record Poll(long audit) implements Request<Progress> {}
 
   /** The answer to a {@link Poll}. */

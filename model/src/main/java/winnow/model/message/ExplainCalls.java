@@ -14,6 +14,7 @@ public final class ExplainCalls {
   private ExplainCalls() {}
 
   /** Asks about one object, from index copies that have applied the log through {@code need}. */
+  @RequestId(0x9a459ef8c3dc8df9L)
   public record Explain(int partition, long need, long id) implements Request<Explanation> {}
 
   /** What became of an object. */
@@ -103,6 +104,7 @@ public final class ExplainCalls {
   }
 
   /** Looks at up to {@code limit} candidates that were queued after the TID {@code since}. */
+  @RequestId(0xe989cb7b33a09ebaL)
   public record Preview(int partition, long need, long since, int limit, List<CountedSet> sets)
       implements Request<Pending> {}
 

@@ -31,6 +31,9 @@ public record Heartbeat(
     long oldFilesMs) {
   public static final long INTERVAL_MS = 250;
 
+  /** A node that is silent this long has its copies replaced, and is then forgotten. */
+  public static final long DEAD_MS = 300_000;
+
   /** The counter of how long the node's disk lately takes to make a small write durable. */
   public static final String DISK_SYNC_MS = "disk_sync_ms";
 
@@ -121,6 +124,7 @@ public record Heartbeat(
   public record Counter(String name, long value) {}
 
   /** Asks a node which of its starts this is. */
+  @RequestId(0x5a39aa76eae27ddaL)
   public record GetIncarnation() implements Request<Incarnation> {}
 
   public record Incarnation(long value) {}

@@ -47,6 +47,7 @@ public final class InUseCalls {
    * @param back objects of its earlier sightings that are reachable again, or reclaimed
    * @param wantsLongSearch if a short search has left some object in use undecided
    */
+  @RequestId(0xb7f150e329f3c877L)
   public record Report(List<Sighting> sightings, IdSet back, boolean wantsLongSearch)
       implements Request<Answer> {}
 

@@ -14,6 +14,7 @@ public final class LedgerCalls {
    *
    * @param from where the copy stood that worked the record out, if one did
    */
+  @RequestId(0x72056c9220b4348bL)
   public record Submit(LogRecord record, Position from) implements Request<Outcome> {
     public Submit(LogRecord record) {
       this(record, Position.START);
@@ -21,9 +22,11 @@ public final class LedgerCalls {
   }
 
   /** Appends a Marker, and refuses if the index was not whole there. */
+  @RequestId(0xeff298ab5c06f84cL)
   public record MarkWholeIndex() implements Request<Outcome> {}
 
   /** Asks where the log ends. The answer covers all that was acknowledged before the question. */
+  @RequestId(0x070a12645cdee5aeL)
   public record GetNewest() implements Request<Newest> {}
 
   /**
@@ -60,6 +63,7 @@ public final class LedgerCalls {
    * Asks whether all that was read at these positions belongs to the database as it is now. Whoever
    * puts several answers together asks this after the last of them.
    */
+  @RequestId(0x202b999b66eb5be5L)
   public record Verify(List<Position> positions) implements Request<Continuity> {}
 
   /** The answer to a {@link Verify}. */
@@ -73,6 +77,7 @@ public final class LedgerCalls {
   }
 
   /** Asks where the log ended when its clock showed this, or where it ends now if that is later. */
+  @RequestId(0x0aeffeaff9943b9cL)
   public record GetMoment(long clockMs) implements Request<Moment> {
     public static final GetMoment NOW = new GetMoment(Long.MAX_VALUE);
   }
@@ -83,17 +88,20 @@ public final class LedgerCalls {
   public record Moment(long position, long clockMs) {}
 
   /** Asks how long ago the log passed this TID, on its own clock. */
+  @RequestId(0xeefa05875e4ce406L)
   public record GetAge(long tid) implements Request<Age> {}
 
   /** It may be up to a tenth too low or, if it is not {@code known}, any amount. */
   public record Age(long ageMs, boolean known) {}
 
   /** Asks how much is left of the windows that began at these TIDs. */
+  @RequestId(0x69b606e465ac1e0fL)
   public record GetWindows(long[] tids) implements Request<Windows> {}
 
   /** In the order of the question. Holds are not counted. */
   public record Windows(long[] leftMs) {}
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
+  @RequestId(0x070feee0421ca942L)
   public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}
 }

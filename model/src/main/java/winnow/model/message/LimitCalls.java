@@ -14,12 +14,15 @@ public final class LimitCalls {
   private LimitCalls() {}
 
   /** The answer leaves out the questions if the terms are still of {@code knownVersion}. */
+  @RequestId(0xcaf83826337aba72L)
   public record GetTerms(long knownVersion) implements Request<Terms> {}
 
   /** Answered once the record has committed. */
+  @RequestId(0x4acfe81022926a73L)
   public record Ask(LedgerRecord.AskApproval record) implements Request<Request.Done> {}
 
   /** Answered once the record has committed. */
+  @RequestId(0x9f4316c4ff55331cL)
   public record Withdraw(LedgerRecord.WithdrawQuestion record) implements Request<Request.Done> {}
 
   /**

@@ -17,6 +17,7 @@ public sealed interface Order {
    *
    * @param ownTicket whether the caller brought the ticket. If not, its repeats have other nonces
    */
+  @RequestId(0xbc37a01569eff9d8L)
   record Give(Ticket ticket, boolean ownTicket, Order order) implements Request<Answer> {}
 
   /** What became of an order. */

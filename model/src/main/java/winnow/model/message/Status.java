@@ -60,6 +60,7 @@ public record Status(
   }
 
   /** Asks the ledger's leader. */
+  @RequestId(0x57b5c48984f7b81eL)
   public record Get() implements Request<Status> {}
 
   /**

@@ -28,6 +28,7 @@ public final class StoreCalls {
    *
    * @param whole false leaves out references and bodies
    */
+  @RequestId(0xabc1881ada3a4d3bL)
   public record Read(int partition, long need, long at, long[] ids, long maxBytes, boolean whole)
       implements Request<ReadResult> {
     public Read(int partition, long need, long at, long[] ids, long maxBytes) {
@@ -67,6 +68,7 @@ public final class StoreCalls {
    * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
    * references, and only if they have the {@code versions} that the commit expects.
    */
+  @RequestId(0x0e2e69453e7b650bL)
   public record Inspect(
       int partition, long need, long[] withRefs, long[] versions, long[] withoutRefs, long maxRefs)
       implements Request<Inspected> {
@@ -86,6 +88,7 @@ public final class StoreCalls {
   public record Head(State state, long version, int size, long[] refs) {}
 
   /** Asks for one version's body, for a copy whose own is damaged. */
+  @RequestId(0xe287cbc8fbc063c7L)
   public record FetchBody(int partition, long id, long version) implements Request<Fetched> {}
 
   /** The body as that copy has it, unchecked. {@code freed} says that it has let the version go. */

@@ -7,12 +7,13 @@ import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.model.message.Request;
 import winnow.model.message.RequestCodecs;
+import winnow.model.message.RequestId;
 import winnow.runtime.Addressing;
 
 /**
  * How one class of request, and its reply, travel.
  *
- * @param id a hash of the class's name, so renaming a request changes the protocol
+ * @param id its {@link RequestId}. A test's request may have none, and gets a hash of its name
  * @param request the codec of an {@link Addressed} request
  */
 record RequestType(long id, String name, Codec<Object> request, Codec<Object> reply) {
@@ -25,8 +26,11 @@ record RequestType(long id, String name, Codec<Object> request, Codec<Object> re
         @Override
         protected RequestType computeValue(Class<?> type) {
           RequestCodecs codecs = RequestCodecs.of(type);
+          RequestId given = type.getAnnotation(RequestId.class);
           return new RequestType(
-              Hashing.sha256().hashString(type.getName(), StandardCharsets.UTF_8).asLong(),
+              given != null
+                  ? given.value()
+                  : Hashing.sha256().hashString(type.getName(), StandardCharsets.UTF_8).asLong(),
               type.getSimpleName(),
               addressed(codecs.request()),
               codecs.reply());

@@ -16,10 +16,10 @@ import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
-import winnow.replica.stream.Pieces;
+import winnow.replica.stream.BatchSplitter;
 
 /** Applies the log to one copy: the replica's own bookkeeping first, and then the role's state. */
-final class Applier<S> implements Pieces.Receiver<S> {
+final class Applier<S> implements BatchSplitter.Receiver<S> {
   /** How the copy is saved in the middle of a large share. */
   interface Parts {
     boolean isLarge(long shareBytes);
@@ -34,7 +34,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
   private final Rows rows;
   private final Parts parts;
   private final OpenSets sweeps;
-  private final SetFolder folder;
+  private final ReclaimedSetMerger folder;
   private final ReclaimedIds reclaimed;
 
   private final LongConsumer onMarker;
@@ -52,7 +52,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
   Applier(
       Rows rows,
       Parts parts,
-      Bookmark bookmark,
+      AppliedPosition bookmark,
       ReplicaTuning.Folding folding,
       LongConsumer onMarker,
       Predicate<Notice> outdates) {
@@ -62,7 +62,7 @@ final class Applier<S> implements Pieces.Receiver<S> {
     this.reclaimed = new ReclaimedIds(rows);
     this.sweeps = reclaimed.sweeps();
     this.folder =
-        new SetFolder(
+        new ReclaimedSetMerger(
             rows, reclaimed, folding, (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
 
     this.onMarker = onMarker;
@@ -217,7 +217,9 @@ final class Applier<S> implements Pieces.Receiver<S> {
             rows.put(change.key(), change.value());
           }
         });
-    rows.put(Bookmark.key(), new Bookmark(position, time, paused, placedAt, lineage).encode());
+    rows.put(
+        AppliedPosition.key(),
+        new AppliedPosition(position, time, paused, placedAt, lineage).encode());
     return files;
   }
 

@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.List;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.runtime.RowPage;
 
 /** How a node fetches a partition from a peer. {@code copy} is a random name for one attempt. */
@@ -12,14 +13,17 @@ public final class CopyCalls {
   private CopyCalls() {}
 
   /** Has the peer keep its rows as they are now. */
+  @RequestId(0xb081cca6110b9131L)
   public record Begin(int partition, long copy) implements Request<Offer> {}
 
   /** With a seed, the state's other rows are not sent, and it fetches what it needs later. */
   public record Offer(byte[] bookmark, List<RowPage.Row> seed) {}
 
   /** Asks for some rows, from one key and below another. */
+  @RequestId(0x9a9ddc2d98a082d8L)
   public record ReadRows(int partition, long copy, byte[] from, byte[] to)
       implements Request<RowPage> {}
 
+  @RequestId(0x2443d7406a186983L)
   public record End(int partition, long copy) implements Request<Request.Done> {}
 }

@@ -30,12 +30,12 @@ final class CopyFetch {
   private final Disk disk;
   private final int partition;
   private final String peer;
-  private final Predicate<List<Folder>> canDoWithout;
+  private final Predicate<List<Generation>> canDoWithout;
   private final long copy;
   private final LongAdder bytesCopied;
 
   /** {@code canDoWithout} waits, and says whether these generations may be deleted. */
-  CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Folder>> canDoWithout) {
+  CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Generation>> canDoWithout) {
     this.canDoWithout = canDoWithout;
     this.lane = lane;
     this.loop = lane.loop();
@@ -51,22 +51,22 @@ final class CopyFetch {
    *
    * @param pinLog is told the position from which the copy will need the log
    */
-  Folder.Opened run(long placedAt, LongConsumer pinLog) {
+  Generation.Opened run(long placedAt, LongConsumer pinLog) {
     try {
       CopyCalls.Offer offer = ask(new CopyCalls.Begin(partition, copy));
-      Bookmark theirs = Bookmark.decode(offer.bookmark());
+      AppliedPosition theirs = AppliedPosition.decode(offer.bookmark());
       pinLog.accept(theirs.position());
       return fill(
           offer,
-          new Bookmark(
+          new AppliedPosition(
               theirs.position(), theirs.time(), theirs.paused(), placedAt, theirs.lineage()));
     } finally {
       lane.network().call(peer, new CopyCalls.End(partition, copy), CALL_TIMEOUT_MS);
     }
   }
 
-  private Folder.Opened fill(CopyCalls.Offer offer, Bookmark bookmark) {
-    Folder folder = loop.offload(() -> Folder.fresh(disk, partition)).await();
+  private Generation.Opened fill(CopyCalls.Offer offer, AppliedPosition bookmark) {
+    Generation folder = loop.offload(() -> Generation.fresh(disk, partition)).await();
     KeyValues table = loop.offload(folder::openTable).await();
     try {
       if (offer.seed().isEmpty()) {
@@ -74,7 +74,7 @@ final class CopyFetch {
       } else {
         copyRows(folder, table, Keys.of(Rows.FIRST_KIND));
         List<KeyValues.Change> seed =
-            new ArrayList<>(List.of(Unfinished.mark(bookmark.position())));
+            new ArrayList<>(List.of(BackfillingGeneration.mark(bookmark.position())));
         offer.seed().forEach(row -> seed.add(new KeyValues.Change(row.key(), row.value())));
         loop.awaitOffloaded(() -> table.write(seed));
       }
@@ -85,12 +85,12 @@ final class CopyFetch {
     }
   }
 
-  private void copyRows(Folder folder, KeyValues table, byte[] to) {
+  private void copyRows(Generation folder, KeyValues table, byte[] to) {
     byte[] from = {};
     do {
       ensureRoom(folder);
       RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from, to));
-      loop.awaitOffloaded(() -> table.write(page.changesExcept(Bookmark.key())));
+      loop.awaitOffloaded(() -> table.write(page.changesExcept(AppliedPosition.key())));
       bytesCopied.add(page.bytes());
       from = page.next();
     } while (from.length > 0);
@@ -100,7 +100,7 @@ final class CopyFetch {
    * If both generations do not fit, the old one goes, unless it may hold the last sound copy of a
    * body.
    */
-  private void ensureRoom(Folder folder) {
+  private void ensureRoom(Generation folder) {
     if (disk.isFull() && canDoWithout.test(folder.others())) {
       loop.awaitOffloaded(folder::deleteOthers);
     }

@@ -50,7 +50,7 @@ final class CopySource {
         request.copy(),
         rows ->
             new CopyCalls.Offer(
-                Objects.requireNonNull(rows.get(Bookmark.key())), kind.seedOfACopy(rows)));
+                Objects.requireNonNull(rows.get(AppliedPosition.key())), kind.seedOfACopy(rows)));
   }
 
   private RowPage readRows(CopyCalls.ReadRows request) {

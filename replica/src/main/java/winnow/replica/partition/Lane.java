@@ -19,7 +19,7 @@ import winnow.replica.ReplicaKind;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.Pacer;
 import winnow.replica.routing.Routes;
-import winnow.replica.stream.Pieces;
+import winnow.replica.stream.BatchSplitter;
 import winnow.replica.stream.Upstream;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
@@ -48,13 +48,13 @@ public final class Lane<S> {
   private final Membership membership;
   private final Routes routes;
   private final ReplicaKind<S> kind;
-  private final Pieces<S> pieces;
+  private final BatchSplitter<S> pieces;
   private final Pacer pacer;
   private final NodeMemory memory;
   private final IndexRoom indexRoom;
   private final Follower<S> current;
   private final Follower<S> catchingUp;
-  private final Map<Integer, Keeper<S>> keepers = new TreeMap<>();
+  private final Map<Integer, ReplicaLifecycle<S>> keepers = new TreeMap<>();
 
   /** The copies that a large commit has taken past their own limit of unsaved changes. */
   private final Set<LocalReplica<S>> overfull = new LinkedHashSet<>();
@@ -78,7 +78,7 @@ public final class Lane<S> {
     this.membership = membership;
     this.routes = new Routes(host, loop, membership);
     this.kind = kind;
-    this.pieces = new Pieces<>(kind);
+    this.pieces = new BatchSplitter<>(kind);
     this.pacer = new Pacer(loop, host.lanes(), host::machineLoad, host.counters());
     this.current = follower(this::adjustPace);
     this.catchingUp = follower(this::promoteIfCaughtUp);
@@ -87,14 +87,15 @@ public final class Lane<S> {
 
   /** The partitions that have a folder on this disk, whether or not they still belong there. */
   public static List<Integer> partitionsOn(Disk disk) {
-    return Folder.partitions(disk);
+    return Generation.partitions(disk);
   }
 
   /** Brings the partition into line with the topology: holds it, or gives it up. */
   public void review(int partition) {
     keepers
         .computeIfAbsent(
-            partition, _ -> Keeper.start(this, partition, () -> keepers.remove(partition)))
+            partition,
+            _ -> ReplicaLifecycle.start(this, partition, () -> keepers.remove(partition)))
         .review();
   }
 
@@ -129,7 +130,7 @@ public final class Lane<S> {
 
   /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
   <T> T inCopyTurn(Supplier<T> copy) {
-    while (copying || keepers.values().stream().anyMatch(Keeper::isBeingFilled)) {
+    while (copying || keepers.values().stream().anyMatch(ReplicaLifecycle::isBeingFilled)) {
       loop.sleep(TURN_POLL_MS);
     }
     copying = true;
@@ -233,7 +234,7 @@ public final class Lane<S> {
     return kind.role();
   }
 
-  Pieces<S> pieces() {
+  BatchSplitter<S> pieces() {
     return pieces;
   }
 

@@ -19,7 +19,7 @@ import winnow.runtime.Unavailable;
  * @param loop that of the fiber which calls
  * @param folders none of them is open
  */
-record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
+record LastCopies(Lane<?> lane, Loop loop, List<Generation> folders) {
   private static final Logger LOG = LoggerFactory.getLogger(LastCopies.class);
   private static final long CALL_TIMEOUT_MS = 20_000;
 
@@ -74,7 +74,7 @@ record LastCopies(Lane<?> lane, Loop loop, List<Folder> folders) {
       List<RescueCalls.Wanted> wanted, ReplicaKind.BodyFinder finder) {
     List<RescueCalls.Found> found = new ArrayList<>();
     List<RescueCalls.Wanted> left = new ArrayList<>(wanted);
-    for (Folder folder : folders) {
+    for (Generation folder : folders) {
       try {
         folder.whileOpen(opened -> found.addAll(finder.find(SavedCopy.of(opened), left)));
       } catch (Damaged e) {

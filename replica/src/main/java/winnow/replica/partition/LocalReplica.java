@@ -35,7 +35,7 @@ import winnow.runtime.Unavailable;
  *
  * <p>It is <em>confirmed</em> once a feed has continued from its position, which shows that it
  * belongs to this log. It answers requests only after it has also caught up, and is not {@link
- * Unfinished}.
+ * BackfillingGeneration}.
  */
 final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private static final long CHORES_MS = 100;
@@ -60,8 +60,8 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   private final Lane<S> lane;
-  private final Keeper<S> keeper;
-  private final Folder folder;
+  private final ReplicaLifecycle<S> keeper;
+  private final Generation folder;
   private final KeyValues table;
   private final Scope scope;
   private final Overlay rows;
@@ -70,7 +70,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private final Leases checkpoints;
   private final PositionWaiters waiters;
   private final CopySource copies;
-  private final Optional<Unfinished> unfinished;
+  private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
   private boolean confirmed;
   private boolean caughtUpOnce;
@@ -78,17 +78,17 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private boolean behind = true;
 
   /** Throws {@link Damaged} if the replica's own rows cannot be read. */
-  LocalReplica(Lane<S> lane, Keeper<S> keeper, Folder.Opened opened) {
+  LocalReplica(Lane<S> lane, ReplicaLifecycle<S> keeper, Generation.Opened opened) {
     this.lane = lane;
     this.keeper = keeper;
     this.folder = opened.folder();
-    this.onlyGeneration = Folder.all(folder.disk(), folder.partition()).size() == 1;
+    this.onlyGeneration = Generation.all(folder.disk(), folder.partition()).size() == 1;
     this.table = opened.table();
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
     this.rows = new Overlay(scope, table, lane::cacheLimit);
     this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
-    this.unfinished = Unfinished.in(this, rows);
+    this.unfinished = BackfillingGeneration.in(this, rows);
     this.applier =
         new Applier<>(
             rows,
@@ -114,7 +114,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
           scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
           copies.serve();
           doChores();
-          Refill.serveStarts(this);
+          RebuildSession.serveStarts(this);
           lane.follow(this);
         });
     Stop reason = stopped.await();
@@ -147,7 +147,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     return unfinished().isEmpty();
   }
 
-  Optional<Unfinished> unfinished() {
+  Optional<BackfillingGeneration> unfinished() {
     return unfinished.filter(it -> !it.isFinished());
   }
 

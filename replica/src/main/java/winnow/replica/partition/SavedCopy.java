@@ -30,8 +30,8 @@ public record SavedCopy(
 
   /** Blocks. Opens the newest whole copy of each partition, and changes nothing. */
   public static List<SavedCopy> openAll(Disk disk, Consumer<Damaged> onDamage) {
-    return Folder.partitions(disk).stream()
-        .flatMap(partition -> Folder.openNewestWhole(disk, partition, onDamage).stream())
+    return Generation.partitions(disk).stream()
+        .flatMap(partition -> Generation.openNewestWhole(disk, partition, onDamage).stream())
         .flatMap(opened -> unlessDamaged(opened, onDamage))
         .toList();
   }
@@ -43,7 +43,7 @@ public record SavedCopy(
    */
   public static List<SavedCopy> generations(Disk disk, int partition, List<SavedCopy> open) {
     List<SavedCopy> generations = new ArrayList<>();
-    for (Folder folder : Folder.all(disk, partition)) {
+    for (Generation folder : Generation.all(disk, partition)) {
       try {
         open.stream()
             .filter(copy -> copy.disk.equals(disk) && copy.files.equals(folder.files()))
@@ -57,7 +57,8 @@ public record SavedCopy(
     return generations;
   }
 
-  private static Stream<SavedCopy> unlessDamaged(Folder.Opened opened, Consumer<Damaged> onDamage) {
+  private static Stream<SavedCopy> unlessDamaged(
+      Generation.Opened opened, Consumer<Damaged> onDamage) {
     try {
       return Stream.of(of(opened));
     } catch (Damaged damage) {
@@ -75,8 +76,8 @@ public record SavedCopy(
         && !lineage.contradicts(theirs, position);
   }
 
-  static SavedCopy of(Folder.Opened opened) {
-    Folder folder = opened.folder();
+  static SavedCopy of(Generation.Opened opened) {
+    Generation folder = opened.folder();
     return new SavedCopy(
         folder.partition(),
         opened.bookmark().time().oldestSnapshot(),

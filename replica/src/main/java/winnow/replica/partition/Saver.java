@@ -18,7 +18,8 @@ import winnow.runtime.Promise;
  * Makes a copy's changes durable, off its loop and in order.
  *
  * <p>Each save is cut at one instant: the state's files are fsynced first, and then its rows and
- * their {@link Bookmark} go in one atomic write. So a restart finds the state of one position.
+ * their {@link AppliedPosition} go in one atomic write. So a restart finds the state of one
+ * position.
  */
 final class Saver {
   private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
@@ -74,7 +75,7 @@ final class Saver {
       KeyValues table,
       Overlay overlay,
       Source source,
-      Bookmark saved,
+      AppliedPosition saved,
       Counters counters) {
     this.loop = loop;
     this.table = table;

@@ -19,7 +19,7 @@ final class StandIn {
   }
 
   /** Earlier releases left no mark, and theirs are known only while they are still empty. */
-  static boolean is(KeyValueReader table, Bookmark bookmark) {
+  static boolean is(KeyValueReader table, AppliedPosition bookmark) {
     return bookmark.position() == 0 || table.get(KEY) != null;
   }
 

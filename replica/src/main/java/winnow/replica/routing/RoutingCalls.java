@@ -4,6 +4,7 @@ import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** What nodes ask in order to find each other. */
 public final class RoutingCalls {
@@ -13,20 +14,25 @@ public final class RoutingCalls {
   private RoutingCalls() {}
 
   /** A ledger member answers as soon as it leads, and is unavailable if it does not in time. */
+  @RequestId(0xeaf572118fa3c630L)
   public record AwaitLeading() implements Request<Request.Done> {}
 
   /** Ledger members and relays answer as soon as they know a topology newer than this one. */
+  @RequestId(0x02afea575f38d3f0L)
   public record AwaitTopology(long version) implements Request<Topology> {}
 
   /** Asks a node who it is. */
+  @RequestId(0x6ea543fda15a42a2L)
   public record Identify() implements Request<Member> {}
 
   /** Asks a node how far its copy got, whether or not it serves. */
+  @RequestId(0xdeb06d56a5be07f1L)
   public record Locate(int partition) implements Request<Location> {}
 
   public record Location(Position position) {}
 
   /** Asks a copy how it is doing. Only one that is serving answers. */
+  @RequestId(0xb4f669151cf41f66L)
   public record Probe(int partition) implements Request<Standing> {}
 
   /**

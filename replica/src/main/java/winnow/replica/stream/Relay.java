@@ -51,7 +51,7 @@ public final class Relay {
     this.network = host.network(loop);
     this.routes = new Routes(host, loop, membership);
     this.upstream = new Upstream(loop, network, membership, routes.ledger());
-    this.feed = Feed.serve(host, membership, kinds, (_, _, _) -> null);
+    this.feed = LogServer.serve(host, membership, kinds, (_, _, _) -> null);
   }
 
   public static void start(Host host, Membership membership, List<ReplicaKind<?>> kinds) {
@@ -77,7 +77,7 @@ public final class Relay {
     feed.topology(topology);
     feed.restart(position);
     dropTailUnlessMoreComes(position);
-    while (upstream.pull(Role.RELAY, true, new int[] {Feed.WHOLE}, List.of(position))
+    while (upstream.pull(Role.RELAY, true, new int[] {LogServer.WHOLE}, List.of(position))
         instanceof StreamCalls.Records records) {
       for (StreamCalls.Piece piece : records.pieces()) {
         Batch batch = Batch.decode(piece.bytes());

@@ -5,6 +5,7 @@ import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.codec.Tag;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** How replicas and relays take the committed log from a feed. */
 public final class StreamCalls {
@@ -30,6 +31,7 @@ public final class StreamCalls {
    * @param eager whether to answer as soon as the log moves, even with nothing for these partitions
    * @param positions for each of {@code partitions}
    */
+  @RequestId(0xc27314648a6e3d58L)
   public record Pull(
       Role audience, long id, boolean eager, int[] partitions, List<Position> positions)
       implements Request<Answer> {
@@ -48,6 +50,7 @@ public final class StreamCalls {
   }
 
   /** Makes a pull that is being held eager. Unavailable if no such pull is held. */
+  @RequestId(0x3513d5b5e0f76273L)
   public record Hurry(Role audience, long id) implements Request<Request.Done> {
     @Override
     public int partition() {
@@ -56,6 +59,7 @@ public final class StreamCalls {
   }
 
   /** Asks a ledger member where its log ends. */
+  @RequestId(0xbad0fc0649e1577eL)
   public record GetHead() implements Request<Head> {}
 
   public record Head(Position position) {}
@@ -90,7 +94,9 @@ public final class StreamCalls {
   @Tag(2)
   public record Diverged(long position) implements Answer {}
 
-  /** One batch's records for one partition, or its notices. {@link Pieces} has the format. */
+  /**
+   * One batch's records for one partition, or its notices. {@link BatchSplitter} has the format.
+   */
   public record Piece(int partition, byte[] bytes) {
     static final int NOTICES = -1;
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
 import winnow.server.api.clients.AcceptingThread;
 import winnow.server.api.clients.OtherRequests;
 

@@ -1,6 +1,6 @@
 package winnow.server.api;
 
-import static winnow.database.gateway.RequestChecks.inRange;
+import static winnow.gateway.RequestChecks.inRange;
 
 import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.HttpResponse;
@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
+import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;

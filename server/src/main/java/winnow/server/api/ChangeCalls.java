@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import winnow.database.feed.ChangePage;
+import winnow.ledger.feed.ChangePage;
 import winnow.server.api.clients.ClientConnection;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;

@@ -2,7 +2,7 @@ package winnow.server.api;
 
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpResponse;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 
 /** How requests and replies look on the wire. All else about a call is the same for both. */
 sealed interface Encoding permits JsonEncoding, GrpcEncoding {

@@ -3,7 +3,7 @@ package winnow.server.api;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;

@@ -15,7 +15,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 
 /**
  * Reads a request in protobuf's JSON mapping, strictly and in one pass. Protobuf's own reader

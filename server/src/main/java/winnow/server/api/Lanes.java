@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
 
 /** Carries calls from the server's threads to the gateway's loops, in turn. */
 final class Lanes {

@@ -2,8 +2,8 @@ package winnow.server.api;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import winnow.database.gateway.Database;
-import winnow.database.ledger.CommitMemory;
+import winnow.gateway.Database;
+import winnow.ledger.CommitMemory;
 import winnow.model.Role;
 import winnow.model.message.Status;
 import winnow.v1.CommitRequest;

@@ -1,6 +1,6 @@
 package winnow.server.api;
 
-import static winnow.database.gateway.RequestChecks.inRange;
+import static winnow.gateway.RequestChecks.inRange;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import winnow.database.backup.CopyMark;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
+import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
 import winnow.runtime.Heap;
+import winnow.transfer.CopyMark;
 import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;

@@ -1,7 +1,7 @@
 package winnow.server.api;
 
 import java.util.List;
-import winnow.database.gateway.Database;
+import winnow.gateway.Database;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Subtree;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.v1.Failure;
 
 /** A call's failure on its way to the client. */

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
-import winnow.database.backup.CopyMark;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Database;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
+import winnow.transfer.CopyMark;
 
 /** Appends a reference to a parent for an operator. Attempts with one ticket share a request id. */
 final class Relinks {

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.v1.Failure;
 
 /**

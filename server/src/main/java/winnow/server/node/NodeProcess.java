@@ -15,7 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
-import winnow.database.ledger.Founding;
+import winnow.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.node.Roles;

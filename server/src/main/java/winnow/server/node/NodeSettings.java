@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import winnow.database.ledger.state.GraceClock;
+import winnow.ledger.state.GraceClock;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.platform.net.Address;

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import winnow.database.ledger.CommitMemory;
+import winnow.ledger.CommitMemory;
 import winnow.model.message.Heartbeat;
 import winnow.platform.disk.Ballast;
 import winnow.runtime.Host;

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.v1.OperatorGrpc;
 

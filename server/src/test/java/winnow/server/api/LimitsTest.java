@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;

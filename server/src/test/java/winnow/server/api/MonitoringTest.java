@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.model.message.Status;
 import winnow.v1.StatusReply;
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.v1.Failure;
 
 class ReadMemoryTest {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 
 class RelinksTest {

@@ -1,6 +1,6 @@
 package winnow.simulator.cluster;
 
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 
 /** The shape of a cluster when it is founded. */
@@ -12,7 +12,7 @@ public record Layout(
     int gateways,
     int partitions,
     long graceMs,
-    Limits limits) {
+    CollectorTuning limits) {
   int count(Role role) {
     return switch (role) {
       case LEDGER -> ledgers;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.model.Role;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;

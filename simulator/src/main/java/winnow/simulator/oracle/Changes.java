@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import winnow.database.feed.ChangePage;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
+import winnow.ledger.feed.ChangePage;
 import winnow.model.log.Commit;
 import winnow.model.log.Write;
 

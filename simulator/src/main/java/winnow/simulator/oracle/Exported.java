@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import winnow.database.store.BulkCalls;
 import winnow.model.IdSet;
+import winnow.store.BulkCalls;
 
 /**
  * What an import would make of an export.

@@ -15,9 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.model.log.Commit;
+import winnow.model.message.Api;
 
 /**
  * Matches what clients sent, and were told, with what the log holds. A commit is recognised by the

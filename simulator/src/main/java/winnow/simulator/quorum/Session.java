@@ -2,7 +2,7 @@ package winnow.simulator.quorum;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import winnow.database.ledger.Consensus;
+import winnow.runtime.Consensus;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;

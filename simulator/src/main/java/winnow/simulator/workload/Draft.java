@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.simulator.oracle.Graph;
 import winnow.simulator.oracle.Life;
 

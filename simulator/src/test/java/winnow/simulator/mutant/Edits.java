@@ -2,11 +2,11 @@ package winnow.simulator.mutant;
 
 /** The kinds of edit, and the files that both lists of mutants edit. */
 final class Edits {
-  static final String VISIT = "database/store/freeing/Visit";
-  static final String RECENT = "database/ledger/leader/RecentChanges";
-  static final String SWEEPS = "database/ledger/leader/OpenSweeps";
+  static final String VISIT = "store/freeing/RegionRewrite";
+  static final String RECENT = "ledger/leader/RecentChanges";
+  static final String SWEEPS = "ledger/leader/OpenSweeps";
   static final String GATE = "gate/SweepGate";
-  static final String SPREAD_FLOOD = "collector/search/spread/SpreadFlood";
+  static final String SPREAD_FLOOD = "collector/search/spread/DistributedWalk";
   static final String INDEX = "collector/index/Index";
   static final String LOWERING = "collector/search/Lowering";
 

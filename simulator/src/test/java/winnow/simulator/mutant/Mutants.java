@@ -16,16 +16,16 @@ import java.util.stream.Stream;
 
 /** Each rule that the promises rest on and random seeds test, and the edit that takes it out. */
 final class Mutants {
-  private static final String ADMISSION = "database/ledger/leader/Admission";
-  private static final String WATCH = "collector/safety/Watch";
+  private static final String ADMISSION = "ledger/leader/Admission";
+  private static final String WATCH = "collector/safety/WitnessedSet";
   private static final String CONDEMNATION = "collector/sweep/Condemnation";
-  private static final String LEADER = "database/ledger/leader/Leader";
-  private static final String SEQUENCER = "database/ledger/leader/Sequencer";
-  private static final String ORDERS = "database/ledger/leader/Orders";
+  private static final String LEADER = "ledger/leader/Leader";
+  private static final String SEQUENCER = "ledger/leader/Sequencer";
+  private static final String ORDERS = "ledger/leader/Orders";
   private static final String WITNESS = "collector/safety/Witness";
   private static final String RECLAMATION = "collector/sweep/Reclamation";
   private static final String CONFIRM = "collector/search/Confirm";
-  private static final String CLIMB = "collector/search/Climb";
+  private static final String CLIMB = "collector/search/UnboundedConfirm";
   private static final String HINTS = "collector/index/Hints";
 
   private static final Mutant.Edit SEAL_IGNORES_WRITES = never(SWEEPS, "gate.isSealed(write.id())");
@@ -35,17 +35,15 @@ final class Mutants {
   private static final List<Mutant> COMMITS =
       List.of(
           new Mutant(
-              "feed_gap_shows", swap("database/feed/ChangeHistory", "page.after() <= tid", "true")),
-          new Mutant(
-              "feed_is_saved",
-              drop("database/ledger/state/LedgerTable", "changes.save(rows::add);")),
+              "feed_gap_shows", swap("ledger/feed/ChangeHistory", "page.after() <= tid", "true")),
+          new Mutant("feed_is_saved", drop("ledger/state/LedgerTable", "changes.save(rows::add);")),
           new Mutant("written_since", never(RECENT, "written > proposal.validatedAt()")),
           new Mutant("reclaimed_since", drop(RECENT, "newer.reclaimed().addAll(ids);")),
           new Mutant("memory_age", never(RECENT, "proposal.validatedAt() < older.after()")),
           new Mutant(
               "oldest_answer",
               swap(
-                  "database/gateway/Inspector",
+                  "gateway/HeadLookup",
                   "Math.min(position, answer.position())",
                   "Math.max(position % Long.MAX_VALUE, answer.position())")),
           new Mutant(
@@ -70,14 +68,14 @@ final class Mutants {
                   """),
               swap(
                   LEADER,
-                  "roster = new Roster(loop);",
+                  "roster = new NodeReports(loop);",
                   """
                   for (var left : sequencer.left()) {
                     if (left.record() instanceof Commit commit && state.requests().lookUp(commit.request()).known() == null) {
                       sequencer.append(commit);
                     }
                   }
-                  roster = new Roster(loop);
+                  roster = new NodeReports(loop);
                   """)));
 
   /** The ledger's part in sweeps. */
@@ -103,10 +101,9 @@ final class Mutants {
               drop(
                   RECLAMATION,
                   "awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());"),
-              swap(RECLAMATION, "while (scout.isEarly()) {", "if (scout.isEarly()) {")),
+              swap(RECLAMATION, "while (context.isEarly()) {", "if (context.isEarly()) {")),
           new Mutant(
-              "sets_saved",
-              drop("database/ledger/state/LedgerTable", "state.openSets().save(rows::add);")),
+              "sets_saved", drop("ledger/state/LedgerTable", "state.openSets().save(rows::add);")),
           new Mutant(
               "unfolded_is_reclaimed",
               never("replica/partition/ReclaimedIds", "unfolded.get(i).condemned().contains(id)")));
@@ -181,7 +178,7 @@ final class Mutants {
               drop(WATCH, "reached.addAll(members);"),
               swap(
                   RECLAMATION,
-                  "Descent.throughMembers(scout.with(now().inBackground(paced)), unfit, Long.MAX_VALUE)",
+                  "Descent.throughMembers(context.with(now().inBackground(paced)), unfit, Long.MAX_VALUE)",
                   "unfit.copy()")),
           new Mutant("follow_spared", drop(WATCH, "reached.addAll(members);")),
           new Mutant(
@@ -190,19 +187,20 @@ final class Mutants {
           new Mutant(
               "leave_with_reach",
               never("collector/search/LocalWalk", "!allVisited(referrers.inline())")),
-          new Mutant("suspect", drop("collector/sweep/Sweep", "scout.suspect(search.suspects());")),
+          new Mutant(
+              "suspect", drop("collector/sweep/Sweep", "context.suspect(search.suspects());")),
           new Mutant(
               "give_way",
               // Ascending chunks cannot deadlock, so the mutant also takes them in any order.
               swap(
                   CONDEMNATION,
                   "IdSet chunk = rest.take(pieceIds);",
-                  "IdSet chunk = IdSet.of(rest.toArray()[scout.replica().loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
+                  "IdSet chunk = IdSet.of(rest.toArray()[context.replica().loop().random().nextInt((int) rest.size())]); rest.removeAll(chunk);"),
               swap(CONDEMNATION, "waits <= QUICK_WAITS", "waits >= 0"),
               swap(
                   CONDEMNATION,
                   "case OLDER_HOLDS, NO_ROOM -> { return false; }",
-                  "case OLDER_HOLDS, NO_ROOM -> scout.replica().loop().sleep(HELD_PAUSE_MS);")),
+                  "case OLDER_HOLDS, NO_ROOM -> context.replica().loop().sleep(HELD_PAUSE_MS);")),
           new Mutant(
               "queue_lag",
               swap(
@@ -215,7 +213,7 @@ final class Mutants {
           new Mutant(
               "handovers_count",
               swap(
-                  "database/ledger/leader/Steward",
+                  "ledger/leader/ClusterController",
                   "state.handovers().oldestMsAfter(copy.position())",
                   "Long.MAX_VALUE")),
           new Mutant(
@@ -256,7 +254,8 @@ final class Mutants {
                   "if (halt == Halt.ROOT || halt == Halt.USED) {",
                   "if (halt == Halt.ROOT) {")),
           new Mutant(
-              "lower_the_forgotten", drop("collector/search/WayDown", "lower(placed.values());")),
+              "lower_the_forgotten",
+              drop("collector/search/PathReranker", "lower(placed.values());")),
           new Mutant("only_lower", never(INDEX, "!line.rank().isBelow(row.rank())")),
           new Mutant("queue_unsupported", drop(INDEX, "suspect(tid, unsupported);")),
           new Mutant(
@@ -276,7 +275,7 @@ final class Mutants {
                   "dueAtOnce(tid, survivors, sinceMs);",
                   "add(tid, 0, survivors);")),
           new Mutant(
-              "start_after_seed", never("collector/bootstrap/RankStarter", "newest.rebuilding()")));
+              "start_after_seed", never("collector/rebuild/RankStarter", "newest.rebuilding()")));
 
   /** Rules about time, disks and answers. */
   private static final List<Mutant> OTHERS =
@@ -284,18 +283,18 @@ final class Mutants {
           new Mutant(
               "recall_before_refusal",
               swap(
-                  "database/gateway/Commits",
+                  "gateway/Commits",
                   "refusal = fresh == null ? null : e;",
                   "if (fresh != null) { throw e; }")),
           new Mutant(
               "request_ids_saved",
               drop(
-                  "database/ledger/state/RecentRequests",
+                  "ledger/state/RecentRequests",
                   "addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);")),
           new Mutant(
               "successor_term",
               swap(
-                  "database/ledger/leader/Mandate",
+                  "ledger/leader/LeadershipCheck",
                   "answer.await().term() <= sequencer.term()",
                   "true")),
           new Mutant(
@@ -303,55 +302,52 @@ final class Mutants {
               swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
           new Mutant(
               "sighting_position",
-              swap(
-                  "database/gateway/Inspector", "Math.min(position, seen.position())", "position")),
-          new Mutant("whole_execute", never("database/gateway/SnapshotReads", "gone > 0")),
+              swap("gateway/HeadLookup", "Math.min(position, seen.position())", "position")),
+          new Mutant("whole_execute", never("gateway/SnapshotReads", "gone > 0")),
           new Mutant(
               "monotonic_clock",
               swap(
-                  "database/ledger/leader/Timekeeper",
+                  "ledger/leader/Timekeeper",
                   "long now = loop.millis();",
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
-          new Mutant("segment_fsync", drop("database/store/segments/SegmentFiles", "file.sync();")),
+          new Mutant("segment_fsync", drop("store/segments/SegmentFiles", "file.sync();")),
           new Mutant(
               "healthy_ledger",
               swap(
-                  "database/ledger/leader/StatusReport",
+                  "ledger/leader/StatusReport",
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
           new Mutant(
-              "zero_the_dead",
-              drop("database/store/freeing/Wipe", "zeros.add(vacated.without(free));")),
+              "zero_the_dead", drop("store/freeing/Wipe", "zeros.add(vacated.without(free));")),
           new Mutant(
               "zero_narrowly",
               swap(
-                  "database/store/freeing/Wipe",
+                  "store/freeing/Wipe",
                   "zeros.add(vacated.without(free));",
                   "zeros.add(written.without(free));")),
           new Mutant("resumed_visit", drop(VISIT, "wipeUnnamed(MARK.decode(mark));")),
           new Mutant(
               "move_to_free_pages",
               swap(
-                  "database/store/freeing/Repack",
+                  "store/freeing/Repack",
                   "if (!usedBefore.get(page)) { pages[found++] = page; }",
                   "pages[found++] = (page + HOME_PAGES) % OWN_PAGES;")),
           new Mutant(
-              "body_checksum",
-              swap("database/store/objects/Body", "checksum(bytes) == checksum", "true")),
+              "body_checksum", swap("store/objects/Body", "checksum(bytes) == checksum", "true")),
           new Mutant(
               "two_copies_before_cut",
               swap(
-                  "database/placement/Truncation",
+                  "ledger/placement/Truncation",
                   "Heartbeat.Progress::durable",
                   "Heartbeat.Progress::position"),
-              never("database/placement/Truncation", "needs >= last")),
+              never("ledger/placement/Truncation", "needs >= last")),
           new Mutant("order_once", never(ORDERS, "earlier.nonce() == ticket.nonce()")),
           new Mutant(
               "hold_stops_sweeps",
               swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
           new Mutant(
               "silent_lag",
-              swap("database/ledger/leader/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
+              swap("ledger/leader/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, RANKS, OTHERS).flatMap(List::stream).toList();

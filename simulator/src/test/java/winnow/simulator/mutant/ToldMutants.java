@@ -18,12 +18,12 @@ final class ToldMutants {
   /** The story must fail with a message that holds {@code symptom}, and not in some other way. */
   record Told(Mutant mutant, String stories, String story, String symptom) {}
 
-  private static final String FILLER = "database/store/bulk/Filler";
+  private static final String FILLER = "store/bulk/ReplicaBackfill";
   private static final String REPLICA = "replica/partition/LocalReplica";
   private static final String COPIES = "CopyStoriesTest";
   private static final String PLANS = "PlanStoriesTest";
-  private static final String PLANNER = "database/store/freeing/Planner";
-  private static final String REFILL = "replica/partition/Refill";
+  private static final String PLANNER = "store/freeing/FreeingPlanner";
+  private static final String REFILL = "replica/partition/RebuildSession";
   private static final String REBUILD = "RebuildStoriesTest";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String CAUSES = "collector/limit/Causes";
@@ -125,7 +125,7 @@ final class ToldMutants {
                   swap(
                       ORPHAN_COUNT,
                       "causes.commits().without(commitsMet)",
-                      "Causes.of(commitsMet.isEmpty() ? searched : new IdSet(), scout).commits().without(commitsMet)")),
+                      "Causes.of(commitsMet.isEmpty() ? searched : new IdSet(), context).commits().without(commitsMet)")),
               SWEEP_QUESTION,
               "nothingGoesWhileTheQuestionCannotBeLogged",
               "reclaimed unasked"),
@@ -157,7 +157,7 @@ final class ToldMutants {
                   swap(
                       CAUSES,
                       "Arrays.stream(touched)",
-                      "IntStream.of(scout.replica().partition())")),
+                      "IntStream.of(context.replica().partition())")),
               SWEEP_LIMIT,
               "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
               "reclaimed unasked"),
@@ -183,7 +183,8 @@ final class ToldMutants {
               "aLostCollectorCostsOnlyItsShare",
               "alarm"),
           new Told(
-              new Mutant("chain_gaps", never("collector/search/Flood", "flood.mayHaveJumped()")),
+              new Mutant(
+                  "chain_gaps", never("collector/search/PartitionedWalk", "flood.mayHaveJumped()")),
               "ChainStoriesTest",
               "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
               "sweeps tried again"),
@@ -205,20 +206,24 @@ final class ToldMutants {
               "theCoordinator",
               "added by a kill"),
           new Told(
-              new Mutant("build_deputy", drop("collector/bootstrap/Turn", "reported = progress;")),
+              new Mutant(
+                  "build_deputy",
+                  drop("collector/rebuild/RebuildScheduler", "reported = progress;")),
               REBUILD,
               "theDeputyGoesOnWhileTheStoresSend",
               "builds begun"),
           new Told(
               new Mutant(
                   "build_successor",
-                  drop("collector/bootstrap/Turn", "&& progress.takeovers() <= ownTakeovers")),
+                  drop(
+                      "collector/rebuild/RebuildScheduler",
+                      "&& progress.takeovers() <= ownTakeovers")),
               REBUILD,
               "aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish",
               "who finished the build"),
           new Told(
               new Mutant(
-                  "hints_once", drop("collector/bootstrap/Bootstrap", "hinted = from.hinted();")),
+                  "hints_once", drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();")),
               REBUILD,
               "theDeputyGoesOnDuringTheAudit",
               "floods of hints"),
@@ -227,7 +232,7 @@ final class ToldMutants {
                   "spread_resume",
                   swap(
                       SPREAD_FLOOD,
-                      "!scout.isEarly() || old.since() >= scout.view().horizon()",
+                      "!context.isEarly() || old.since() >= context.view().horizon()",
                       "false")),
               SPREAD_SEARCH,
               "theNextCoordinatorGoesOnFromTheMarks",
@@ -256,7 +261,9 @@ final class ToldMutants {
               new Mutant(
                   "spread_copies",
                   swap(
-                      SPREAD_FLOOD, "scout.copies().noteAsked(partition, worker.address())", "{}")),
+                      SPREAD_FLOOD,
+                      "context.copies().noteAsked(partition, worker.address())",
+                      "{}")),
               SPREAD_SEARCH,
               "theSetNamesEveryCopyThatAWorkerRead",
               "copies named"),
@@ -264,7 +271,7 @@ final class ToldMutants {
               new Mutant(
                   "build_backpressure",
                   swap(
-                      "replica/refill/PartInbox",
+                      "replica/rebuild/PartInbox",
                       "bytes < (long) tuning.sliceSteps() * tuning.pacedBytes()",
                       "true")),
               REBUILD,
@@ -274,7 +281,7 @@ final class ToldMutants {
               new Mutant(
                   "build_asks_again",
                   swap(
-                      "collector/bootstrap/Fanout",
+                      "collector/rebuild/Fanout",
                       "done = ask(address, request).done();",
                       "done = ask(address, request) != null;")),
               REBUILD,
@@ -284,7 +291,7 @@ final class ToldMutants {
               new Mutant(
                   "build_stays_done",
                   swap(
-                      "replica/partition/Keeper",
+                      "replica/partition/ReplicaLifecycle",
                       "(replica == null ? position : replica.position()) < request.marker()",
                       "true")),
               REBUILD,
@@ -318,7 +325,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "build_put_off",
-                  never("collector/bootstrap/HintSetter", "mayHaveBetter(row, parent)")),
+                  never("collector/rebuild/HintSetter", "mayHaveBetter(row, parent)")),
               RANK_STORIES,
               "aBuiltIndexQueuesNoSurvivorThatKeepsItsParent",
               "survivors queued"),
@@ -326,7 +333,8 @@ final class ToldMutants {
               new Mutant(
                   "build_hints",
                   drop(
-                      "collector/bootstrap/Bootstrap", "hints.run(cluster.topology(), caughtUp);")),
+                      "collector/rebuild/IndexRebuild",
+                      "hints.run(cluster.topology(), caughtUp);")),
               REBUILD,
               "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
               "rows from a leaf to the top"),
@@ -344,7 +352,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "other_witness",
-                  swap("collector/reading/Copies", "!searched.contains(copy)", "true")),
+                  swap("collector/reading/IndexClient", "!searched.contains(copy)", "true")),
               WRONG_INDEX,
               "aSearchedCopyThatLacksAReferrerCannotDeleteALivingObject",
               "RECLAIMED_IN_WINDOW"),
@@ -352,7 +360,7 @@ final class ToldMutants {
               new Mutant(
                   "resume_refused",
                   swap(
-                      "database/ledger/leader/Orders",
+                      "ledger/leader/Orders",
                       "WrongIndexWatch.objectionToResuming(state).orElse(\"\")",
                       "\"\"")),
               WRONG_INDEX,
@@ -369,23 +377,21 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "old_findings",
-                  never(
-                      "database/ledger/leader/WrongIndexWatch",
-                      "MISMATCHES.matcher(findings).find()")),
+                  never("ledger/leader/WrongIndexWatch", "MISMATCHES.matcher(findings).find()")),
               WRONG_INDEX,
               "anIndexThatAnAuditOfTheFirstReleaseFoundWrongIsBuiltAgainBeforeAnythingGoes",
               "Expected size: 1"),
           new Told(
               new Mutant(
                   "backdated_ticket",
-                  never("database/gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
+                  never("gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
               "OrderStoriesTest",
               "aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease",
               "holds that came back"),
           new Told(
               new Mutant(
                   "window_stops",
-                  swap("database/ledger/leader/Timekeeper", "runs && ranAtLastTick", "true")),
+                  swap("ledger/leader/Timekeeper", "runs && ranAtLastTick", "true")),
               "OutageStoriesTest",
               "anUploadOutlivesAnOutageOfEveryGateway",
               "to contain exactly"),
@@ -422,10 +428,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "spares_before_freeing",
-                  swap(
-                      "database/store/freeing/Plan",
-                      "hasFoundAll() && hasExcludedAll()",
-                      "hasFoundAll()")),
+                  swap("store/freeing/Plan", "hasFoundAll() && hasExcludedAll()", "hasFoundAll()")),
               PLANS,
               "whatIsRescuedAtTheLastMomentKeepsItsBody",
               "damaged reads"),
@@ -440,7 +443,7 @@ final class ToldMutants {
               new Mutant(
                   "doomed_file_in_use",
                   swap(
-                      "database/store/segments/Space",
+                      "store/segments/RegionMap",
                       "&& outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES",
                       "")),
               PLANS,
@@ -450,7 +453,7 @@ final class ToldMutants {
               new Mutant(
                   "free_after_execute",
                   swap(
-                      "database/store/freeing/Plan",
+                      "store/freeing/Plan",
                       "isExecuted() && hasFoundAll() && hasExcludedAll()",
                       "hasFoundAll() && hasExcludedAll() && nextRegion > 2")),
               PLANS,
@@ -480,8 +483,7 @@ final class ToldMutants {
               "reachable"),
           new Told(
               new Mutant(
-                  "confirmed_leader",
-                  drop("database/ledger/leader/ReadAnswers", "mandate.confirm();")),
+                  "confirmed_leader", drop("ledger/leader/ReadAnswers", "leadership.confirm();")),
               "CommitPathStoriesTest",
               "aDeposedLeaderThatIsUnawareGivesReadersNoPosition",
               "to raise a throwable"),
@@ -507,10 +509,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "copied_versions_pruned",
-                  swap(
-                      "database/store/objects/OldVersions",
-                      "copied.add(put(version));",
-                      "put(version);")),
+                  swap("store/objects/OldVersions", "copied.add(put(version));", "put(version);")),
               COPIES,
               "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
               "live bytes"),
@@ -542,43 +541,39 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "unfinished_is_not_salvaged",
-                  swap("replica/partition/Folder", "Opened::whole", "_ -> true")),
+                  swap("replica/partition/Generation", "Opened::whole", "_ -> true")),
               COPIES,
               "theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo",
               "the salvaged position"),
           new Told(
               new Mutant(
                   "export_ends_in_its_window",
-                  swap("database/backup/Pass", ".oldestSnapshot() <= tid", "!= null")),
+                  swap("transfer/Pass", ".oldestSnapshot() <= tid", "!= null")),
               "ExportStoriesTest",
               "spaceComesBackMeanwhileAndTheExportIsOneMomentThoughEveryStoreRestarts",
               "in the export"),
           new Told(
-              new Mutant("export_takes_a_hold", drop("database/backup/Passes", "hold.take();")),
+              new Mutant("export_takes_a_hold", drop("transfer/Passes", "hold.take();")),
               "ExportStoriesTest",
               "ifEveryPassOutlastsTheWindowTheLastIsHeldAndTheStatusNamesIt",
               "the export has ended"),
           new Told(
               new Mutant(
                   "evacuate_only_the_newest",
-                  swap("database/store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
+                  swap("store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
               "ChurnStoriesTest",
               "thoseRewrittenDuringAnyOfSeveralReadsKeepTheirNewVersions",
               "WRONG_ANSWER"),
           new Told(
               new Mutant(
                   "evacuate_no_member",
-                  swap(
-                      "database/store/freeing/Evacuation",
-                      "set.condemned().contains(id)",
-                      "false")),
+                  swap("store/freeing/Evacuation", "set.condemned().contains(id)", "false")),
               "ChurnStoriesTest",
               "oneThatAPlanHasFoundStaysWhereItIsAndIsErasedOnTime",
               "live bytes"),
           new Told(
               new Mutant(
-                  "fsync_after_punch",
-                  swap("database/store/freeing/Wipe", "files.file(file).sync()", "{}")),
+                  "fsync_after_punch", swap("store/freeing/Wipe", "files.file(file).sync()", "{}")),
               "PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),
@@ -592,10 +587,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "many_stay_reclaimed",
-                  swap(
-                      "database/gateway/NewestPosition",
-                      "end.appended()",
-                      "end.newest().position()")),
+                  swap("gateway/NewestPosition", "end.appended()", "end.newest().position()")),
               "ReadStoriesTest",
               "manyObjectsThatReadAsReclaimedStaySoWhileTheLeaderLags",
               "shows as PRESENT"));

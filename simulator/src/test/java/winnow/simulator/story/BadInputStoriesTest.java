@@ -3,8 +3,8 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static winnow.database.gateway.Refusal.Code.INVALID;
-import static winnow.database.gateway.Refusal.Code.TOO_LARGE;
+import static winnow.gateway.Refusal.Code.INVALID;
+import static winnow.gateway.Refusal.Code.TOO_LARGE;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 

@@ -5,7 +5,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.simulator.cluster.Layout;
 import winnow.world.Wires;
 
@@ -14,8 +14,9 @@ class ChainStoriesTest {
   private static final int LINKS = 600;
   private static final long LONG_ENOUGH_MS = 30_000;
   private static final long HOP_MS = 2;
-  private static final Limits LIMITS =
-      Limits.STANDARD.with(new Limits.Spreading(65_536, 8, 16, 131_072, 256, 120_000, 4));
+  private static final CollectorTuning LIMITS =
+      CollectorTuning.STANDARD.with(
+          new CollectorTuning.Spreading(65_536, 8, 16, 131_072, 256, 120_000, 4));
 
   private final Story story = new Story(1, new Layout(3, 0, 3, 3, 2, 12, Story.GRACE_MS, LIMITS));
   private final long[] chain = story.newIds(LINKS);

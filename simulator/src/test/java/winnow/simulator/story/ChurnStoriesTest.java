@@ -7,10 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import winnow.database.store.StoreTuning;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.store.StoreTuning;
 
 /** A few survivors keep a whole segment. Seeds write too little to fill one. */
 class ChurnStoriesTest {

@@ -9,11 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
-import winnow.database.store.BulkCalls;
-import winnow.database.store.Kinds;
-import winnow.database.store.StoreTuning;
-import winnow.database.store.objects.HeaderPage;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.Notice;
@@ -28,6 +24,10 @@ import winnow.runtime.Keys;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.store.BulkCalls;
+import winnow.store.Kinds;
+import winnow.store.StoreTuning;
+import winnow.store.objects.HeaderPage;
 import winnow.world.MemoryDisk;
 
 /** A store takes a partition from its peers, ten objects a call, while the database goes on. */
@@ -39,7 +39,7 @@ class CopyStoriesTest {
   private static final long LOG_IS_CUT_MS = 60_000;
 
   private final Story story =
-      new Story(1, new Layout(3, 0, 3, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+      new Story(1, new Layout(3, 0, 3, 1, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
   private final Node copy = story.fleet.node("store-1");
   private final List<Node> peers = story.fleet.nodes(Role.STORE).subList(1, 3);
   private final long[] folder = story.folder(DOCUMENTS, SIZE);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
@@ -87,7 +87,7 @@ class DamageStoriesTest {
   }
 
   private static Story story(int seed) {
-    return new Story(seed, new Layout(3, 0, 3, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+    return new Story(seed, new Layout(3, 0, 3, 1, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
   }
 
   private static void damage(Node store) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.database.placement.Planner;
 import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.cluster.Node;
@@ -19,7 +19,7 @@ class DrainStoriesTest {
     store.machine().crash();
     story.world.runFor(3_000);
     story.order(new Order.Drain(store.name()));
-    story.world.runFor(Planner.DEAD_MS + 5_000);
+    story.world.runFor(Heartbeat.DEAD_MS + 5_000);
     assertThat(story.status().nodes()).noneMatch(it -> it.member().name().equals(store.name()));
 
     if (emptied) {

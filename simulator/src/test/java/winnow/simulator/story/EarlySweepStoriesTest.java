@@ -6,7 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Order;
@@ -18,8 +18,8 @@ import winnow.simulator.cluster.Node;
 class EarlySweepStoriesTest {
   static final long GRACE_MS = 60_000;
   private static final int LARGE = 100;
-  static final Limits LIMITS =
-      new Limits(
+  static final CollectorTuning LIMITS =
+      new CollectorTuning(
           64,
           256,
           2_048,
@@ -29,12 +29,12 @@ class EarlySweepStoriesTest {
           64,
           16_384,
           2 << 20,
-          Limits.STANDARD.paging(),
-          Limits.STANDARD.searching(),
-          Limits.STANDARD.sweeping(),
-          new Limits.Early(LARGE, 4, 120_000),
-          Limits.STANDARD.spreading(),
-          Limits.STANDARD.storage());
+          CollectorTuning.STANDARD.paging(),
+          CollectorTuning.STANDARD.searching(),
+          CollectorTuning.STANDARD.sweeping(),
+          new CollectorTuning.Early(LARGE, 4, 120_000),
+          CollectorTuning.STANDARD.spreading(),
+          CollectorTuning.STANDARD.storage());
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, LIMITS));

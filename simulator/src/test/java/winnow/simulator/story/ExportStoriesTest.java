@@ -6,17 +6,17 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.Courier;
-import winnow.database.backup.Pass;
 import winnow.model.Role;
 import winnow.runtime.Promise;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.workload.Exporter;
+import winnow.transfer.Pass;
+import winnow.transfer.TransferClient;
 
 /** Exports that take many windows. */
 class ExportStoriesTest {
   private final Story story = new Story();
-  private final Courier courier = Exporter.visitor(story.fleet);
+  private final TransferClient transferClient = Exporter.visitor(story.fleet);
   private final long[] kept = story.folder(50, 1_000);
 
   @Test
@@ -24,7 +24,8 @@ class ExportStoriesTest {
     long[] doomed = story.folder(50, 10_000);
     story.world.runFor(5_000);
     long before = story.diskBytes(Role.STORE);
-    Promise<Exported> export = start(pass -> courier.loop().sleep(pass.after() == 0 ? 20_000 : 0));
+    Promise<Exported> export =
+        start(pass -> transferClient.loop().sleep(pass.after() == 0 ? 20_000 : 0));
     story.world.runFor(1_000);
 
     story.unlink(ROOT, doomed[0]);
@@ -39,7 +40,7 @@ class ExportStoriesTest {
 
   @Test
   void ifEveryPassOutlastsTheWindowTheLastIsHeldAndTheStatusNamesIt() {
-    Promise<Exported> export = start(_ -> courier.loop().sleep(5_000));
+    Promise<Exported> export = start(_ -> transferClient.loop().sleep(5_000));
     boolean named = false;
     for (int second = 0; second < 120 && !export.isDone(); second++) {
       rewriteAll();
@@ -55,7 +56,8 @@ class ExportStoriesTest {
 
   private Promise<Exported> start(Consumer<Pass> afterEachBatch) {
     return story.world.call(
-        courier.loop(), () -> courier.loop().fork(() -> Exporter.take(courier, afterEachBatch)));
+        transferClient.loop(),
+        () -> transferClient.loop().fork(() -> Exporter.take(transferClient, afterEachBatch)));
   }
 
   private Exported finish(Promise<Exported> export) {

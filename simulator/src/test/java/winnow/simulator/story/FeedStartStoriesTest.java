@@ -9,13 +9,13 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.database.backup.Courier;
-import winnow.database.feed.ChangePage;
-import winnow.database.feed.FeedTuning;
+import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.FeedTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Exporter;
+import winnow.transfer.TransferClient;
 
 /** A subscriber starts from a TID that is not a commit's. */
 class FeedStartStoriesTest {
@@ -92,8 +92,11 @@ class FeedStartStoriesTest {
 
   private long export() {
     story.world.runFor(500);
-    Courier courier = Exporter.visitor(story.fleet);
-    return story.world.call(courier.loop(), () -> Exporter.take(courier, _ -> {})).tid();
+    TransferClient transferClient = Exporter.visitor(story.fleet);
+    return story
+        .world
+        .call(transferClient.loop(), () -> Exporter.take(transferClient, _ -> {}))
+        .tid();
   }
 
   private ChangePage changes(long after, long waitMs) {

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.simulator.cluster.Layout;
 
 /** A cluster with a node of every role runs for hours, and holds no more objects at the end. */
@@ -22,7 +22,8 @@ class FlatHeapTest {
 
   @Test
   void noClassGainsAnInstanceEveryFewSeconds() throws JMException {
-    Story story = new Story(1, new Layout(1, 1, 1, 1, 1, 1, Story.GRACE_MS, Limits.STANDARD));
+    Story story =
+        new Story(1, new Layout(1, 1, 1, 1, 1, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
     story.fleet.dismissOracle();
     story.world.runFor(HOUR_MS / 4);
     Map<String, Long> before = liveInstances();

@@ -7,8 +7,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
+import winnow.model.message.Api;
 
 /** Shapes of graph on which other collectors have deleted too much or too little. */
 class GraphStoriesTest {

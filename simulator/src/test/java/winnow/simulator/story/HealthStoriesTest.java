@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -243,7 +243,8 @@ class HealthStoriesTest {
 
   @Test
   void theErasureLagCountsAForgottenStoreThatIsBackWithPartitionsThatHaveMoved() {
-    Story four = new Story(1, new Layout(3, 0, 4, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+    Story four =
+        new Story(1, new Layout(3, 0, 4, 1, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
     long[] folder = four.folder(16, 300);
     four.settle();
     four.world.runFor(15_000);

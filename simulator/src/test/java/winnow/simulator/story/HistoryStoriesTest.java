@@ -18,16 +18,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.collector.index.Limits;
-import winnow.database.backup.Courier;
-import winnow.database.backup.Remains;
-import winnow.database.backup.TransferFailure;
-import winnow.database.feed.ChangePage;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Database;
-import winnow.database.gateway.Refusal;
+import winnow.collector.index.CollectorTuning;
+import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.ledger.feed.ChangePage;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
+import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
@@ -38,6 +35,9 @@ import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.workload.Exporter;
+import winnow.transfer.SalvageReader;
+import winnow.transfer.TransferClient;
+import winnow.transfer.TransferFailure;
 import winnow.world.MemoryDisk;
 
 /** The ledger starts another history, and nobody takes it for the one that they knew. */
@@ -488,7 +488,9 @@ class HistoryStoriesTest {
   private void begin(long seed, int relays) {
     story =
         new Story(
-            seed, new Layout(3, relays, 3, 3, 2, Story.PARTITIONS, LONG_GRACE_MS, Limits.STANDARD));
+            seed,
+            new Layout(
+                3, relays, 3, 3, 2, Story.PARTITIONS, LONG_GRACE_MS, CollectorTuning.STANDARD));
     rewind = new Rewind(story);
     folder = story.folder(10, 100);
   }
@@ -523,14 +525,17 @@ class HistoryStoriesTest {
 
   /** Returns once it has read its first batch. */
   private Promise<Exported> beginSlowExport() {
-    Courier courier = Exporter.visitor(story.fleet);
+    TransferClient transferClient = Exporter.visitor(story.fleet);
     Promise<Exported> export =
         story.world.call(
-            courier.loop(),
+            transferClient.loop(),
             () ->
-                courier
+                transferClient
                     .loop()
-                    .fork(() -> Exporter.take(courier, _ -> courier.loop().sleep(5_000))));
+                    .fork(
+                        () ->
+                            Exporter.take(
+                                transferClient, _ -> transferClient.loop().sleep(5_000))));
     story.world.runFor(1_000);
     return export;
   }
@@ -539,9 +544,9 @@ class HistoryStoriesTest {
     return rewind.ask(Database::status).blockers();
   }
 
-  private static Remains salvage(List<Node> stores, List<String> passedOver) {
+  private static SalvageReader salvage(List<Node> stores, List<String> passedOver) {
     List<Disk> disks = stores.stream().<Disk>map(HistoryStoriesTest::closed).toList();
-    return new Remains(disks, copy -> passedOver.add(copy.getMessage()));
+    return new SalvageReader(disks, copy -> passedOver.add(copy.getMessage()));
   }
 
   /** Closes whatever an earlier attempt left open. */

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
@@ -144,7 +144,7 @@ class HoldStoriesTest {
                 2,
                 Story.PARTITIONS,
                 Story.GRACE_MS,
-                new Limits(64, 256, 4, 64, 64, 64, 32, 32, 100_000)));
+                new CollectorTuning(64, 256, 4, 64, 64, 64, 32, 32, 100_000)));
     long document = small.child(ROOT);
     small.order(new Order.Hold("long", 3_600_000));
     for (int i = 0; i < 100; i++) {

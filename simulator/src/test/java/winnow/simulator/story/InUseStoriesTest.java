@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -23,7 +23,8 @@ class InUseStoriesTest {
   private static final int USES_A_WINDOW = 4;
 
   private final Story story =
-      new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, WINDOW_MS, Limits.STANDARD));
+      new Story(
+          1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, WINDOW_MS, CollectorTuning.STANDARD));
 
   /** A chain of 200 is too deep for a short search. */
   @ParameterizedTest

@@ -5,7 +5,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.SweepRecord;
@@ -23,8 +23,8 @@ class KillStoriesTest {
   private static final long DOWN_MS = 10_000;
   private static final long MOST_ADDED_MS = 5_000;
   private static final long STEP_MS = Long.getLong("killStepMs", 1_700);
-  private static final Limits LIMITS =
-      new Limits(
+  private static final CollectorTuning LIMITS =
+      new CollectorTuning(
           64,
           256,
           2_048,
@@ -34,12 +34,12 @@ class KillStoriesTest {
           16,
           16_384,
           2 << 20,
-          Limits.STANDARD.paging(),
-          Limits.STANDARD.searching(),
-          Limits.STANDARD.sweeping(),
-          new Limits.Early(8, 4, 120_000),
-          new Limits.Spreading(8, 8, 64, 1_024, 256, 120_000, Integer.MAX_VALUE),
-          Limits.STANDARD.storage());
+          CollectorTuning.STANDARD.paging(),
+          CollectorTuning.STANDARD.searching(),
+          CollectorTuning.STANDARD.sweeping(),
+          new CollectorTuning.Early(8, 4, 120_000),
+          new CollectorTuning.Spreading(8, 8, 64, 1_024, 256, 120_000, Integer.MAX_VALUE),
+          CollectorTuning.STANDARD.storage());
 
   /** One sweep of a set that is linked both ways. */
   private static final class Run {

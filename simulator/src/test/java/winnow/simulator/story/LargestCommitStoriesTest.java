@@ -9,9 +9,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.Courier;
-import winnow.database.backup.Loading;
-import winnow.database.store.BulkCalls.Item;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -20,6 +17,9 @@ import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls.Item;
+import winnow.transfer.Loading;
+import winnow.transfer.TransferClient;
 import winnow.world.MemoryDisk;
 
 /** A thousandth of the largest commit, all in one partition. */
@@ -110,15 +110,15 @@ class LargestCommitStoriesTest {
                         ? Write.replacing(item.id(), new long[0], item.refs(), item.body())
                         : Write.creating(item.id(), item.refs(), item.body()))
             .toList());
-    Courier courier = Exporter.visitor(story.fleet);
+    TransferClient transferClient = Exporter.visitor(story.fleet);
     story.world.run(
-        courier.loop(),
+        transferClient.loop(),
         () -> {
-          Loading loading = Loading.begin(courier, 1, 0);
+          Loading loading = Loading.begin(transferClient, 1, 0);
           items.stream()
               .collect(Collectors.groupingBy(item -> Ids.partition(item.id(), Story.PARTITIONS)))
-              .forEach((partition, own) -> loading.send(courier, partition, own));
-          loading.finish(courier, items.size(), 1L << 61, new IdSet(), "imported");
+              .forEach((partition, own) -> loading.send(transferClient, partition, own));
+          loading.finish(transferClient, items.size(), 1L << 61, new IdSet(), "imported");
         });
   }
 }

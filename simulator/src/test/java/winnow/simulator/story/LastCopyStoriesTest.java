@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
-import winnow.database.backup.Courier;
-import winnow.database.store.BulkCalls;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.StoreCalls;
 import winnow.replica.partition.SavedCopy;
@@ -15,6 +13,8 @@ import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls;
+import winnow.transfer.TransferClient;
 import winnow.world.MemoryDisk;
 
 /** Data that a store no longer serves is all that is left of something. */
@@ -60,8 +60,9 @@ class LastCopyStoriesTest {
                         && it.to().equals(away.name()));
     away.start();
     story.world.runFor(30_000);
-    Courier courier = Exporter.visitor(story.fleet);
-    Exported export = story.world.call(courier.loop(), () -> Exporter.take(courier, _ -> {}));
+    TransferClient transferClient = Exporter.visitor(story.fleet);
+    Exported export =
+        story.world.call(transferClient.loop(), () -> Exporter.take(transferClient, _ -> {}));
 
     assertThat(export.lost().toArray()).isEmpty();
     export.check(story.oracle);
@@ -125,6 +126,7 @@ class LastCopyStoriesTest {
   }
 
   private static Story story(int stores) {
-    return new Story(1, new Layout(3, 0, stores, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+    return new Story(
+        1, new Layout(3, 0, stores, 1, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
   }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.database.feed.FeedCalls;
-import winnow.database.gateway.Api;
+import winnow.ledger.feed.FeedCalls;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;

@@ -10,9 +10,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.IndexBuilder;
-import winnow.collector.index.Limits;
-import winnow.database.ledger.CommitCalls;
+import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
@@ -121,7 +121,8 @@ class MemoryStoriesTest {
   }
 
   private static Story story(int partitions) {
-    return new Story(1, new Layout(1, 0, 1, 1, 1, partitions, Story.GRACE_MS, Limits.STANDARD));
+    return new Story(
+        1, new Layout(1, 0, 1, 1, 1, partitions, Story.GRACE_MS, CollectorTuning.STANDARD));
   }
 
   private static void shrink(Story story, Role role) {

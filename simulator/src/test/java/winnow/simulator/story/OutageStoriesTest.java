@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
@@ -44,7 +44,7 @@ class OutageStoriesTest {
   @ParameterizedTest
   @EnumSource(names = {"STORE", "LEDGER"})
   void theWindowStandsStillWhileNoGatewayReaches(Role role) {
-    Story cut = new Story(1, new Layout(3, 1, 3, 3, 2, 4, 20_000, Limits.STANDARD));
+    Story cut = new Story(1, new Layout(3, 1, 3, 3, 2, 4, 20_000, CollectorTuning.STANDARD));
     long x = cut.child(ROOT);
     cut.unlink(ROOT, x);
     List<String> gateways = cut.fleet.nodes(Role.GATEWAY).stream().map(Node::name).toList();

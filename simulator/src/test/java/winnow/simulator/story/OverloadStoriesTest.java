@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
+import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
 
 class OverloadStoriesTest {

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.database.store.StoreTuning;
 import winnow.model.Role;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.store.StoreTuning;
 import winnow.world.MemoryDisk;
 
 /**

@@ -6,7 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
@@ -20,7 +20,8 @@ class PunchStoriesTest {
   void bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace() {
     for (int seed = 0; seed < TELLINGS; seed++) {
       // With more partitions, the first punch may be in one where nothing has moved.
-      Story story = new Story(seed, new Layout(3, 0, 1, 1, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+      Story story =
+          new Story(seed, new Layout(3, 0, 1, 1, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
       Node store = story.fleet.node("store-1");
       long[] folder = story.folder(200, 1_500);
       List<Long> kept = LongStream.of(folder).skip(1).filter(id -> id % 2 == 1).boxed().toList();

@@ -5,7 +5,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
 
@@ -14,7 +14,7 @@ class RebuildCostStoriesTest {
   private static final long GRACE_MS = 60_000;
 
   private final Story story =
-      new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, Limits.STANDARD));
+      new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, CollectorTuning.STANDARD));
   private final long[] folder = story.folder(8, 16);
 
   @Test

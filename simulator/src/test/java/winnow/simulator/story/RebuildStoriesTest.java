@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.collector.bootstrap.GraphSender;
+import winnow.collector.rebuild.GraphSender;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -167,8 +167,8 @@ class RebuildStoriesTest {
   private static boolean speaksFor(String coordinator, Wires.Message message) {
     String kind = message.request().getClass().getName();
     return message.reply() == null
-        && (kind.endsWith("Turn$AskRole")
-            || (kind.endsWith("Turn$Report") && message.from().equals(coordinator)));
+        && (kind.endsWith("RebuildScheduler$AskRole")
+            || (kind.endsWith("RebuildScheduler$Report") && message.from().equals(coordinator)));
   }
 
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */

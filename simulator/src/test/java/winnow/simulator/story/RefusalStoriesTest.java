@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import winnow.database.gateway.Api;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Refusal;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.simulator.cluster.Node;
 
 /** A final refusal says that no attempt at the request is ever stored. */

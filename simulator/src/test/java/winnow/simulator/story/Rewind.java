@@ -2,8 +2,8 @@ package winnow.simulator.story;
 
 import java.util.List;
 import java.util.function.Function;
-import winnow.database.gateway.Database;
-import winnow.database.gateway.Refusal;
+import winnow.gateway.Database;
+import winnow.gateway.Refusal;
 import winnow.model.Role;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;

@@ -11,9 +11,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.Remains;
-import winnow.database.store.BulkCalls.Item;
-import winnow.database.store.Kinds;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Order;
@@ -21,6 +18,9 @@ import winnow.replica.RescueCalls;
 import winnow.runtime.Damaged;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
+import winnow.store.BulkCalls.Item;
+import winnow.store.Kinds;
+import winnow.transfer.SalvageReader;
 import winnow.world.MemoryDisk;
 
 /** The ledger is gone, and the stores' disks are read as they were left. */
@@ -55,7 +55,7 @@ class SalvageStoriesTest {
     MemoryDisk late = stop("store-2");
     late.delete("partitions/2");
 
-    Remains remains = remains(early, late);
+    SalvageReader remains = remains(early, late);
 
     assertThat(objects(remains)).isEqualTo(before);
     assertThat(remains.newestTid()).isGreaterThan(story.oracle.lastCommit());
@@ -70,7 +70,7 @@ class SalvageStoriesTest {
     MemoryDisk damaged = stop("store-1");
     damaged.files("partitions").forEach(file -> damaged.damage(file, 100));
 
-    Remains alone = remains(damaged);
+    SalvageReader alone = remains(damaged);
     Map<Long, String> found = objects(alone);
     assertThat(alone.lost().size()).isPositive();
     Map<Long, String> expected = new TreeMap<>(present);
@@ -115,7 +115,7 @@ class SalvageStoriesTest {
     damaged.files(partition).forEach(file -> damaged.damage(file, 100));
     List<Damaged> reported = new ArrayList<>();
 
-    Remains remains = new Remains(List.of(passedOver, damaged), reported::add);
+    SalvageReader remains = new SalvageReader(List.of(passedOver, damaged), reported::add);
 
     assertThat(reported).hasSize(1);
     assertThat(objects(remains)).isEqualTo(present);
@@ -135,7 +135,7 @@ class SalvageStoriesTest {
         damaged.damage(file, at);
       }
     }
-    Remains remains = remains(damaged, early);
+    SalvageReader remains = remains(damaged, early);
 
     objects(remains);
 
@@ -154,7 +154,7 @@ class SalvageStoriesTest {
     presentOnceSaved();
     MemoryDisk late = stop("store-1");
     List<Damaged> passedOver = new ArrayList<>();
-    Remains remains = new Remains(List.of(late, early), passedOver::add);
+    SalvageReader remains = new SalvageReader(List.of(late, early), passedOver::add);
     late.damageRows("partitions/2/1/rows", Kinds.HEADERS);
 
     assertThat(remains.read(SalvageStoriesTest::objects)).isEqualTo(before);
@@ -168,7 +168,7 @@ class SalvageStoriesTest {
     damaged.damageRows("partitions/2/1/rows", 'S');
     List<Damaged> passedOver = new ArrayList<>();
 
-    Remains remains = new Remains(List.of(damaged, stop("store-2")), passedOver::add);
+    SalvageReader remains = new SalvageReader(List.of(damaged, stop("store-2")), passedOver::add);
 
     assertThat(objects(remains)).isEqualTo(present);
     assertThat(passedOver).hasSize(1);
@@ -229,13 +229,13 @@ class SalvageStoriesTest {
     return story.fleet.node(store).machine().disk();
   }
 
-  private static Remains remains(MemoryDisk... stores) {
+  private static SalvageReader remains(MemoryDisk... stores) {
     // Closes whatever an earlier attempt left open.
     Stream.of(stores).forEach(disk -> disk.rollBack(disk.backUp()));
-    return new Remains(List.of(stores), damage -> fail(damage));
+    return new SalvageReader(List.of(stores), damage -> fail(damage));
   }
 
-  private static Map<Long, String> objects(Remains remains) {
+  private static Map<Long, String> objects(SalvageReader remains) {
     Map<Long, String> found = new TreeMap<>();
     remains.readObjects(items -> items.forEach(item -> found.put(item.id(), describe(item))));
     return found;

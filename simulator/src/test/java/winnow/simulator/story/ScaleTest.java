@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.SweepRecord;
@@ -30,8 +30,8 @@ class ScaleTest {
 
   @Test
   void theLeaderOfAThousandNodesHandlesAboutAsManyMessagesAsThatOfSixtyFour() {
-    Traffic small = measure(new Layout(5, 4, 24, 24, 7, 64, 200, Limits.STANDARD));
-    Traffic large = measure(new Layout(5, 16, 486, 486, 7, 512, 200, Limits.STANDARD));
+    Traffic small = measure(new Layout(5, 4, 24, 24, 7, 64, 200, CollectorTuning.STANDARD));
+    Traffic large = measure(new Layout(5, 16, 486, 486, 7, 512, 200, CollectorTuning.STANDARD));
     System.out.printf("64 nodes: %s%n1,000 nodes: %s%n", small, large);
 
     assertThat(large.reclaimed()).isGreaterThan(large.commits() / 2);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -19,7 +19,7 @@ class SmallStoreStoriesTest {
   private static final long COPY_BYTES = 100 * BODY_BYTES;
 
   private final Story story =
-      new Story(1, new Layout(3, 0, 3, 1, 2, PARTITIONS, Story.GRACE_MS, Limits.STANDARD));
+      new Story(1, new Layout(3, 0, 3, 1, 2, PARTITIONS, Story.GRACE_MS, CollectorTuning.STANDARD));
 
   SmallStoreStoriesTest() {
     IntStream.range(0, PARTITIONS).forEach(_ -> story.folder(100, BODY_BYTES));

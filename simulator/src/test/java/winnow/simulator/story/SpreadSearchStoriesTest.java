@@ -6,7 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.SweepRecord;
@@ -22,8 +22,8 @@ class SpreadSearchStoriesTest {
   private static final int COLLECTORS = 6;
   private static final long HOP_MS = 20;
   private static final long LONG_ENOUGH_MS = 40_000;
-  private static final Limits LIMITS =
-      new Limits(
+  private static final CollectorTuning LIMITS =
+      new CollectorTuning(
           64,
           256,
           2_048,
@@ -33,12 +33,12 @@ class SpreadSearchStoriesTest {
           131_072,
           16_384,
           2 << 20,
-          Limits.STANDARD.paging(),
-          Limits.STANDARD.searching(),
-          Limits.STANDARD.sweeping(),
-          new Limits.Early(Integer.MAX_VALUE, 0, 0),
-          new Limits.Spreading(8, 8, 64, 16, 256, 120_000, Integer.MAX_VALUE),
-          Limits.STANDARD.storage());
+          CollectorTuning.STANDARD.paging(),
+          CollectorTuning.STANDARD.searching(),
+          CollectorTuning.STANDARD.sweeping(),
+          new CollectorTuning.Early(Integer.MAX_VALUE, 0, 0),
+          new CollectorTuning.Spreading(8, 8, 64, 16, 256, 120_000, Integer.MAX_VALUE),
+          CollectorTuning.STANDARD.storage());
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, COLLECTORS, 2, 12, Story.GRACE_MS, LIMITS));

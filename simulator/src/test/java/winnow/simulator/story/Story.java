@@ -7,12 +7,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import winnow.collector.index.Limits;
-import winnow.database.gateway.Api;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -80,7 +80,7 @@ final class Story {
   }
 
   private static Layout layout(int stores, int collectors) {
-    return new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS, Limits.STANDARD);
+    return new Layout(3, 0, stores, collectors, 2, PARTITIONS, GRACE_MS, CollectorTuning.STANDARD);
   }
 
   private void takeIds() {

@@ -10,14 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.database.backup.Courier;
-import winnow.database.backup.Loading;
-import winnow.database.backup.Remains;
-import winnow.database.ledger.BackupCalls;
-import winnow.database.ledger.CommitCalls;
-import winnow.database.store.BulkCalls.Item;
-import winnow.database.store.Kinds;
-import winnow.database.store.objects.Body;
+import winnow.ledger.BackupCalls;
+import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -32,6 +26,12 @@ import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls.Item;
+import winnow.store.Kinds;
+import winnow.store.objects.Body;
+import winnow.transfer.Loading;
+import winnow.transfer.SalvageReader;
+import winnow.transfer.TransferClient;
 
 /** Objects go in and out past the log, while nodes fail. */
 class TransferStoriesTest {
@@ -39,7 +39,7 @@ class TransferStoriesTest {
   private static final long NEXT_ID = 1_000_000;
 
   private final Story story = Story.beforeAnImport();
-  private final Courier courier = Exporter.visitor(story.fleet);
+  private final TransferClient transferClient = Exporter.visitor(story.fleet);
   private final List<Item> items = new ArrayList<>(chain(40));
 
   @Test
@@ -49,15 +49,15 @@ class TransferStoriesTest {
     story.restart(story.fleet.nodes(Role.STORE));
     story.restart(story.fleet.nodes(Role.LEDGER));
     send(loading, items.subList(10, 40));
-    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(5, 6, 70_000), "restored"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, IdSet.of(5, 6, 70_000), "restored"));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThat(story.ask(() -> story.client.allocate(1))).isEqualTo(NEXT_ID);
     assertThat(story.child(items.getLast().id())).isPositive();
     assertThat(story.oracle.lastCommit()).isGreaterThan(FAR_TID);
-    assertThat(call(() -> Exporter.take(courier, _ -> {})).reclaimed())
+    assertThat(call(() -> Exporter.take(transferClient, _ -> {})).reclaimed())
         .isEqualTo(IdSet.of(5, 6, 70_000));
-    assertThat(call(() -> courier.cluster().askLedger(new Status.Get())).pauseReason())
+    assertThat(call(() -> transferClient.cluster().askLedger(new Status.Get())).pauseReason())
         .contains("restored");
   }
 
@@ -66,10 +66,10 @@ class TransferStoriesTest {
     Loading loading = begin();
     send(loading, items.subList(0, 20));
     Promise<Exported> export =
-        call(() -> courier.loop().fork(() -> Exporter.take(courier, _ -> {})));
+        call(() -> transferClient.loop().fork(() -> Exporter.take(transferClient, _ -> {})));
     story.world.runFor(500);
     send(loading, items.subList(20, 40));
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "restored"));
 
     assertThat(call(export::await).objects()).hasSize(40);
   }
@@ -79,13 +79,16 @@ class TransferStoriesTest {
     Promise<Exported> export =
         call(
             () ->
-                courier
+                transferClient
                     .loop()
-                    .fork(() -> Exporter.take(courier, _ -> courier.loop().sleep(2_000))));
+                    .fork(
+                        () ->
+                            Exporter.take(
+                                transferClient, _ -> transferClient.loop().sleep(2_000))));
     story.world.runFor(500);
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "restored"));
 
     assertThatThrownBy(() -> call(export::await))
         .hasMessageContaining("imported during the export");
@@ -99,7 +102,7 @@ class TransferStoriesTest {
     LongStream.range(1, 60)
         .forEach(block -> reclaimed.addRun((1 << 18) + 3 * block * 4_096, 4_096));
 
-    run(() -> loading.finish(courier, 40, NEXT_ID, reclaimed.copy(), "restored"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, reclaimed.copy(), "restored"));
     story.world.runFor(2_000);
     story.fleet.nodes(Role.STORE).forEach(store -> store.machine().crash());
 
@@ -119,7 +122,7 @@ class TransferStoriesTest {
       var disk = store.machine().disk();
       disk.files("partitions").forEach(file -> disk.damage(file, 1_000));
     }
-    Exported exported = call(() -> Exporter.take(courier, _ -> {}));
+    Exported exported = call(() -> Exporter.take(transferClient, _ -> {}));
 
     assertThat(exported.lost().size()).isPositive();
     for (long id : folder) {
@@ -135,7 +138,7 @@ class TransferStoriesTest {
     send(loading, items.subList(0, 20));
     absent.wipe();
     send(loading, items.subList(20, 40));
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
 
     absent.start();
     for (Item item : items) {
@@ -158,7 +161,7 @@ class TransferStoriesTest {
     slow.machine().crash();
     send(loading, items.subList(20, 40));
     slow.start();
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
 
     story.settle();
 
@@ -171,11 +174,11 @@ class TransferStoriesTest {
     Loading loading = begin();
     List<Node> away = story.fleet.nodes(Role.STORE).subList(0, 2);
     away.forEach(node -> node.machine().crash());
-    Promise<Boolean> sent = call(() -> courier.loop().fork(() -> sendNow(loading, items)));
+    Promise<Boolean> sent = call(() -> transferClient.loop().fork(() -> sendNow(loading, items)));
     story.world.runFor(30_000);
     away.forEach(Node::start);
     run(sent::await);
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
 
     assertThat(story.present(ids())).hasSize(40);
   }
@@ -186,9 +189,10 @@ class TransferStoriesTest {
     send(loading, items.subList(0, 39));
 
     assertThatThrownBy(
-            () -> run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported")))
+            () -> run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported")))
         .hasMessageContaining("the stores hold 39");
-    assertThatThrownBy(() -> call(() -> courier.cluster().askLedger(new CommitCalls.Allocate(1))))
+    assertThatThrownBy(
+            () -> call(() -> transferClient.cluster().askLedger(new CommitCalls.Allocate(1))))
         .hasMessageContaining("an import is under way");
     assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("an import"));
     assertThatThrownBy(() -> begin(2)).hasMessageContaining("another import has begun");
@@ -200,14 +204,16 @@ class TransferStoriesTest {
     send(loading, items.subList(0, 39));
     long last = items.getLast().id();
 
-    assertThatThrownBy(() -> run(() -> loading.finish(courier, 39, NEXT_ID, new IdSet(), "")))
+    assertThatThrownBy(
+            () -> run(() -> loading.finish(transferClient, 39, NEXT_ID, new IdSet(), "")))
         .hasMessageContaining("were not added: [" + last + "]");
     send(loading, items);
-    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(last), "")))
+    assertThatThrownBy(
+            () -> run(() -> loading.finish(transferClient, 40, NEXT_ID, IdSet.of(last), "")))
         .hasMessageContaining("also given as reclaimed");
-    assertThatThrownBy(() -> run(() -> loading.finish(courier, 40, last, new IdSet(), "")))
+    assertThatThrownBy(() -> run(() -> loading.finish(transferClient, 40, last, new IdSet(), "")))
         .hasMessageContaining("the next id must be above");
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "imported"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
     assertThat(story.present(ids())).hasSize(40);
   }
 
@@ -230,7 +236,7 @@ class TransferStoriesTest {
   void noIdThatWasImportedAsReclaimedIsHandedOut() {
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 40, NEXT_ID, IdSet.of(NEXT_ID), "imported"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, IdSet.of(NEXT_ID), "imported"));
 
     assertThat(story.ask(() -> story.client.allocate(1))).isGreaterThan(NEXT_ID);
   }
@@ -252,12 +258,12 @@ class TransferStoriesTest {
     long nextId = 3L << 60;
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 40, nextId, new IdSet(), "restored"));
+    run(() -> loading.finish(transferClient, 40, nextId, new IdSet(), "restored"));
     story.world.runFor(15_000);
     var store = story.fleet.node("store-1");
     store.retire();
 
-    Remains remains = new Remains(List.of(store.machine().disk()), _ -> {});
+    SalvageReader remains = new SalvageReader(List.of(store.machine().disk()), _ -> {});
 
     assertThat(remains.idOnTheLine(40)).isGreaterThan(nextId);
   }
@@ -274,7 +280,7 @@ class TransferStoriesTest {
   void aTidOfTheDatabaseThatWasRestoredIsRefused() {
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "restored"));
 
     assertOfAnotherHistory(FAR_TID);
     assertThat(new Rewind(story).ask(gateway -> gateway.read(ids(), loading.tid())).objects())
@@ -283,7 +289,7 @@ class TransferStoriesTest {
 
   @Test
   void soIsOneFromBeforeTheFounding() {
-    assertOfAnotherHistory(call(() -> courier.cluster().topology().founded()) - 1);
+    assertOfAnotherHistory(call(() -> transferClient.cluster().topology().founded()) - 1);
   }
 
   private void assertOfAnotherHistory(long tid) {
@@ -303,8 +309,8 @@ class TransferStoriesTest {
     items.addAll(lost);
     Loading loading = begin();
     send(loading, sound);
-    run(() -> loading.send(courier, partitionOf(lost.getFirst()), lost, IdSet.of(ids)));
-    run(() -> loading.finish(courier, items.size(), NEXT_ID, new IdSet(), "restored"));
+    run(() -> loading.send(transferClient, partitionOf(lost.getFirst()), lost, IdSet.of(ids)));
+    run(() -> loading.finish(transferClient, items.size(), NEXT_ID, new IdSet(), "restored"));
     story.world.runFor(60_000);
     return ids;
   }
@@ -315,8 +321,8 @@ class TransferStoriesTest {
     items.add(lost);
     Loading loading = begin();
     send(loading, items.subList(0, 39));
-    run(() -> loading.send(courier, partitionOf(lost), List.of(lost), IdSet.of(lost.id())));
-    run(() -> loading.finish(courier, 40, NEXT_ID, new IdSet(), "restored"));
+    run(() -> loading.send(transferClient, partitionOf(lost), List.of(lost), IdSet.of(lost.id())));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "restored"));
     story.restart(story.fleet.nodes(Role.STORE));
     for (Node store : story.fleet.nodes(Role.STORE)) {
       story.world.runFor(60_000);
@@ -327,7 +333,8 @@ class TransferStoriesTest {
     story.world.runFor(60_000);
 
     assertThat(story.status().lostBodies()).isOne();
-    assertThat(call(() -> Exporter.take(courier, _ -> {})).lost()).isEqualTo(IdSet.of(lost.id()));
+    assertThat(call(() -> Exporter.take(transferClient, _ -> {})).lost())
+        .isEqualTo(IdSet.of(lost.id()));
     assertThat(IntStream.range(0, 256).map(b -> Body.checksum(new byte[] {(byte) b})))
         .doesNotContain(Body.CHECKSUM_OF_NO_BYTE);
   }
@@ -340,7 +347,7 @@ class TransferStoriesTest {
 
     Loading again = begin();
     send(again, items);
-    run(() -> again.finish(courier, 40, NEXT_ID, IdSet.of(5), "imported"));
+    run(() -> again.finish(transferClient, 40, NEXT_ID, IdSet.of(5), "imported"));
 
     assertThat(story.present(ids())).hasSize(40);
     assertThatThrownBy(this::begin).hasMessageContaining("imported already");
@@ -354,7 +361,7 @@ class TransferStoriesTest {
     items.add(new Item(other, new long[] {one, items.get(5).id()}, new byte[10]));
     Loading loading = begin();
     send(loading, items);
-    run(() -> loading.finish(courier, 42, NEXT_ID, new IdSet(), "imported"));
+    run(() -> loading.finish(transferClient, 42, NEXT_ID, new IdSet(), "imported"));
     story.world.runFor(300_000);
     assertThat(story.present(ids())).hasSize(42);
 
@@ -409,7 +416,8 @@ class TransferStoriesTest {
   private void report(long backup, long tid) {
     call(
         () ->
-            courier.askLedger(new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, tid))));
+            transferClient.askLedger(
+                new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, tid))));
   }
 
   @Test
@@ -429,7 +437,7 @@ class TransferStoriesTest {
   void idsThatARestartedLedgerHasSkippedDoNotStopAnImport() {
     story.restart(story.fleet.nodes(Role.LEDGER));
 
-    assertThat(call(() -> courier.askLedger(new LedgerCalls.GetNewest())).nextId())
+    assertThat(call(() -> transferClient.askLedger(new LedgerCalls.GetNewest())).nextId())
         .isGreaterThan(Ids.FIRST);
     assertThat(begin().tid()).isPositive();
   }
@@ -459,7 +467,7 @@ class TransferStoriesTest {
                         ? Write.replacing(item.id(), new long[0], item.refs(), item.body())
                         : Write.creating(item.id(), item.refs(), item.body()))
             .toList());
-    return call(() -> Loading.begin(courier, load, FAR_TID));
+    return call(() -> Loading.begin(transferClient, load, FAR_TID));
   }
 
   private void send(Loading loading, List<Item> some) {
@@ -470,7 +478,7 @@ class TransferStoriesTest {
     for (int p = 0; p < Story.PARTITIONS; p++) {
       int partition = p;
       loading.send(
-          courier,
+          transferClient,
           partition,
           some.stream().filter(item -> partitionOf(item) == partition).toList());
     }
@@ -486,10 +494,10 @@ class TransferStoriesTest {
   }
 
   private <T> T call(Supplier<T> work) {
-    return story.world.call(courier.loop(), work);
+    return story.world.call(transferClient.loop(), work);
   }
 
   private void run(Runnable work) {
-    story.world.run(courier.loop(), work);
+    story.world.run(transferClient.loop(), work);
   }
 }

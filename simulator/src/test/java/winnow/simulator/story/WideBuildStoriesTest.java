@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -47,9 +47,9 @@ class WideBuildStoriesTest {
     return most;
   }
 
-  private static Limits fourCallsAtOnce() {
-    Limits usual = Limits.STANDARD;
-    return new Limits(
+  private static CollectorTuning fourCallsAtOnce() {
+    CollectorTuning usual = CollectorTuning.STANDARD;
+    return new CollectorTuning(
         usual.inlineLinks(),
         usual.chunkLinks(),
         usual.sweepCandidates(),
@@ -61,7 +61,7 @@ class WideBuildStoriesTest {
         usual.cacheBytes(),
         usual.paging(),
         usual.searching(),
-        new Limits.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8, 15_000),
+        new CollectorTuning.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8, 15_000),
         usual.early(),
         usual.spreading(),
         usual.storage());
@@ -71,7 +71,7 @@ class WideBuildStoriesTest {
       Wires.Message message, Map<String, Long> unanswered, Map<String, Long> most) {
     Class<?> type = message.request().getClass();
     String kind = type.getSimpleName();
-    if (type.getPackageName().endsWith("bootstrap") && TO_EVERY_PARTITION.contains(kind)) {
+    if (type.getPackageName().endsWith("rebuild") && TO_EVERY_PARTITION.contains(kind)) {
       if (message.reply() == null) {
         most.merge(kind, unanswered.merge(kind, 1L, Long::sum) * message.bytes(), Math::max);
       } else {

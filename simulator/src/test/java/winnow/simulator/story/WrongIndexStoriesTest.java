@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import winnow.collector.bootstrap.GraphSender;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.IndexBuilder;
-import winnow.collector.index.Limits;
+import winnow.collector.rebuild.GraphSender;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
@@ -33,7 +33,7 @@ import winnow.simulator.cluster.Node;
 /** A build is exact, and an index that is wrong all the same deletes nothing and is replaced. */
 class WrongIndexStoriesTest {
   private final Story story =
-      new Story(1, new Layout(3, 0, 3, 3, 2, 1, Story.GRACE_MS, Limits.STANDARD));
+      new Story(1, new Layout(3, 0, 3, 3, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
   private final List<LogRecord> log = new ArrayList<>();
   private final long parent = story.child(ROOT);
   private final long child = story.child(parent);

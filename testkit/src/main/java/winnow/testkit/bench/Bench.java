@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
-import winnow.server.backup.Visit;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.editorial.Editors;
@@ -123,7 +123,7 @@ final class Bench {
   }
 
   private Archive importArchive(Region.Plan plan) {
-    try (Visit nodes = cluster.visit()) {
+    try (DirectClient nodes = cluster.visit()) {
       Imported imported = Imported.load(nodes, session, plan);
       site = imported.site();
       awaitBootstrap();
@@ -132,7 +132,7 @@ final class Bench {
   }
 
   GitHistory importHistory(GitObjects objects) {
-    try (Visit nodes = cluster.visit()) {
+    try (DirectClient nodes = cluster.visit()) {
       var history = new GitHistory(nodes, session, objects);
       site = history.site();
       awaitBootstrap();

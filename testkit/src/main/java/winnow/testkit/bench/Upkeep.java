@@ -11,11 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import winnow.backup.DirectClient;
+import winnow.backup.Export;
+import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.Restore;
 import winnow.platform.Folders;
-import winnow.server.backup.Export;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
-import winnow.server.backup.continuous.Restore;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.Violation;
@@ -72,7 +72,7 @@ final class Upkeep {
   }
 
   private static void backUp(Bench bench, Editors editors, Path folder) {
-    try (Visit nodes = bench.cluster().visit();
+    try (DirectClient nodes = bench.cluster().visit();
         Backup backup = new Backup(nodes, folder, Backup.Retention.STANDARD, _ -> {})) {
       Load base = bench.measure(editors, () -> catchUp(backup));
       long baseBytes = Folders.allocatedBytes(folder);
@@ -138,7 +138,7 @@ final class Upkeep {
 
   private static void exportForAWhile(Bench bench, OutputStream file) {
     long start = System.nanoTime();
-    try (Visit nodes = bench.cluster().visit()) {
+    try (DirectClient nodes = bench.cluster().visit()) {
       do {
         Export.stream(nodes, file, true, (_, _, _) -> {});
       } while (Time.since(start).compareTo(bench.settings().duration()) < 0);

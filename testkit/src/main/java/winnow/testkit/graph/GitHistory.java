@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
+import winnow.backup.DirectClient;
+import winnow.backup.Import;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.server.backup.Import;
-import winnow.server.backup.Visit;
 import winnow.testkit.Violation;
 import winnow.v1.StoredObject;
 
@@ -23,7 +23,7 @@ public final class GitHistory implements Part {
   private IdSet live;
 
   /** Imports them. */
-  public GitHistory(Visit nodes, Session session, GitObjects objects) {
+  public GitHistory(DirectClient nodes, Session session, GitObjects objects) {
     this.session = session;
     this.objects = objects;
     all = objects.reachedFrom(objects.tips());

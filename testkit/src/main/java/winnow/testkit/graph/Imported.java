@@ -2,17 +2,17 @@ package winnow.testkit.graph;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import winnow.backup.DirectClient;
+import winnow.backup.Import;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.server.backup.Import;
-import winnow.server.backup.Visit;
 import winnow.testkit.Parallel;
 
 /** A {@link Region} that went straight into the stores of a new database, and the site round it. */
 public record Imported(Site site, Archive archive) {
   private static final int WRITERS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  public static Imported load(Visit nodes, Session session, Region.Plan plan) {
+  public static Imported load(DirectClient nodes, Session session, Region.Plan plan) {
     List<Known> holders = List.of(new Known(Ids.FIRST), new Known(Ids.FIRST + 1));
     long firstId = Ids.FIRST + holders.size();
     Region region =

@@ -13,19 +13,21 @@ import winnow.collector.search.SearchCalls.Along;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
 import winnow.replica.chain.Joiner;
 import winnow.replica.chain.Shortcuts;
 
 /**
- * Reads one partition's links for a {@link Survey}. A row is a link if a flood that visits the
- * object above it is sure to visit it too.
+ * Reads one partition's links for a {@link ChainSampler}. A row is a link if a flood that visits
+ * the object above it is sure to visit it too.
  */
 public final class ChainService {
   static final long NONE = -1;
 
   /** Lists the sampled links of a few blocks. */
+  @RequestId(0x0834a0eb06818f84L)
   record Sample(int partition, Viewpoint view, Along along, long from) implements Request<Listed> {}
 
   /**
@@ -33,6 +35,7 @@ public final class ChainService {
    */
   record Listed(IdSet links, IdSet oneWay, long next) {}
 
+  @RequestId(0xe5509fea8bdf54d5L)
   record Step(int partition, Viewpoint view, Along along, IdSet ids) implements Request<Above> {}
 
   /**

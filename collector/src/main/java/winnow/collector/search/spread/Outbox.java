@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
@@ -50,14 +50,14 @@ final class Outbox {
   }
 
   private final Replica replica;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final BooleanSupplier active;
   private final int[] routeOfPartition;
   private List<Route> routes = List.of();
   private long depth;
 
   /** It sends only while {@code active} holds, and goes on at the next {@link #flush}. */
-  Outbox(Replica replica, Limits limits, BooleanSupplier active) {
+  Outbox(Replica replica, CollectorTuning limits, BooleanSupplier active) {
     this.replica = replica;
     this.limits = limits;
     this.active = active;

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import winnow.collector.search.Scout;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
 import winnow.runtime.Promise;
@@ -18,22 +18,22 @@ import winnow.runtime.Unavailable;
 
 /** Finds, enlists and calls the workers of a flood. Every call is made in a fiber. */
 final class Roster {
-  private final Scout scout;
+  private final SearchContext context;
 
-  Roster(Scout scout) {
-    this.scout = scout;
+  Roster(SearchContext context) {
+    this.context = context;
   }
 
   List<Integer> allPartitions() {
-    return IntStream.range(0, scout.replica().partitions()).boxed().toList();
+    return IntStream.range(0, context.replica().partitions()).boxed().toList();
   }
 
   /** The newest plan of a flood of this name that an earlier sweep has left. */
   Optional<Plan> find(Plan.Name name) {
     List<Promise<SpreadCalls.Found>> replies = new ArrayList<>();
     for (int partition : allPartitions()) {
-      var request = new SpreadCalls.Find(partition, name, scout.copies().run());
-      replies.add(callOnce(scout.copies().choose(partition), request));
+      var request = new SpreadCalls.Find(partition, name, context.copies().run());
+      replies.add(callOnce(context.copies().choose(partition), request));
     }
     return replies.stream()
         .flatMap(reply -> answer(reply).stream())
@@ -46,11 +46,11 @@ final class Roster {
     Map<String, List<Integer>> byNode = new TreeMap<>();
     for (int partition : partitions) {
       byNode
-          .computeIfAbsent(scout.copies().choose(partition), _ -> new ArrayList<>())
+          .computeIfAbsent(context.copies().choose(partition), _ -> new ArrayList<>())
           .add(partition);
     }
-    int all = scout.replica().partitions();
-    int each = Math.ceilDiv(all, scout.limits().spreading().workers());
+    int all = context.replica().partitions();
+    int each = Math.ceilDiv(all, context.limits().spreading().workers());
     Map<Integer, IdSet> deadShares = dead.byPartition(all);
     List<Promise<Plan.Contact>> workers = new ArrayList<>();
     byNode.forEach(
@@ -66,7 +66,7 @@ final class Roster {
   /** Tries a few times, because giving a worker up costs all its marks. */
   <R> R call(String address, Request<R> request) {
     for (int attempt = 1; ; attempt++) {
-      if (!scout.copies().isUp(request.partition(), address)) {
+      if (!context.copies().isUp(request.partition(), address)) {
         throw new Unavailable(address + " no longer serves index partition " + request.partition());
       }
       try {
@@ -81,11 +81,11 @@ final class Roster {
 
   /** Does not wait. */
   <R> Promise<R> callOnce(String address, Request<R> request) {
-    return scout.copies().ask(address, request, scout.view().inBackground(false));
+    return context.copies().ask(address, request, context.view().inBackground(false));
   }
 
   <T> Promise<T> fork(Supplier<T> body) {
-    return scout.replica().loop().fork(body);
+    return context.replica().loop().fork(body);
   }
 
   static <T> Optional<T> answer(Promise<T> reply) {

@@ -2,9 +2,10 @@ package winnow.collector.search.spread;
 
 import java.util.List;
 import winnow.collector.search.SearchCalls.Followed;
-import winnow.collector.search.chain.Survey;
+import winnow.collector.search.chain.ChainSampler;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
+import winnow.model.message.RequestId;
 
 /** What a flood's coordinator and workers ask a worker. Each may safely arrive twice. */
 final class SpreadCalls {
@@ -14,11 +15,13 @@ final class SpreadCalls {
   private SpreadCalls() {}
 
   /** Looks for floods that an earlier sweep has left. {@code run} is the asker's. */
+  @RequestId(0x5bea9ba4ffa5b38eL)
   record Find(int partition, Plan.Name name, long run) implements Request<Found> {}
 
   record Found(List<Plan> plans) {}
 
   /** Makes a worker, which will not visit the objects that are known to be {@code dead}. */
+  @RequestId(0x4301538f55c9acb2L)
   record Enlist(int partition, IdSet dead) implements Request<Enlisted> {}
 
   record Enlisted(long worker) {}
@@ -29,6 +32,7 @@ final class SpreadCalls {
    * @param mostWaiting the greatest {@link Report#waiting} of the poll before
    * @param surveys whether the flood has turned out to be on a long chain
    */
+  @RequestId(0x37dd6c96e1b1c0c5L)
   record Poll(int partition, long worker, List<Plan> plan, long mostWaiting, boolean surveys)
       implements Request<Report> {}
 
@@ -51,9 +55,10 @@ final class SpreadCalls {
       long depth,
       long[] unreachable,
       List<Followed> halted,
-      Survey.News news) {}
+      ChainSampler.News news) {}
 
   /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
+  @RequestId(0x30c8227e636f0bbfL)
   record Deliver(int partition, long worker, long depth, IdSet leads, IdSet ids, IdSet aside)
       implements Request<Request.Done> {}
 
@@ -67,12 +72,14 @@ final class SpreadCalls {
   }
 
   /** Reads one of the sets from an id on. */
+  @RequestId(0xde9442539f46ea92L)
   record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {}
 
   /** Only the first page of what was visited has the {@code shared} pairs. */
   record Page(long changes, IdSet ids, boolean last, long[] shared, long due) {}
 
   /** Rests the worker if it still serves this sweep, and drops it unless it may be of use. */
+  @RequestId(0x3065a20d18398d23L)
   record Dismiss(int partition, long worker, long sweep, boolean keepMarks)
       implements Request<Request.Done> {}
 }

@@ -8,12 +8,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import winnow.collector.index.Limits;
-import winnow.collector.reading.Copies;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.search.Inbox;
 import winnow.collector.search.SearchCalls;
 import winnow.collector.search.SearchCalls.Followed;
-import winnow.collector.search.chain.Survey;
+import winnow.collector.search.chain.ChainSampler;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
@@ -44,7 +44,7 @@ final class Worker {
   private static final long MS_A_BATCH = 4;
 
   private final Replica replica;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final long id;
   private final IdSet dead;
   private final Outbox outbox;
@@ -60,7 +60,7 @@ final class Worker {
   private final LongArrayList shared = new LongArrayList();
   private List<Followed> halted = List.of();
   private @Nullable Plan plan;
-  private @Nullable Survey survey;
+  private @Nullable ChainSampler survey;
   private String address = "";
   private int[] partitions = {};
   private long polledAtMs;
@@ -81,7 +81,7 @@ final class Worker {
   private boolean surveying;
   private boolean broken;
 
-  Worker(Replica replica, Limits limits, long id, IdSet dead) {
+  Worker(Replica replica, CollectorTuning limits, long id, IdSet dead) {
     this.replica = replica;
     this.limits = limits;
     this.id = id;
@@ -127,7 +127,7 @@ final class Worker {
         depth,
         outbox.unreachable(),
         halted,
-        survey == null ? Survey.News.none() : survey.takeNews());
+        survey == null ? ChainSampler.News.none() : survey.takeNews());
   }
 
   void receive(SpreadCalls.Deliver batch) {
@@ -247,9 +247,9 @@ final class Worker {
 
   private void wakeSurvey() {
     if (survey == null) {
-      survey = new Survey(replica, limits, partitions);
+      survey = new ChainSampler(replica, limits, partitions);
     }
-    Survey own = survey;
+    ChainSampler own = survey;
     if (!surveying && !own.isDone()) {
       surveying = true;
       replica.loop().fork(() -> survey(own)).whenDone(() -> surveying = false);
@@ -257,11 +257,11 @@ final class Worker {
   }
 
   /** If it fails, the next poll starts it again. */
-  private boolean survey(Survey own) {
+  private boolean survey(ChainSampler own) {
     while (isActive() && !own.isDone()) {
       Plan current = Objects.requireNonNull(plan);
       own.advance(
-          new Survey.Terms(
+          new ChainSampler.Terms(
               current.view(), current.name().along(), outbox::addressOf, current.workers().size()));
     }
     return true;
@@ -274,7 +274,7 @@ final class Worker {
     long before = waiting();
     for (Inbox inbox : asked) {
       var request = inbox.take(current.view(), current.walker(), current.name().along(), budget);
-      replies.add(replica.network().call(address, request, Copies.BACKGROUND_TIMEOUT_MS));
+      replies.add(replica.network().call(address, request, IndexClient.BACKGROUND_TIMEOUT_MS));
     }
     visiting = before - waiting();
     passEndsAt = taken < passEndsAt ? passEndsAt : taken + before;

@@ -2,7 +2,7 @@ package winnow.collector.search.spread;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import winnow.collector.index.Limits;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -13,15 +13,15 @@ public final class Workers {
   private static final long EXPIRY_CHECK_MS = 1_000;
 
   private final Replica replica;
-  private final Limits limits;
+  private final CollectorTuning limits;
   private final Map<Long, Worker> workers = new LinkedHashMap<>();
 
-  private Workers(Replica replica, Limits limits) {
+  private Workers(Replica replica, CollectorTuning limits) {
     this.replica = replica;
     this.limits = limits;
   }
 
-  public static void serve(Replica replica, Limits limits) {
+  public static void serve(Replica replica, CollectorTuning limits) {
     Workers all = new Workers(replica, limits);
     Network network = replica.network();
     int partition = replica.partition();

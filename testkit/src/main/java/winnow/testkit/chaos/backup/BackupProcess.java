@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import winnow.database.backup.TransferFailure;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Backup;
+import winnow.transfer.TransferFailure;
 
 /** Backs up a local cluster to a folder, with bases and expiry within a run's length. */
 public final class BackupProcess {
@@ -17,7 +17,7 @@ public final class BackupProcess {
 
   public static void main(String[] args) {
     Thread.ofPlatform().daemon().start(BackupProcess::endWithParent);
-    Visit cluster = Visit.local(Path.of(args[0]));
+    DirectClient cluster = DirectClient.local(Path.of(args[0]));
     while (true) {
       try {
         new Backup(cluster, Path.of(args[1]), RETENTION, System.out::println).awaitEnd();

@@ -13,13 +13,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import winnow.database.backup.TransferFailure;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.Restore;
+import winnow.backup.folder.BadFile;
+import winnow.backup.folder.Catalog;
 import winnow.platform.Folders;
-import winnow.server.backup.Visit;
-import winnow.server.backup.continuous.Backup;
-import winnow.server.backup.continuous.Restore;
-import winnow.server.backup.folder.BadFile;
-import winnow.server.backup.folder.Catalog;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
@@ -28,6 +27,7 @@ import winnow.testkit.chaos.record.Digest;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
 import winnow.testkit.chaos.record.Sums;
+import winnow.transfer.TransferFailure;
 
 /**
  * Runs a backup beside the faults, kills it at random, and records what it restores at random TIDs.
@@ -75,7 +75,7 @@ public final class BackupTrial {
     attempt(
         () -> {
           long sent = recorder.now();
-          try (Visit visit = cluster.visit();
+          try (DirectClient visit = cluster.visit();
               Backup backup = new Backup(visit, folder, BackupProcess.RETENTION, _ -> {})) {
             if (!backup.catchUpWithin(LAST_CATCH_UP)) {
               throw new TransferFailure("it did not catch up");
@@ -176,7 +176,7 @@ public final class BackupTrial {
   private Entry.Export loadAndExport(OptionalLong at) {
     Restore restore = new Restore(folder, at, (_, _, _) -> {});
     try (TestCluster fresh = TestCluster.throwaway(Folders.parent(folder), TestCluster.smallest());
-        Visit visit = fresh.visit()) {
+        DirectClient visit = fresh.visit()) {
       restore.loadInto(visit);
       Entry.Export export =
           new Exporter(fresh::visit, folder.resolve("restored.jsonl"), recorder).export();

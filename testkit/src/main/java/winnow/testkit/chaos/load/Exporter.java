@@ -14,17 +14,17 @@ import java.nio.file.Path;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import winnow.database.backup.TransferFailure;
-import winnow.server.backup.Export;
-import winnow.server.backup.Visit;
+import winnow.backup.DirectClient;
+import winnow.backup.Export;
 import winnow.testkit.chaos.record.Digest;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
 import winnow.testkit.chaos.record.Sums;
+import winnow.transfer.TransferFailure;
 import winnow.v1.Write;
 
 /** Exports the database as JSON Lines, records a summary of the file, and deletes it. */
-public record Exporter(Supplier<Visit> visits, Path file, Recorder recorder) {
+public record Exporter(Supplier<DirectClient> visits, Path file, Recorder recorder) {
   void step() {
     try {
       recorder.add(export());
@@ -35,7 +35,7 @@ public record Exporter(Supplier<Visit> visits, Path file, Recorder recorder) {
 
   public Entry.Export export() {
     long sent = recorder.now();
-    try (Visit visit = visits.get()) {
+    try (DirectClient visit = visits.get()) {
       Files.deleteIfExists(file);
       Export.write(visit, file, false, (_, _, _) -> {});
       Entry.Export summary = summarise(sent, recorder.now());

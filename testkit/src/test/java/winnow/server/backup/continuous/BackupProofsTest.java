@@ -1,4 +1,4 @@
-package winnow.server.backup.continuous;
+package winnow.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,12 +17,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.DirectClient;
+import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Stretch;
 import winnow.model.Position;
 import winnow.model.message.LedgerCalls;
-import winnow.server.backup.Visit;
-import winnow.server.backup.folder.BackupFolder;
-import winnow.server.backup.folder.Catalog;
-import winnow.server.backup.folder.Stretch;
 import winnow.testkit.TestCluster;
 
 /** A backup doubts its clock, its files and its positions. Each test begins with one base. */
@@ -30,7 +30,7 @@ class BackupProofsTest {
   @TempDir static Path scratch;
 
   private static TestCluster live;
-  private static Visit visit;
+  private static DirectClient visit;
 
   @TempDir Path path;
 

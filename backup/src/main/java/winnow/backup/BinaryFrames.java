@@ -1,0 +1,126 @@
+package winnow.backup;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Malformed;
+
+/** The compact form: a signature and a version, then frames of (length, CRC-32C, records). */
+final class BinaryFrames implements Format {
+  private static final byte[] SIGNATURE = "WINNOW\0".getBytes(StandardCharsets.US_ASCII);
+
+  private static final int HEAD_BYTES = 2 * Integer.BYTES;
+
+  /** A record of four bytes takes over a hundred in memory. */
+  private static final int MAX_RECORDS = 100_000;
+
+  record Frame(List<Part> parts) {}
+
+  private static final Codec<Frame> FRAME = Codec.of(Frame.class);
+
+  static boolean begins(BufferedInputStream file) throws IOException {
+    return Format.begins(file, SIGNATURE);
+  }
+
+  @Override
+  public Cutter cut(InputStream file) throws IOException {
+    file.skipNBytes(SIGNATURE.length);
+    Format.requireKnown(file.read(), SIGNATURE.length);
+    long[] offset = {SIGNATURE.length + 1};
+    return () -> {
+      Chunk frame = readFrame(file, offset[0]);
+      offset[0] += frame == null ? 0 : HEAD_BYTES + frame.bytes().length;
+      return frame;
+    };
+  }
+
+  @Override
+  public List<Placed> parse(Chunk chunk) {
+    try {
+      int records = new Decoder(chunk.bytes()).count();
+      if (records > MAX_RECORDS) {
+        throw new Flaw(
+            chunk.place(),
+            "a frame of %d records; the limit is %d".formatted(records, MAX_RECORDS));
+      }
+      return FRAME.decode(chunk.bytes()).parts().stream()
+          .map(part -> new Placed(chunk.place(), part))
+          .toList();
+    } catch (Malformed e) {
+      throw new Flaw(chunk.place(), "the frame is malformed: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public String describe(long place) {
+    return "byte " + place;
+  }
+
+  @Override
+  public void writePreamble(OutputStream file) throws IOException {
+    file.write(SIGNATURE);
+    file.write(VERSION);
+  }
+
+  @Override
+  public byte[] encode(List<Part> parts) {
+    return Bytes.concat(
+        Lists.partition(parts, MAX_RECORDS).stream()
+            .map(BinaryFrames::frame)
+            .toArray(byte[][]::new));
+  }
+
+  private static byte[] frame(List<Part> parts) {
+    byte[] records = FRAME.encode(new Frame(parts));
+    return ByteBuffer.allocate(HEAD_BYTES + records.length)
+        .putInt(records.length)
+        .putInt(checksum(records))
+        .put(records)
+        .array();
+  }
+
+  private static @Nullable Chunk readFrame(InputStream file, long offset) throws IOException {
+    ByteBuffer head = ByteBuffer.wrap(file.readNBytes(HEAD_BYTES));
+    if (!head.hasRemaining()) {
+      return null;
+    }
+    if (head.remaining() < HEAD_BYTES) {
+      throw cutShort(offset);
+    }
+    int length = head.getInt();
+    if (length < 0 || length > MAX_RECORD_BYTES) {
+      throw new Flaw(
+          offset,
+          "a frame of %s bytes; the limit is %d"
+              .formatted(Integer.toUnsignedString(length), MAX_RECORD_BYTES));
+    }
+    byte[] records = file.readNBytes(length);
+    if (records.length < length) {
+      throw cutShort(offset);
+    }
+    if (checksum(records) != head.getInt()) {
+      throw new Flaw(offset, "the frame fails its checksum; use another copy of the file");
+    }
+    return new Chunk(offset, records);
+  }
+
+  private static Flaw cutShort(long offset) {
+    return new Flaw(offset, "the file ends inside a frame; it was cut short");
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}

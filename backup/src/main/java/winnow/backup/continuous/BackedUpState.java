@@ -1,0 +1,186 @@
+package winnow.backup.continuous;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import winnow.backup.Workers;
+import winnow.backup.folder.BadFile;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.FrameReader;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.RescuedBodies;
+import winnow.backup.folder.Stretch;
+import winnow.model.IdSet;
+import winnow.store.BulkCalls;
+import winnow.transfer.TransferFailure;
+
+/**
+ * The database at one TID, as a backup holds it.
+ *
+ * <p>The files are read from the newest to the oldest, so the first version of an object that is
+ * not after the TID is the one that counts. Only a bitmap of the ids is kept.
+ *
+ * @param sources a base, and the stretches after it
+ * @param newest whether all that the backup has seen reclaimed is left out, even after the TID
+ */
+record BackedUpState(
+    Path folder, Catalog catalog, List<Stretch> sources, long tid, boolean newest) {
+  static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
+
+  private static final String DONE_WITHOUT =
+      ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
+
+  /** What one reading found. {@code lost} have an empty body in place of their own. */
+  record Found(IdSet objects, IdSet reclaimed, IdSet lost) {}
+
+  static BackedUpState of(Path folder, Catalog catalog, OptionalLong at) {
+    Stream<Catalog.Covered> ranges =
+        at.isEmpty()
+            ? catalog.listed().reversed().stream()
+            : Stream.concat(catalog.coverage().stream(), catalog.listed().stream())
+                .filter(it -> it.has(at.getAsLong()));
+    Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(folder, catalog, at));
+    long tid = at.orElse(range.through());
+    List<Stretch> sources = catalog.sourcesOf(range.index(), tid, at.orElse(Long.MAX_VALUE));
+    return new BackedUpState(folder, catalog, sources, tid, at.isEmpty());
+  }
+
+  private static TransferFailure uncovered(Path folder, Catalog catalog, OptionalLong at) {
+    long tid = at.orElse(0);
+    boolean lost = catalog.stretches().stream().anyMatch(it -> it.doubts(tid));
+    return new TransferFailure(
+        "the backup in %s cannot restore %s: %s%s"
+            .formatted(
+                folder,
+                at.isEmpty() ? "anything" : "TID " + tid,
+                catalog.describeCoverage(),
+                lost
+                    ? ". The ledger may have lost commits around that TID. The highest covered TID"
+                        + " below it gives all of them that the backup has"
+                    : ""));
+  }
+
+  /**
+   * Runs a reading of this state. If a file is bad, it runs it again from each earlier base in
+   * turn, since the logs lead from there to the same TID. If none helps, the first flaw is thrown.
+   *
+   * @param notes hears of each file that was done without
+   */
+  <T> T fromASoundBase(Function<BackedUpState, T> reading, Consumer<String> notes) {
+    SequencedMap<String, BadFile> flaws = new LinkedHashMap<>();
+    for (List<Stretch> way = sources; !way.isEmpty(); way = catalog.fromAnEarlierBase(way, tid)) {
+      try {
+        T result = reading.apply(new BackedUpState(folder, catalog, way, tid, newest));
+        flaws.values().forEach(flaw -> notes.accept(flaw.getMessage() + DONE_WITHOUT));
+        return result;
+      } catch (BadFile e) {
+        // A file that fails twice is one that every way needs.
+        if (flaws.putIfAbsent(e.toString(), e) != null) {
+          break;
+        }
+      }
+    }
+    throw flaws.firstEntry().getValue();
+  }
+
+  /** The stretches whose scans count. */
+  List<Stretch> scans() {
+    return sources.stream().filter(this::isNeeded).toList();
+  }
+
+  /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
+  Found read(Consumer<List<BulkCalls.Item>> receiver) {
+    return read(receiver, _ -> true);
+  }
+
+  /** The same, for one who knows from an earlier reading which bodies are lost. */
+  void readAgain(IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
+    read(receiver, knownAsLost::contains);
+  }
+
+  private Found read(Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
+    Found found = new Found(new IdSet(), new IdSet(), new IdSet());
+    List<BulkCalls.Version> lost = new ArrayList<>();
+    Consumer<Piece> taker = piece -> receiver.accept(take(piece, found, lost));
+    // A scan's reclaimed ids are newer than the first part of its stretch's log.
+    scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
+    for (Stretch stretch : sources.reversed()) {
+      readLog(stretch, taker);
+      if (stretch.hasObjects() && isNeeded(stretch)) {
+        RescuedBodies.read(folder, stretch, taker);
+        Workers.each(
+            catalog.partitions(),
+            THREADS,
+            partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
+      }
+    }
+    for (BulkCalls.Version version :
+        RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
+      long id = version.item().id();
+      if (!mayBeLost.test(id)) {
+        throw new TransferFailure(
+            "the backup has lost the body of object " + id + " since it was checked");
+      }
+      found.lost().add(id);
+      receiver.accept(List.of(version.item()));
+    }
+    return found;
+  }
+
+  private void readLog(Stretch stretch, Consumer<Piece> taker) {
+    for (int i = stretch.log().size() - 1; i >= 0; i--) {
+      Stretch.LogFile file = stretch.log().get(i);
+      if (follows(file.after())) {
+        FrameReader.readBackwards(
+            folder,
+            stretch.logFile(i),
+            file.durable(),
+            piece -> {
+              if (!(piece instanceof Piece.Reclaimed gone) || follows(gone.after())) {
+                taker.accept(piece);
+              }
+            });
+      }
+    }
+  }
+
+  /** A later base that is not the first source is of no use here, and only its log counts. */
+  private boolean isNeeded(Stretch stretch) {
+    return !stretch.start().base() || stretch.equals(sources.getFirst());
+  }
+
+  private boolean follows(long earlier) {
+    return newest || earlier < tid;
+  }
+
+  /** Returns the objects that count, but for those that it adds to {@code lost}. */
+  private List<BulkCalls.Item> take(Piece piece, Found found, List<BulkCalls.Version> lost) {
+    List<BulkCalls.Item> items = new ArrayList<>();
+    synchronized (found) {
+      if (piece instanceof Piece.Reclaimed gone) {
+        found.reclaimed().addAll(gone.ids());
+      } else if (piece instanceof Piece.Versions page) {
+        for (BulkCalls.Version version : page.versions().reversed()) {
+          long id = version.item().id();
+          if (version.version() <= tid
+              && !found.reclaimed().contains(id)
+              && found.objects().add(id)) {
+            if (page.isLost(version)) {
+              lost.add(version);
+            } else {
+              items.add(version.item());
+            }
+          }
+        }
+      }
+    }
+    return items.reversed();
+  }
+}

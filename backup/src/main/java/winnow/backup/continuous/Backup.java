@@ -1,0 +1,289 @@
+package winnow.backup.continuous;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import winnow.backup.DirectClient;
+import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.BadFile;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Stretch;
+import winnow.ledger.BackupCalls;
+import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.transfer.TransferClient;
+import winnow.transfer.TransferFailure;
+
+/**
+ * A continuous backup that is running. It waits out any failure of the cluster, and ends only if
+ * its folder fails. It takes no hold, so it may be killed at any moment.
+ *
+ * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
+ * not wait for a base. One more looks after the files, and deletes what has expired.
+ */
+public final class Backup implements AutoCloseable {
+  private static final Duration STEP = Duration.ofMillis(250);
+  private static final Duration GLANCE = Duration.ofMillis(50);
+  private static final Duration INSPECT_EVERY = Duration.ofSeconds(10);
+
+  /**
+   * @param keep every state of this much of the past stays restorable
+   * @param baseEvery a restore reads at most about this much of the log
+   */
+  public record Retention(Duration keep, Duration baseEvery) {
+    public static final Retention STANDARD = new Retention(Duration.ofDays(7), Duration.ofDays(1));
+  }
+
+  private final DirectClient cluster;
+  private final BackupFolder folder;
+  private final long name;
+  private final Retention retention;
+  private final Consumer<String> notes;
+  private final LogTaker log;
+  private final ScanTaker scans;
+  private final List<Thread> threads;
+
+  /** Completes when it is closed, or fails with its folder. */
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+  /** When the newest step began that left all which was acknowledged before it restorable. */
+  private final AtomicLong currentAsOfNanos = new AtomicLong(System.nanoTime());
+
+  /** The position in the log from which its lag counts. */
+  private long wholeAt;
+
+  private long inspectedNanos = System.nanoTime();
+
+  /** Starts it. {@code notes} hears what an operator should know, on any thread. */
+  public Backup(DirectClient cluster, Path path, Retention retention, Consumer<String> notes) {
+    this.cluster = cluster;
+    this.retention = retention;
+    this.notes = notes;
+    name = nameOf(path);
+    int partitions = cluster.call(TransferClient::partitions);
+    long founded = cluster.call(transferClient -> transferClient.cluster().topology().founded());
+    folder = BackupFolder.open(path, founded, partitions, notes);
+    log = new LogTaker(cluster, folder, notes);
+    scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
+    try {
+      prepare();
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+    threads =
+        List.of(
+            repeat("log", STEP, this::follow),
+            repeat("bases", GLANCE, () -> scanNext(true)),
+            repeat("gaps", GLANCE, () -> scanNext(false)),
+            repeat("files", STEP.multipliedBy(4), this::tendFiles));
+  }
+
+  public Catalog catalog() {
+    return folder.catalog();
+  }
+
+  /** Waits until every commit that was acknowledged before this call can be restored. */
+  public boolean catchUpWithin(Duration patience) {
+    long began = System.nanoTime();
+    while (currentAsOfNanos.get() - began <= 0) {
+      if (ended.isDone()) {
+        awaitEnd();
+        return false;
+      }
+      if (Duration.ofNanos(System.nanoTime() - began).compareTo(patience) > 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(GLANCE);
+    }
+    return true;
+  }
+
+  /** Catches up, finishes any base that is due or begun, and deletes what has expired. */
+  public void finishOneRun() {
+    Duration forever = ChronoUnit.FOREVER.getDuration();
+    catchUpWithin(forever);
+    // Only now is it known whether anything has changed, which a new base needs.
+    catchUpWithin(forever);
+    int last = catalog().stretches().getLast().start().number();
+    while (!ended.isDone()
+        && catalog().toScan().stream().anyMatch(it -> it.start().number() <= last)) {
+      Uninterruptibles.sleepUninterruptibly(GLANCE);
+    }
+    catchUpWithin(forever);
+    expire();
+    // Reading a base back may have found damage, which takes a new base to make up for.
+    catchUpWithin(forever);
+  }
+
+  /** Waits until it is closed, or throws what ended it. */
+  public void awaitEnd() {
+    DirectClient.await(ended);
+  }
+
+  @Override
+  public void close() {
+    ended.complete(true);
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
+    folder.close();
+  }
+
+  static void noteLost(IdSet lost, Consumer<String> notes) {
+    lost.forEach(
+        id ->
+            notes.accept(
+                "The body of object %d is damaged in every copy, and is backed up as lost."
+                    .formatted(id)));
+  }
+
+  /** The same in each run, so that a report replaces those of earlier runs. */
+  private static long nameOf(Path path) {
+    String machine;
+    try {
+      machine = Files.readString(Path.of("/proc/sys/kernel/hostname"));
+    } catch (IOException e) {
+      machine = "";
+    }
+    return Hashing.murmur3_128()
+        .hashUnencodedChars(machine + path.toAbsolutePath().normalize())
+        .asLong();
+  }
+
+  private void prepare() {
+    if (folder.catalog().stretches().isEmpty()) {
+      log.beginAnew();
+    } else if (folder.isFull()) {
+      // Any other write would end this run before it could make room.
+      expire();
+    }
+    folder.inspect();
+  }
+
+  private boolean follow() {
+    long began = System.nanoTime();
+    beginBaseIfDue();
+    LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
+    boolean reachedEnd = stepUnlessDamaged(end);
+    Catalog catalog = folder.catalog();
+    Optional<Catalog.Covered> newest = catalog.newest();
+    boolean current =
+        reachedEnd && newest.filter(it -> it.index() == catalog.stretches().size() - 1).isPresent();
+    long tid = newest.map(Catalog.Covered::through).orElse(0L);
+    if (current || wholeAt == 0) {
+      wholeAt = current || tid == 0 ? end.position() : tid;
+    }
+    cluster.askLedger(
+        new BackupCalls.Report(new LedgerRecord.BackedUp(name, tid, Math.max(tid, wholeAt))));
+    if (current) {
+      currentAsOfNanos.set(began);
+    }
+    return !reachedEnd;
+  }
+
+  /** The log may meet a missing file before the next inspection does. A new base then follows. */
+  private boolean stepUnlessDamaged(LedgerCalls.Newest end) {
+    try {
+      return log.step(end);
+    } catch (BadFile e) {
+      if (!folder.findsNewestDamaged()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void beginBaseIfDue() {
+    List<Stretch> recent = folder.catalog().sinceLastBase();
+    Stretch base = recent.getFirst();
+    boolean changed = recent.size() > 1 || !base.log().isEmpty();
+    // A base that began while the time of day was ahead must not put off the next.
+    long ageMs = Math.abs(System.currentTimeMillis() - base.start().begunMs());
+    if (recent.stream().anyMatch(Stretch::damaged)
+        || (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis())) {
+      folder.beginBase();
+    }
+  }
+
+  private boolean scanNext(boolean base) {
+    folder.catalog().toScan(base).stream().findFirst().ifPresent(scans::take);
+    return false;
+  }
+
+  private synchronized boolean tendFiles() {
+    if (System.nanoTime() - inspectedNanos >= INSPECT_EVERY.toNanos()) {
+      folder.inspect();
+      inspectedNanos = System.nanoTime();
+    }
+    expire();
+    return false;
+  }
+
+  /** A base is old only if the time of day and the ledger's clock, which cannot jump, agree. */
+  private synchronized void expire() {
+    long keepMs = retention.keep().toMillis();
+    long nowMs = System.currentTimeMillis();
+    Set<Stretch.Start> old =
+        catalog().stretches().stream()
+            .skip(1)
+            .filter(it -> it.start().base() && it.isScanned() && nowMs - it.scannedMs() >= keepMs)
+            .filter(it -> ageOnTheLedgersClockMs(it) >= keepMs)
+            .map(Stretch::start)
+            .collect(Collectors.toSet());
+    folder.expire(it -> old.contains(it.start()), this::requireRunning);
+  }
+
+  /** Format 1 has no reading of that clock, and the ledger gives a lower bound instead. */
+  private long ageOnTheLedgersClockMs(Stretch base) {
+    return base.scan().marker() == 0
+        ? cluster.askLedger(new LedgerCalls.GetAge(base.wholeFrom())).ageMs()
+        : cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs() - base.scan().clockMs();
+  }
+
+  /** A turn returns whether the next should follow at once. */
+  private Thread repeat(String name, Duration pause, BooleanSupplier turn) {
+    return Thread.ofPlatform()
+        .name("backup-" + name)
+        .daemon()
+        .start(
+            () -> {
+              while (!ended.isDone()) {
+                if (!attempt(turn)) {
+                  Uninterruptibles.sleepUninterruptibly(pause);
+                }
+              }
+            });
+  }
+
+  private boolean attempt(BooleanSupplier turn) {
+    try {
+      return turn.getAsBoolean();
+    } catch (TransferFailure e) {
+      if (!ended.isDone()) {
+        notes.accept("Trying again, because " + e.getMessage() + ".");
+        Uninterruptibles.sleepUninterruptibly(STEP);
+      }
+    } catch (RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    }
+    return false;
+  }
+
+  private void requireRunning() {
+    if (ended.isDone()) {
+      throw new TransferFailure("the backup was stopped");
+    }
+  }
+}

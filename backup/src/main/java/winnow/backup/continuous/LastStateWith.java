@@ -1,0 +1,132 @@
+package winnow.backup.continuous;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import winnow.backup.folder.BadFile;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.FrameReader;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.Stretch;
+import winnow.transfer.TransferFailure;
+
+/**
+ * Finds the newest covered state in which an id is not yet reclaimed.
+ *
+ * <p>Only a log says when an id went. A scan lists all that had gone by its end, however long
+ * before or after its own TID, so it speaks only for the states that are made from it.
+ */
+final class LastStateWith {
+  private final Path folder;
+  private final Catalog catalog;
+  private final long id;
+  private final Map<Stretch, Long> goneAfter = new HashMap<>();
+  private final Map<Stretch, Boolean> inScan = new HashMap<>();
+
+  LastStateWith(Path folder, Catalog catalog, long id) {
+    this.folder = folder;
+    this.catalog = catalog;
+    this.id = id;
+  }
+
+  /** The newest state of all, if the id is reclaimed in every one. */
+  BackedUpState find() {
+    for (Catalog.Covered range : catalog.listed().reversed()) {
+      try {
+        Optional<BackedUpState> state = findIn(range);
+        if (state.isPresent()) {
+          return state.get();
+        }
+      } catch (BadFile e) {
+        if (!wentBefore(range)) {
+          throw new TransferFailure(
+              "%s, and the last state with object %d may need it. --at takes another state; %s"
+                  .formatted(e.getMessage(), id, catalog.describeCoverage()));
+        }
+      }
+    }
+    return BackedUpState.of(folder, catalog, OptionalLong.empty());
+  }
+
+  private Optional<BackedUpState> findIn(Catalog.Covered range) {
+    long tid = Math.min(range.through(), goneAfter(catalog.stretches().get(range.index())));
+    if (tid < range.from()) {
+      return Optional.empty();
+    }
+    var state =
+        new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, false);
+    // Whoever reads the state meets the same files, and tells of them.
+    return state.fromASoundBase(this::hasIt, _ -> {}) ? Optional.of(state) : Optional.empty();
+  }
+
+  private boolean hasIt(BackedUpState state) {
+    return state.scans().stream().noneMatch(this::isInScan)
+        && state.sources().stream().allMatch(it -> goneAfter(it) >= state.tid());
+  }
+
+  /** Whether sound files prove it. Without that proof an older state may have stale versions. */
+  private boolean wentBefore(Catalog.Covered range) {
+    List<Stretch> history = catalog.historyThrough(range.index()).reversed();
+    Predicate<Stretch> byScan =
+        it -> it.isScanned() && it.reclaimedThrough() <= range.from() && isInScan(it);
+    return history.stream().anyMatch(ifSound(byScan))
+        || history.stream().anyMatch(ifSound(it -> goneAfter(it) <= range.from()));
+  }
+
+  private static Predicate<Stretch> ifSound(Predicate<Stretch> proof) {
+    return stretch -> {
+      try {
+        return proof.test(stretch);
+      } catch (BadFile e) {
+        return false;
+      }
+    };
+  }
+
+  private long goneAfter(Stretch stretch) {
+    return goneAfter.computeIfAbsent(stretch, this::searchLog);
+  }
+
+  private boolean isInScan(Stretch stretch) {
+    return inScan.computeIfAbsent(stretch, this::searchScan);
+  }
+
+  /** The TID after which the stretch's log saw the id reclaimed, or the highest of all. */
+  private long searchLog(Stretch stretch) {
+    LongArrayList found = new LongArrayList();
+    BadFile flaw = null;
+    // The log has an id only once, so the file that has it makes all others needless.
+    for (int i = stretch.log().size() - 1; i >= 0 && found.isEmpty(); i--) {
+      try {
+        FrameReader.readBackwards(
+            folder, stretch.logFile(i), stretch.log().get(i).durable(), noting(found));
+      } catch (BadFile e) {
+        flaw = e;
+      }
+    }
+    if (found.isEmpty() && flaw != null) {
+      throw flaw;
+    }
+    return found.longStream().min().orElse(Long.MAX_VALUE);
+  }
+
+  private boolean searchScan(Stretch stretch) {
+    LongArrayList found = new LongArrayList();
+    FrameReader.readWhole(folder, stretch.reclaimedFile(), noting(found));
+    return !found.isEmpty();
+  }
+
+  private Consumer<Piece> noting(LongArrayList found) {
+    return piece -> {
+      if (piece instanceof Piece.Reclaimed gone && gone.ids().contains(id)) {
+        found.add(gone.after());
+      }
+    };
+  }
+}

@@ -1,0 +1,213 @@
+package winnow.backup.continuous;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import winnow.backup.DirectClient;
+import winnow.backup.Workers;
+import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.Extent;
+import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.Stretch;
+import winnow.ledger.BackupCalls;
+import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.FeedCalls;
+import winnow.model.Ids;
+import winnow.model.PositionsSeen;
+import winnow.model.Topology;
+import winnow.model.message.LedgerCalls;
+import winnow.store.BulkCalls;
+import winnow.transfer.LostBodyCheck;
+import winnow.transfer.TransferFailure;
+
+/**
+ * Takes a backup's log: the change feed names what each commit wrote, the stores give those
+ * versions, and the leader says what was reclaimed.
+ *
+ * <p>A step counts only if the TID at which it began is still inside the window when it ends. Then
+ * no version has expired, and an object that a store left out is among the step's reclaimed ids.
+ * Otherwise the log starts afresh in a new stretch, whose scan makes up for the gap.
+ *
+ * <p>It also counts only if the ledger, asked last of all, has kept every position that it rests
+ * on. Otherwise a new base is taken.
+ */
+record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes) {
+  private static final int IDS_A_STEP = 32_768;
+  private static final long FILE_BYTES = 1L << 30;
+  private static final long FILE_MS = 600_000;
+
+  private record Wanted(LongArrayList ids, LongArrayList tids) {}
+
+  /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
+  void beginAnew() {
+    BackupCalls.News news = news(BackupCalls.Place.NOWHERE);
+    // With no commit since a recovery, the newest commit is from before the TIDs that were lost.
+    long resumesAt =
+        cluster.call(
+            transferClient -> {
+              PositionsSeen seen = new PositionsSeen();
+              seen.add(news.newest().end());
+              if (transferClient.verify(seen) != LedgerCalls.Continuity.KEPT) {
+                throw new TransferFailure("an import or a recovery of the ledger is under way");
+              }
+              return transferClient.cluster().topology().gaps().stream()
+                  .mapToLong(Topology.Gap::before)
+                  .max()
+                  .orElse(0);
+            });
+    folder.beginAnew(headAt(news), resumesAt);
+  }
+
+  /** Returns whether it has reached {@code newest}. */
+  boolean step(LedgerCalls.Newest newest) {
+    Stretch stretch = folder.catalog().stretches().getLast();
+    Stretch.Head head = stretch.head();
+    PositionsSeen seen = new PositionsSeen();
+    seen.add(head.position());
+    seen.add(newest.end());
+    folder.catalog().toScan().forEach(it -> it.scan().seen().forEach(seen::add));
+    if (head.through() == newest.lastCommit() && isEmpty(news(head.place()))) {
+      return isKept(seen, true);
+    }
+    Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
+    List<Stretch.LogFile> log = withRoom(stretch);
+    Stretch.LogFile last = log.removeLast();
+    try (FrameWriter file =
+        FrameWriter.after(folder.path(), stretch.logFile(log.size()), last.durable())) {
+      commits.ifPresent(them -> copyVersions(them, file, seen));
+      BackupCalls.News news = news(head.place());
+      seen.add(news.newest().end());
+      if (!isKept(seen, news.link() != BackupCalls.Link.BROKEN)) {
+        return false;
+      }
+      if (commits.isEmpty() || news.newest().oldestSnapshot() > head.through()) {
+        notes.accept(
+            "The commits after TID %d are out of reach. Catching up.".formatted(head.through()));
+        folder.beginCatchingUp(headAt(news));
+      } else if (news.link() == BackupCalls.Link.FORGOTTEN) {
+        folder.beginCatchingUp(headAt(head.through(), news));
+      } else {
+        long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
+        file.add(new Piece.Reclaimed(head.through(), news.reclaimed()));
+        log.add(new Stretch.LogFile(last.after(), last.begunMs(), file.sync()));
+        folder.update(stretch, it -> it.logged(headAt(through, news), log));
+        return through >= newest.lastCommit();
+      }
+      return false;
+    }
+  }
+
+  /** If the history is not the one that the backup has followed, it begins anew. */
+  private boolean isKept(PositionsSeen seen, boolean linked) {
+    LedgerCalls.Continuity continuity = cluster.call(transferClient -> transferClient.verify(seen));
+    if (linked && continuity == LedgerCalls.Continuity.KEPT) {
+      return true;
+    }
+    beginAnew();
+    notes.accept(
+        continuity == LedgerCalls.Continuity.IMPORTED
+            ? "The database was imported, so a new base is taken."
+            : "The database was recovered to an earlier state, so a new base is taken.");
+    return false;
+  }
+
+  /** The next commits up to {@code newest}, which names their history, unless out of reach. */
+  private Optional<List<ChangePage.Change>> commits(long after, LedgerCalls.Newest newest) {
+    List<ChangePage.Change> commits = new ArrayList<>();
+    long ids = 0;
+    for (long through = after; through < newest.lastCommit() && ids < IDS_A_STEP; ) {
+      if (newest.oldestSnapshot() > after
+          || !(cluster.askLedger(new FeedCalls.GetPage(through))
+              instanceof FeedCalls.Found(ChangePage page))) {
+        return Optional.empty();
+      }
+      for (ChangePage.Change commit : page.commitsAfter(through)) {
+        if (commit.tid() <= newest.lastCommit()) {
+          commits.add(commit);
+          ids += 1 + commit.written().length;
+        }
+      }
+      if (page.through() <= through) {
+        // The leader has gone back, as after a forced recovery. The step's news will say so.
+        break;
+      }
+      through = page.through();
+    }
+    return Optional.of(commits);
+  }
+
+  /** An object's versions go to the file in the order of their TIDs. */
+  private void copyVersions(List<ChangePage.Change> commits, FrameWriter file, PositionsSeen seen) {
+    Map<Integer, Wanted> wanted = new TreeMap<>();
+    int partitions = folder.catalog().partitions();
+    for (ChangePage.Change commit : commits) {
+      for (long id : commit.written()) {
+        Wanted share =
+            wanted.computeIfAbsent(
+                Ids.partition(id, partitions),
+                _ -> new Wanted(new LongArrayList(), new LongArrayList()));
+        share.ids().add(id);
+        share.tids().add(commit.tid());
+      }
+    }
+    List<Map.Entry<Integer, Wanted>> shares = List.copyOf(wanted.entrySet());
+    Workers.each(
+        shares.size(),
+        Workers.READERS,
+        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file, seen));
+  }
+
+  private void copyShare(int partition, Wanted wanted, FrameWriter file, PositionsSeen seen) {
+    while (!wanted.ids().isEmpty()) {
+      BulkCalls.Written answer =
+          cluster.askStore(
+              new BulkCalls.GetWritten(
+                  partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
+      seen.add(answer.position());
+      LostBodyCheck checked =
+          cluster.call(
+              transferClient ->
+                  LostBodyCheck.on(transferClient, partition, answer.versions(), answer.lost()));
+      file.add(new Piece.Versions(checked.versions(), checked.lost(), 0));
+      Backup.noteLost(checked.lost(), notes);
+      wanted.ids().removeElements(0, answer.answered());
+      wanted.tids().removeElements(0, answer.answered());
+    }
+  }
+
+  /** The stretch's files, of which the last has room. */
+  private static List<Stretch.LogFile> withRoom(Stretch stretch) {
+    List<Stretch.LogFile> log = new ArrayList<>(stretch.log());
+    long now = System.currentTimeMillis();
+    if (log.isEmpty()
+        || log.getLast().durable().bytes() >= FILE_BYTES
+        || Math.abs(now - log.getLast().begunMs()) >= FILE_MS) {
+      log.add(new Stretch.LogFile(stretch.head().through(), now, Extent.NONE));
+    }
+    return log;
+  }
+
+  private BackupCalls.News news(BackupCalls.Place since) {
+    return cluster.askLedger(new BackupCalls.GetNews(since));
+  }
+
+  private static boolean isEmpty(BackupCalls.News news) {
+    return news.link() == BackupCalls.Link.WHOLE && news.reclaimed().isEmpty();
+  }
+
+  private static Stretch.Head headAt(BackupCalls.News news) {
+    return headAt(news.newest().lastCommit(), news);
+  }
+
+  /** The place is never before the TID, so that losing the TID's history breaks the link. */
+  private static Stretch.Head headAt(long through, BackupCalls.News news) {
+    var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
+    return new Stretch.Head(
+        through, place, news.newest().idOnTheLine(), news.newest().term(), news.gaps());
+  }
+}

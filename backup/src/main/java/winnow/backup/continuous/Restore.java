@@ -1,0 +1,187 @@
+package winnow.backup.continuous;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import winnow.backup.DirectClient;
+import winnow.backup.Import;
+import winnow.backup.Progress;
+import winnow.backup.folder.BadFile;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Stretch;
+import winnow.ledger.BackupCalls;
+import winnow.model.IdSet;
+import winnow.store.BulkCalls;
+import winnow.transfer.TransferFailure;
+
+/** A state in a backup whose files have all been checked, and which can be loaded. */
+public final class Restore {
+  /** So many bits of a TID tell apart those of 12 days. */
+  private static final int TID_BITS = 40;
+
+  private record Checked(BackedUpState state, BackedUpState.Found ids) {}
+
+  private final BackedUpState state;
+  private final Progress progress;
+  private final BackedUpState.Found ids;
+  private final List<String> notes = new ArrayList<>();
+  private IdSet dangling = new IdSet();
+  private long bytes;
+
+  /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
+  public Restore(Path folder, OptionalLong at, Progress progress) {
+    this.progress = progress;
+    Checked checked =
+        BackedUpState.of(folder, Catalog.read(folder, notes::add), at)
+            .fromASoundBase(this::check, notes::add);
+    state = checked.state();
+    ids = checked.ids();
+    dangling.removeAll(ids.objects());
+  }
+
+  /**
+   * The state that an interrupted restore was loading into the cluster, if the backup still gives
+   * exactly that. Otherwise the newest, which a cluster with another load refuses.
+   */
+  public static Restore interruptedOrNewest(DirectClient cluster, Path folder, Progress progress) {
+    long load = cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE)).openLoad();
+    Restore newest = new Restore(folder, OptionalLong.empty(), progress);
+    if (load == 0 || load == newest.loadName()) {
+      return newest;
+    }
+    long tid = newest.tid() - ((newest.loadName() - load) & ((1L << TID_BITS) - 1));
+    if (newest.state.catalog().listed().stream().noneMatch(range -> range.has(tid))) {
+      return newest;
+    }
+    Restore earlier = new Restore(folder, OptionalLong.of(tid), progress);
+    return earlier.loadName() == load ? earlier : newest;
+  }
+
+  public long tid() {
+    return state.tid();
+  }
+
+  public long objects() {
+    return ids.objects().size();
+  }
+
+  public IdSet reclaimed() {
+    return ids.reclaimed().copy();
+  }
+
+  /** The objects whose body was damaged in every copy, and is restored as lost. */
+  public IdSet lost() {
+    return ids.lost().copy();
+  }
+
+  /** The ids that are referred to and missing, as they were in the database. */
+  public long[] dangling() {
+    return dangling.toArray();
+  }
+
+  /** Throws if references would dangle. */
+  public void requireNoneMissing() {
+    if (!dangling.isEmpty()) {
+      throw new TransferFailure(
+          "these ids are referred to and missing: %s. %s"
+              .formatted(TransferFailure.some(dangling), Import.MISSING_AS_LOST));
+    }
+  }
+
+  /** What an operator should know about the folder, although it does not harm this state. */
+  public List<String> notes() {
+    return List.copyOf(notes);
+  }
+
+  public String describeCoverage() {
+    return state.catalog().describeCoverage();
+  }
+
+  /** Hands over every object once, in batches, on several threads at once. */
+  public void read(Consumer<List<BulkCalls.Item>> receiver) {
+    state.readAgain(lost(), receiver);
+  }
+
+  /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
+  public void loadInto(DirectClient cluster) {
+    requireNoneMissing();
+    loadWithMissingAsLost(cluster);
+  }
+
+  /** The same, and each of the {@link #dangling} ids becomes an object whose body is lost. */
+  public void loadWithMissingAsLost(DirectClient cluster) {
+    Stretch.Head newest = state.catalog().stretches().getLast().head();
+    Import load = Import.beginUnchecked(cluster, loadName(), newest.place().position());
+    try {
+      send(load);
+      load.addMissing(dangling);
+      load.finish(
+          objects() + dangling.size(),
+          Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),
+          ids.reclaimed().without(dangling),
+          "the database was restored from a backup, as of TID " + tid());
+    } catch (TransferFailure | BadFile e) {
+      throw new TransferFailure(
+          "%s. The restore is incomplete: run it again, or restore into another new cluster"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  /**
+   * States of one TID differ in how far reclaiming had got, and each count has a name of its own.
+   * The low bits follow the TID, so that the next run can guess which state to check.
+   */
+  private long loadName() {
+    long salt = HashCommon.murmurHash3(state.catalog().founded() * 31 + tid()) << TID_BITS;
+    return salt + tid() + Long.rotateLeft(ids.reclaimed().size(), TID_BITS);
+  }
+
+  private Checked check(BackedUpState candidate) {
+    dangling = new IdSet();
+    bytes = 0;
+    return new Checked(candidate, candidate.read(this::note));
+  }
+
+  private synchronized void note(List<BulkCalls.Item> items) {
+    for (BulkCalls.Item item : items) {
+      LongStream.of(item.refs()).forEach(dangling::add);
+      bytes += item.bytes();
+    }
+    progress.at("checking", bytes, 0);
+  }
+
+  private void send(Import load) {
+    Queue<Import.Writer> idle = new ConcurrentLinkedQueue<>();
+    AtomicLong sent = new AtomicLong();
+    read(
+        items -> {
+          Import.Writer free = idle.poll();
+          Import.Writer writer = free == null ? load.writer() : free;
+          items.forEach(item -> add(item, writer));
+          idle.add(writer);
+          long more = items.stream().mapToLong(BulkCalls.Item::bytes).sum();
+          progress.at("loading", sent.addAndGet(more), bytes);
+        });
+    idle.forEach(Import.Writer::flush);
+  }
+
+  /** A running backup may have rescued a body since the check. */
+  private void add(BulkCalls.Item item, Import.Writer writer) {
+    if (item.body().length == 0 && isLost(item.id())) {
+      writer.addLost(item.id(), item.refs());
+    } else {
+      writer.add(item.id(), item.refs(), item.body());
+    }
+  }
+
+  private synchronized boolean isLost(long id) {
+    return ids.lost().contains(id);
+  }
+}

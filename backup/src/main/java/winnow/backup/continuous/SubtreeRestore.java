@@ -1,0 +1,202 @@
+package winnow.backup.continuous;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.ledger.CommitMemory;
+import winnow.store.BulkCalls;
+import winnow.transfer.CopyMark;
+import winnow.transfer.TransferFailure;
+import winnow.v1.AddHoldRequest;
+import winnow.v1.CommitRequest;
+import winnow.v1.Failure;
+import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
+import winnow.v1.Write;
+
+/**
+ * Commits a {@link Subtree} under new ids, in ordinary commits of any number.
+ *
+ * <p>All its objects are first created empty, so that cycles may span commits, and then written.
+ * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
+ * until then. If this is interrupted, the hold lapses and they go like any orphans.
+ *
+ * <p>The new top's id has a {@link CopyMark}, so a later run can tell that the parent has a copy.
+ */
+public final class SubtreeRestore {
+  /** So many empty objects fit every node's memory. */
+  private static final int WRITES_A_COMMIT = 5_000;
+
+  private static final Duration HOLD = Duration.ofSeconds(30);
+
+  private static final Duration HOLD_FOR_A_RELINK = Duration.ofMinutes(10);
+
+  private final WinnowClient client;
+  private final Subtree subtree;
+  private final long[] oldIds;
+
+  // For each commit that created objects, in the order of the old ids.
+  private final LongArrayList firstIds = new LongArrayList();
+  private final LongArrayList versions = new LongArrayList();
+
+  private final CommitRequest.Builder unsent = CommitRequest.newBuilder();
+  private long unsentBytes;
+  private long newTop;
+
+  public SubtreeRestore(WinnowClient client, Subtree subtree) {
+    this.client = client;
+    this.subtree = subtree;
+    oldIds = subtree.members.toArray();
+  }
+
+  /** Throws if the parent refers to what an earlier run made of the old top. */
+  public static void requireNoCopy(WinnowClient client, StoredObject parent, long oldTop) {
+    OptionalLong copy =
+        new CopyMark(oldTop)
+            .findAmong(Longs.toArray(parent.getRefsList()), ids -> areAllAbsent(client, ids));
+    if (copy.isPresent()) {
+      throw new TransferFailure(
+          ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
+                  + " more was linked. If you want another copy, add --again")
+              .formatted(parent.getId(), copy.getAsLong(), oldTop));
+    }
+  }
+
+  private static boolean areAllAbsent(WinnowClient client, long[] ids) {
+    ReadRequest request = ReadRequest.newBuilder().addAllIds(Longs.asList(ids)).build();
+    return client.versions(request).getObjectsList().stream()
+        .allMatch(object -> object.getState() == StoredObject.State.ABSENT);
+  }
+
+  /**
+   * Returns the TID at which the parent refers to the new top.
+   *
+   * @param again whether the parent may have a copy already
+   * @param onceNumbered is run when the new ids are known, and before anything is linked
+   */
+  public long linkUnder(long parent, boolean again, Runnable onceNumbered) {
+    long from = client.status().getTid();
+    AddHoldRequest hold =
+        AddHoldRequest.newBuilder()
+            .setName("restore-%d-%d".formatted(subtree.top, from))
+            .setFrom(from)
+            .setLifetimeMs(HOLD.toMillis())
+            .build();
+    client.operator().addHold(hold);
+    OptionalLong tid;
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      long everyMs = HOLD.toMillis() / 5;
+      var _ =
+          timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
+      createEmpty();
+      onceNumbered.run();
+      subtree.state.readAgain(subtree.lostInState, this::write);
+      send();
+      tid = tryToLink(parent, again);
+    }
+    if (tid.isEmpty()) {
+      client
+          .operator()
+          .addHold(hold.toBuilder().setLifetimeMs(HOLD_FOR_A_RELINK.toMillis()).build());
+      throw new TransferFailure(
+          ("the copy is whole but NOT LINKED, because others keep rewriting %d. The hold %s keeps it"
+                  + " for %d minutes: run 'winnow relink %d --under %d'. With --map, then run this"
+                  + " command again, which only renames the map")
+              .formatted(parent, hold.getName(), HOLD_FOR_A_RELINK.toMinutes(), newTop, parent));
+    }
+    try {
+      client.operator().releaseHold(hold.getName());
+    } catch (WinnowException e) {
+      // It lapses by itself.
+    }
+    return tid.getAsLong();
+  }
+
+  /** The gateway checks and links at once, so of two runs only one links, however late it is. */
+  private OptionalLong tryToLink(long parent, boolean again) {
+    try {
+      return OptionalLong.of(
+          again
+              ? client.operator().relink(newTop, parent)
+              : client.operator().linkOnlyCopy(newTop, parent, subtree.top));
+    } catch (WinnowException e) {
+      if (e.error() == Failure.Error.CONFLICT) {
+        return OptionalLong.empty();
+      }
+      if (e.error() == Failure.Error.INVALID && !again) {
+        requireNoCopy(client, client.read(parent), subtree.top);
+      }
+      throw e;
+    }
+  }
+
+  public LongStream oldIds() {
+    return LongStream.of(oldIds);
+  }
+
+  /** An object that the database still has keeps its id. */
+  public long newId(long old) {
+    if (old == subtree.top) {
+      return newTop;
+    }
+    int index = Arrays.binarySearch(oldIds, old);
+    return index < 0 ? old : firstIds.getLong(index / WRITES_A_COMMIT) + index % WRITES_A_COMMIT;
+  }
+
+  private void renew(AddHoldRequest hold) {
+    try {
+      client.operator().addHold(hold);
+    } catch (WinnowException e) {
+      // If it lapses and an object goes, a commit is refused and nothing is linked.
+    }
+  }
+
+  private void createEmpty() {
+    newTop = new CopyMark(subtree.top).newId(count -> client.allocate((int) count));
+    for (int done = 0; done < oldIds.length; done += WRITES_A_COMMIT) {
+      int count = Math.min(WRITES_A_COMMIT, oldIds.length - done);
+      firstIds.add(client.allocate(count));
+      CommitRequest.Builder commit = CommitRequest.newBuilder();
+      Arrays.stream(oldIds, done, done + count)
+          .forEach(old -> commit.addWritesBuilder().setId(newId(old)));
+      versions.add(client.commit(commit.build()));
+    }
+  }
+
+  private synchronized void write(List<BulkCalls.Item> items) {
+    for (BulkCalls.Item item : items) {
+      int index = Arrays.binarySearch(oldIds, item.id());
+      if (index >= 0) {
+        if (!CommitMemory.fitsEveryNode(unsentBytes + item.bytes(), unsent.getWritesCount() + 1)) {
+          send();
+        }
+        Write.Builder write =
+            unsent
+                .addWritesBuilder()
+                .setId(newId(item.id()))
+                .setVersion(versions.getLong(index / WRITES_A_COMMIT))
+                .setData(ByteString.copyFrom(item.body()));
+        LongStream.of(item.refs()).map(this::newId).forEach(write::addRefs);
+        unsentBytes += item.bytes();
+      }
+    }
+  }
+
+  private synchronized void send() {
+    if (unsent.getWritesCount() > 0) {
+      client.commit(unsent.build());
+      unsent.clear();
+      unsentBytes = 0;
+    }
+  }
+}

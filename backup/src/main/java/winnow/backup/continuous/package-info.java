@@ -1,0 +1,2 @@
+/** Taking a continuous backup ({@link Backup}), and restoring from one ({@link Restore}). */
+package winnow.backup.continuous;

@@ -1,0 +1,251 @@
+package winnow.backup.folder;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import winnow.platform.Folders;
+
+/**
+ * A backup's folder, as its one writer has it. Files are durable before the catalog lists them, and
+ * are deleted after it has stopped to, so a kill at any moment leaves a sound backup. Thread-safe.
+ */
+public final class BackupFolder implements AutoCloseable {
+  private static final String LOCK = "lock";
+  private static final Set<String> BEFORE_A_CATALOG =
+      Set.of(LOCK, CatalogFiles.FIRST + ".partial", "lost+found");
+  private static final long LITTLE_ROOM_BYTES = 1 << 20;
+  private static final Pattern STRETCH =
+      Pattern.compile("(\\p{Nd}{6,9})-(base|more)-\\p{XDigit}{16}");
+
+  private final Path path;
+  private final FileChannel lock;
+  private final Consumer<String> notes;
+  private volatile Catalog catalog;
+
+  private BackupFolder(Path path, FileChannel lock, Consumer<String> notes, Catalog catalog) {
+    this.notes = notes;
+    this.path = path;
+    this.lock = lock;
+    this.catalog = catalog;
+  }
+
+  /** Takes up the backup of this database in a folder, or begins one if it is empty or missing. */
+  public static BackupFolder open(Path path, long founded, int partitions, Consumer<String> notes) {
+    try {
+      Folders.create(path);
+      if (!CatalogFiles.exist(path) && !BEFORE_A_CATALOG.containsAll(Folders.list(path))) {
+        throw new BadFile(
+            path,
+            "is not empty, and has no file '" + CatalogFiles.FIRST + "'; choose an empty folder");
+      }
+      FileChannel lock =
+          FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        if (!tryLock(lock)) {
+          throw new BadFile(path, "is in use by another backup");
+        }
+        Catalog catalog =
+            CatalogFiles.exist(path)
+                ? Catalog.read(path, notes)
+                : new Catalog(founded, partitions, List.of());
+        if (catalog.founded() != founded) {
+          throw new BadFile(path, "holds the backup of another database; choose an empty folder");
+        }
+        return new BackupFolder(path, lock, notes, catalog);
+      } catch (IOException | RuntimeException e) {
+        lock.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Begins a base that owes nothing to earlier ones. See {@link Stretch.Start#resumesAt}. */
+  public synchronized void beginAnew(Stretch.Head head, long resumesAt) {
+    begin(catalog.stretches(), true, 0, head, resumesAt);
+  }
+
+  /** Begins a base where the log ends. */
+  public synchronized void beginBase() {
+    Stretch last = catalog.stretches().getLast();
+    begin(catalog.stretches(), true, last.head().through(), last.head(), last.start().resumesAt());
+  }
+
+  /**
+   * Begins a stretch at the head's TID, whose scan fills the gap since the last one. If that one's
+   * own scan still waits its turn, this takes its place, so that a slow backup builds no queue.
+   */
+  public synchronized void beginCatchingUp(Stretch.Head head) {
+    List<Stretch> all = catalog.stretches();
+    Stretch last = all.getLast();
+    long resumesAt = last.start().resumesAt();
+    if (catalog.toScan(false).indexOf(last) > 0 && head.through() > last.head().through()) {
+      begin(all.subList(0, all.size() - 1), false, last.start().after(), head, resumesAt);
+    } else {
+      begin(all, false, last.head().through(), head, resumesAt);
+    }
+  }
+
+  /** Changes the stretch as it is now, since its scan and its log advance side by side. */
+  public synchronized void update(Stretch stretch, UnaryOperator<Stretch> change) {
+    Catalog next =
+        catalog.with(
+            catalog.stretches().stream()
+                .map(each -> each.start().equals(stretch.start()) ? change.apply(each) : each)
+                .toList());
+    if (!next.equals(catalog)) {
+      save(next);
+    }
+  }
+
+  /**
+   * Marks each stretch that has a file missing or cut short, and mends the catalog's files. Not to
+   * be called during {@link #expire}.
+   */
+  public void inspect() {
+    for (Stretch stretch : catalog.stretches()) {
+      if (!stretch.damaged()) {
+        markIfFails(stretch, () -> files(stretch).glance());
+      }
+    }
+    synchronized (this) {
+      if (!CatalogFiles.bothHold(path, catalog)) {
+        save(catalog);
+      }
+    }
+  }
+
+  /**
+   * Inspects the newest stretch, which {@link #expire} never deletes. Throws if the folder itself
+   * has gone, as when its disk is unmounted, since a new base would go to another disk.
+   */
+  public boolean findsNewestDamaged() {
+    if (!Folders.exists(path.resolve(LOCK))) {
+      throw new BadFile(path.resolve(LOCK), "is missing");
+    }
+    Stretch newest = catalog.stretches().getLast();
+    markIfFails(newest, () -> files(newest).glance());
+    return catalog.stretches().getLast().damaged();
+  }
+
+  public boolean isFull() {
+    try {
+      return Files.getFileStore(path).getUsableSpace() < LITTLE_ROOM_BYTES;
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  /**
+   * Deletes what is needed only for states from before an old base, once that base has been read
+   * back from the disk. {@code goOn} may throw, to give up.
+   */
+  public void expire(Predicate<Stretch> isOld, Runnable goOn) {
+    Catalog before = catalog;
+    Stretch base = before.expired(isOld).stretches().getFirst();
+    if (!base.equals(before.stretches().getFirst())) {
+      RescuedBodies bodies = new RescuedBodies();
+      markIfFails(base, () -> files(base).readBack(bodies::noteLost, goOn));
+      List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
+      bodies.save(path, base, older.stream().map(this::files).toList(), goOn);
+      dropBefore(base);
+    }
+    int first = catalog.stretches().getFirst().start().number();
+    for (String name : Folders.list(path)) {
+      Matcher stretch = STRETCH.matcher(name);
+      if (stretch.matches() && Integer.parseInt(stretch.group(1)) < first) {
+        delete(path.resolve(name));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  private synchronized void dropBefore(Stretch base) {
+    Catalog rest = catalog.expired(it -> it.start().equals(base.start()));
+    if (!rest.equals(catalog)) {
+      try {
+        save(rest);
+      } catch (BadFile e) {
+        // The disk may be full. If it has failed instead, so does this.
+        CatalogFiles.writeOnAFullDisk(path, rest);
+        catalog = rest;
+      }
+    }
+  }
+
+  private StretchFiles files(Stretch stretch) {
+    return new StretchFiles(path, stretch, catalog.partitions());
+  }
+
+  private void markIfFails(Stretch stretch, Runnable check) {
+    try {
+      check.run();
+    } catch (BadFile e) {
+      notes.accept(e.getMessage() + ". The TIDs that may need it no longer count as covered.");
+      update(stretch, Stretch::withDamage);
+    }
+  }
+
+  private void begin(
+      List<Stretch> earlier, boolean base, long after, Stretch.Head head, long resumesAt) {
+    int number = earlier.isEmpty() ? 1 : earlier.getLast().start().number() + 1;
+    long key = new SecureRandom().nextLong();
+    long now = System.currentTimeMillis();
+    var start = new Stretch.Start(number, key, base, after, head.through(), now, resumesAt);
+    List<Stretch> all = new ArrayList<>(earlier);
+    all.add(new Stretch(start, 0, 0, head, List.of(), Stretch.Scan.NONE, false));
+    save(catalog.with(all));
+  }
+
+  private void save(Catalog next) {
+    CatalogFiles.write(path, next);
+    catalog = next;
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private static void delete(Path folder) {
+    try {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new BadFile(folder, e);
+    }
+  }
+}

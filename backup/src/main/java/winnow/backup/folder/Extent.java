@@ -1,0 +1,10 @@
+package winnow.backup.folder;
+
+/** The start of a file, up to the end of a frame, with the sum of its frames' checksums. */
+public record Extent(long bytes, long sum) {
+  public static final Extent NONE = new Extent(0, 0);
+
+  Extent plus(long moreBytes, int checksum) {
+    return new Extent(bytes + moreBytes, sum + Integer.toUnsignedLong(checksum));
+  }
+}

@@ -1,0 +1,156 @@
+package winnow.backup.folder;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import winnow.platform.Folders;
+
+/** Appends frames to one of a backup's files, from any thread. Failures are {@link BadFile}s. */
+public final class FrameWriter implements AutoCloseable {
+  private static final String PARTIAL = ".partial";
+
+  private final Path path;
+  private final String name;
+  private final FileChannel file;
+  private final boolean isNew;
+  private Extent written;
+
+  /** Drops whatever follows {@code kept}. */
+  private FrameWriter(Path path, String name, Extent kept) {
+    this.path = path;
+    this.name = name;
+    written = kept;
+    isNew = kept.bytes() == 0;
+    try {
+      Folders.create(Folders.parent(path));
+      file =
+          FileChannel.open(
+              path,
+              isNew ? Set.of(CREATE, WRITE) : Set.of(WRITE),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      if (file.size() < kept.bytes()) {
+        file.close();
+        throw new BadFile(path, "was cut short");
+      }
+      file.truncate(kept.bytes()).position(kept.bytes());
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+    if (isNew) {
+      write(ByteBuffer.allocate(Frames.FIRST).put(Frames.SIGNATURE).put((byte) Frames.VERSION), 0);
+      add(new Piece.Label(name));
+    }
+  }
+
+  /** Goes on after a file's durable part. */
+  public static FrameWriter after(Path folder, String name, Extent kept) {
+    String actual = kept.bytes() == 0 ? name : LocalDigits.find(folder, name);
+    return new FrameWriter(folder.resolve(actual), actual, kept);
+  }
+
+  /**
+   * For a file that gets its name only with {@link #publish}.
+   *
+   * @param kept what {@link FrameReader#readUnpublished} has found
+   */
+  public static FrameWriter unpublished(Path folder, String name, Extent kept) {
+    FrameWriter file = new FrameWriter(partial(folder, name), name, kept);
+    if (!file.isNew) {
+      // The old mark may have been in the page cache alone, so it is written again.
+      file.add(new Piece.Synced());
+    }
+    return file;
+  }
+
+  static Path partial(Path folder, String name) {
+    return folder.resolve(name + PARTIAL);
+  }
+
+  public void add(Piece piece) {
+    byte[] bytes = Frames.PIECE.encode(piece);
+    ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES + bytes.length);
+    synchronized (this) {
+      int checksum = Frames.checksum(name, written.bytes(), bytes);
+      write(frame.putInt(bytes.length).putInt(checksum).put(bytes), checksum);
+    }
+  }
+
+  /** Makes all that was added durable. */
+  public synchronized Extent sync() {
+    try {
+      file.force(false);
+      if (isNew) {
+        Folders.sync(Folders.parent(path));
+      }
+      return written;
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  /** Makes all that was added durable, and marks the place, so that the next run can go on here. */
+  public void confirm() {
+    sync();
+    add(new Piece.Synced());
+  }
+
+  /** Ends the file, and durably gives it its name, in place of any earlier file. */
+  void publish() {
+    end();
+    rename();
+  }
+
+  /** The same, once it has been read back from the disk. {@code goOn} may throw, to give up. */
+  public void publishChecked(Runnable goOn) {
+    end();
+    FrameReader.readBack(path, name, _ -> goOn.run());
+    rename();
+  }
+
+  private void end() {
+    add(new Piece.End());
+    try {
+      file.force(false);
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  private void rename() {
+    try {
+      Path named = path.resolveSibling(Path.of(name).getFileName());
+      Files.move(path, named, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(Folders.parent(path));
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+
+  private void write(ByteBuffer filled, int checksum) {
+    try {
+      for (filled.flip(); filled.hasRemaining(); ) {
+        file.write(filled);
+      }
+      written = written.plus(filled.limit(), checksum);
+    } catch (IOException e) {
+      throw new BadFile(path, e);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package winnow.backup.folder;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import winnow.model.IdSet;
+import winnow.platform.Folders;
+import winnow.store.BulkCalls;
+
+/**
+ * A body that the database has lost is empty in later bases, and an older stretch may hold its last
+ * sound copy. Before that stretch is deleted, the body moves to a file of the base that stays.
+ */
+public final class RescuedBodies {
+  private record Key(long id, long version) {
+    Key(BulkCalls.Version of) {
+      this(of.item().id(), of.version());
+    }
+  }
+
+  /** Keeps a failed write from passing for damage in the file that is being read. */
+  private static final class WriteFailed extends RuntimeException {
+    final BadFile problem;
+
+    WriteFailed(BadFile problem) {
+      this.problem = problem;
+    }
+  }
+
+  private final Set<Key> wanted = new HashSet<>();
+
+  RescuedBodies() {}
+
+  /** They take the place of the same versions in the base's other files. Usually there are none. */
+  public static void read(Path folder, Stretch base, Consumer<Piece> receiver) {
+    if (Folders.exists(folder.resolve(fileOf(base)))) {
+      FrameReader.readWhole(folder, fileOf(base), receiver);
+    }
+  }
+
+  /**
+   * Hands over the sound copy of each of these lost versions that any stretch has, and returns the
+   * rest. The oldest are searched first, since a running backup moves bodies to newer ones.
+   */
+  public static Collection<BulkCalls.Version> search(
+      Path folder,
+      Catalog catalog,
+      List<BulkCalls.Version> lost,
+      Consumer<BulkCalls.Item> receiver) {
+    Map<Key, BulkCalls.Version> left = new LinkedHashMap<>();
+    lost.forEach(version -> left.put(new Key(version), version));
+    Consumer<Piece> taker =
+        piece -> {
+          if (piece instanceof Piece.Versions page) {
+            for (BulkCalls.Version version : page.versions()) {
+              if (!page.isLost(version) && left.remove(new Key(version)) != null) {
+                receiver.accept(version.item());
+              }
+            }
+          }
+        };
+    for (Stretch stretch : catalog.stretches()) {
+      if (!left.isEmpty()) {
+        new StretchFiles(folder, stretch, catalog.partitions())
+            .readWhatMayHave(left.values(), taker);
+      }
+    }
+    return left.values();
+  }
+
+  /** If there is such a file, it has its label and its end. */
+  static void glance(Path folder, Stretch base) {
+    if (Folders.exists(folder.resolve(fileOf(base)))) {
+      FrameReader.requireEnded(folder, fileOf(base));
+    }
+  }
+
+  /** Takes each piece of the base's scan. */
+  void noteLost(Piece piece) {
+    if (piece instanceof Piece.Versions page) {
+      page.versions().stream().filter(page::isLost).map(Key::new).forEach(wanted::add);
+    }
+  }
+
+  /** {@code goOn} may throw, to give up. */
+  void save(Path folder, Stretch base, List<StretchFiles> older, Runnable goOn) {
+    if (wanted.isEmpty()) {
+      return;
+    }
+    try (FrameWriter file = FrameWriter.unpublished(folder, fileOf(base), Extent.NONE)) {
+      for (StretchFiles files : older) {
+        files.readWhatIsSound(piece -> copyWanted(piece, file, goOn));
+      }
+      file.publishChecked(goOn);
+    } catch (WriteFailed e) {
+      throw e.problem;
+    }
+  }
+
+  private void copyWanted(Piece piece, FrameWriter file, Runnable goOn) {
+    goOn.run();
+    if (piece instanceof Piece.Versions page) {
+      for (BulkCalls.Version version : page.versions()) {
+        if (!page.isLost(version) && wanted.remove(new Key(version))) {
+          try {
+            file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
+          } catch (BadFile e) {
+            throw new WriteFailed(e);
+          }
+        }
+      }
+    }
+  }
+
+  private static String fileOf(Stretch base) {
+    return base.folder() + "/rescued";
+  }
+}

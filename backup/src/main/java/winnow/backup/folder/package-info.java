@@ -1,0 +1,2 @@
+/** The folder that {@code winnow backup} writes: its catalog, and its checksummed files. */
+package winnow.backup.folder;

@@ -1,0 +1,220 @@
+package winnow.collector.reading;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import winnow.collector.index.CollectorTuning;
+import winnow.model.IdSet;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+import winnow.replica.routing.RoutingCalls;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * A coordinator's way to the index partitions.
+ *
+ * <p>It asks the first copy that is up and has not just failed, and never two at once, because
+ * requests can be long and a copy keeps soft state between them.
+ */
+public final class IndexClient {
+  public static final long BACKGROUND_TIMEOUT_MS = 30_000;
+  private static final long SHUN_MS = 10_000;
+
+  /** A copy that is further behind, on the log's clock, does not count as serving. */
+  private static final long WITNESS_MAY_LAG_MS = 10_000;
+
+  private final Replica replica;
+  private final long run;
+  private final long quickTimeoutMs;
+  private final Map<String, Long> shunnedUntil;
+
+  /** For each partition, the copies that have been chosen for this coordinator's requests. */
+  private final Map<Integer, Set<String>> chosen = new TreeMap<>();
+
+  private long calls;
+
+  public IndexClient(Replica replica, CollectorTuning limits) {
+    this(
+        replica,
+        replica.loop().random().nextLong(),
+        limits.sweeping().quickTimeoutMs(),
+        new HashMap<>());
+  }
+
+  private IndexClient(
+      Replica replica, long run, long quickTimeoutMs, Map<String, Long> shunnedUntil) {
+    this.replica = replica;
+    this.run = run;
+    this.quickTimeoutMs = quickTimeoutMs;
+    this.shunnedUntil = shunnedUntil;
+  }
+
+  /** A way that has asked no copy yet, and that knows of the same failures. */
+  public IndexClient forOneSweep() {
+    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil);
+  }
+
+  /** Differs for each copy that coordinates, and each time that it starts. */
+  public long run() {
+    return run;
+  }
+
+  /** How many requests it has sent. */
+  public long calls() {
+    return calls;
+  }
+
+  /** Notes that the search relies on rows of this copy. */
+  public void noteAsked(int partition, String address) {
+    chosen.computeIfAbsent(partition, _ -> new TreeSet<>()).add(address);
+  }
+
+  /** Prefers other copies for a while. */
+  public void shun(String address) {
+    shunnedUntil.put(address, replica.loop().millis() + SHUN_MS);
+  }
+
+  public boolean isUp(int partition, String address) {
+    return up(partition).anyMatch(address::equals);
+  }
+
+  /** The copies that have been asked so far. */
+  public List<SweepRecord.Searched> asked() {
+    List<SweepRecord.Searched> asked = new ArrayList<>();
+    chosen.forEach(
+        (partition, copies) ->
+            copies.forEach(copy -> asked.add(new SweepRecord.Searched(partition, copy))));
+    return asked;
+  }
+
+  /**
+   * In a fiber: witnesses such that no one copy can both find a set dead and vouch for it. That is
+   * one copy that had no part in the search, or else two that had. One of those must do if no other
+   * serves.
+   */
+  public List<String> chooseWitnesses(int partition, Set<String> searched) {
+    List<String> others = up(partition).filter(copy -> !searched.contains(copy)).toList();
+    Optional<String> fresh =
+        others.stream()
+            .filter(copy -> shunnedForMs(copy, replica.loop().millis()) == 0)
+            .findFirst()
+            .or(() -> serving(partition, others).findFirst());
+    if (fresh.isPresent()) {
+      return List.of(fresh.get());
+    }
+    List<String> pair = serving(partition, up(partition).toList()).limit(2).toList();
+    if (pair.isEmpty()) {
+      throw new Unavailable("no copy of index partition " + partition + " is left as a witness");
+    }
+    if (pair.size() == 1) {
+      replica.counters().get("evidence_from_searched_copy").increment();
+    }
+    return pair;
+  }
+
+  /** If a copy fails, the next is asked, until each has had its turn. */
+  public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
+    Promise<R> answer = new Promise<>();
+    askInTurn(byPreference(request.partition()), request, view, answer);
+    return answer;
+  }
+
+  private <R> void askInTurn(
+      List<String> addresses, Request<R> request, Viewpoint view, Promise<R> answer) {
+    noteAsked(request.partition(), addresses.getFirst());
+    Promise<R> reply = ask(addresses.getFirst(), request, view);
+    reply.whenDone(
+        () -> {
+          try {
+            answer.complete(reply.await());
+          } catch (Unavailable e) {
+            if (addresses.size() == 1) {
+              answer.fail(e);
+            } else {
+              askInTurn(addresses.subList(1, addresses.size()), request, view, answer);
+            }
+          }
+        });
+  }
+
+  public <R> Promise<R> ask(String address, Request<R> request, Viewpoint view) {
+    long timeout = view.background() ? BACKGROUND_TIMEOUT_MS : quickTimeoutMs;
+    calls++;
+    Promise<R> reply = replica.network().call(address, request, timeout);
+    reply.whenDone(
+        () -> {
+          if (!reply.succeeded()) {
+            shun(address);
+          }
+        });
+    return reply;
+  }
+
+  /** Asks each partition about its share of the ids, all at once, and waits for the replies. */
+  public <R> List<R> askEach(
+      IdSet ids, Viewpoint view, BiFunction<Integer, IdSet, Request<R>> request) {
+    List<Promise<R>> replies = new ArrayList<>();
+    ids.byPartition(replica.partitions())
+        .forEach((partition, share) -> replies.add(ask(request.apply(partition, share), view)));
+    return Promise.awaitAll(replies);
+  }
+
+  /** Does not wait. A copy that has stalled, and so counts as down, may be the one that matters. */
+  public void tellAll(Request<Request.Done> request) {
+    for (Topology.Node copy :
+        replica.cluster().topology().copies(Role.COLLECTOR, request.partition())) {
+      replica.network().call(copy.member().address(), request, BACKGROUND_TIMEOUT_MS);
+    }
+  }
+
+  /** The address of the copy to ask. */
+  public String choose(int partition) {
+    return byPreference(partition).getFirst();
+  }
+
+  private List<String> byPreference(int partition) {
+    long now = replica.loop().millis();
+    List<String> copies =
+        up(partition).sorted(Comparator.comparingLong(copy -> shunnedForMs(copy, now))).toList();
+    if (copies.isEmpty()) {
+      throw new Unavailable("no copy of index partition " + partition + " is up");
+    }
+    return copies;
+  }
+
+  /**
+   * In a fiber. One failed call does not show that a copy has stopped serving, so each is asked.
+   */
+  private Stream<String> serving(int partition, List<String> copies) {
+    long recentMs = replica.time().clockMs() - WITNESS_MAY_LAG_MS;
+    return replica
+        .network()
+        .canvass(copies, new RoutingCalls.Probe(partition), quickTimeoutMs)
+        .entrySet()
+        .stream()
+        .filter(answer -> answer.getValue().clockMs() >= recentMs)
+        .map(Map.Entry::getKey);
+  }
+
+  private Stream<String> up(int partition) {
+    return replica.cluster().topology().copies(Role.COLLECTOR, partition).stream()
+        .filter(Topology.Node::up)
+        .map(node -> node.member().address());
+  }
+
+  private long shunnedForMs(String copy, long now) {
+    return Math.max(0, shunnedUntil.getOrDefault(copy, now) - now);
+  }
+}

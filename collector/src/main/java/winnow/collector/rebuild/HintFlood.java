@@ -1,0 +1,164 @@
+package winnow.collector.rebuild;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.index.CollectorTuning;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.replica.routing.RoutingCalls;
+import winnow.runtime.Unavailable;
+
+/**
+ * Gives the objects of a new index their supports, so that losing any other referrer costs no walk.
+ *
+ * <p>It goes down from the root a level at a time, and each object's support becomes the referrer
+ * that reached it first. A parent outlives a passing link, so an object that refers back to some
+ * other referrer is put off for as long as the flood keeps widening. The {@link HintSetter copies}
+ * send the ids to each other; this only starts each level.
+ *
+ * <p>It may leave objects out, and ends if a walker fails, though not if one is slow. But it must
+ * run only once for a build, since the supports of two floods could form a cycle.
+ */
+final class HintFlood {
+  private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);
+
+  /** A level of fewer objects is not worth its round trips for long: it is part of a chain. */
+  private static final int NARROW_IDS = 1_024;
+
+  private static final long PROBE_MS = 500;
+
+  private final Fanout fanout;
+  private final long marker;
+  private final int narrowLevels;
+
+  /** For each partition, its copies that are up. The first walks, and the others are told. */
+  private final List<List<String>> copies = new ArrayList<>();
+
+  private final List<String> walkers = new ArrayList<>();
+  private final SortedSet<Integer> reached = new TreeSet<>();
+  private final List<Long> memories = new ArrayList<>();
+
+  /** For each level, the partitions that have put objects off there. */
+  private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
+
+  private long levelIds;
+  private long steps;
+
+  HintFlood(Fanout fanout, long marker, CollectorTuning limits) {
+    this.fanout = fanout;
+    this.marker = marker;
+    narrowLevels = limits.storage().hinting().narrowLevels();
+  }
+
+  /**
+   * In a fiber.
+   *
+   * @param caughtUp whether a copy that does not serve by now is not worth waiting for
+   */
+  void run(Topology topology, BooleanSupplier caughtUp) {
+    try {
+      chooseWalkers(topology);
+      for (int partition = 0; partition < copies.size(); partition++) {
+        awaitServing(partition, caughtUp);
+      }
+      for (int partition = 0; partition < walkers.size(); partition++) {
+        var enlist = new HintSetter.Enlist(partition, walkers);
+        memories.add(fanout.ask(walkers.get(partition), enlist).memory());
+      }
+      int top = Ids.partition(Ids.ROOT, walkers.size());
+      long[] root = {Ids.ROOT};
+      fanout.ask(walkers.get(top), new HintSetter.Reach(top, marker, 0, root, root));
+      reached.add(top);
+      for (int level = 0, narrow = 0;
+          !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels;
+          level++) {
+        walkLevel(level);
+        narrow += levelIds < NARROW_IDS ? 1 : 0;
+      }
+    } catch (Unavailable e) {
+      LOG.warn("some hints of the new index are left for sweeps to repair: {}", e.getMessage());
+    }
+  }
+
+  private void chooseWalkers(Topology topology) {
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      List<String> up = new ArrayList<>();
+      topology.copies(Role.COLLECTOR, partition).stream()
+          .filter(Topology.Node::up)
+          .forEach(node -> up.add(node.member().address()));
+      if (up.isEmpty()) {
+        throw new Unavailable("no copy of partition " + partition + " is up");
+      }
+      up.sort(
+          (one, other) ->
+              Collections.frequency(walkers, one) - Collections.frequency(walkers, other));
+      copies.add(up);
+      walkers.add(up.getFirst());
+    }
+  }
+
+  private void awaitServing(int partition, BooleanSupplier caughtUp) {
+    for (String copy : copies.get(partition)) {
+      while (!caughtUp.getAsBoolean() && !serves(copy, partition)) {
+        fanout.loop().sleep(PROBE_MS);
+      }
+    }
+  }
+
+  private boolean serves(String copy, int partition) {
+    try {
+      fanout.network().call(copy, new RoutingCalls.Probe(partition), PROBE_MS).await();
+      return true;
+    } catch (Unavailable e) {
+      return false;
+    }
+  }
+
+  /** Siblings refer to each other too, so what was put off may not wait for a flood along them. */
+  private void walkLevel(int level) {
+    List<Integer> partitions = List.copyOf(reached);
+    long idsBefore = levelIds;
+    reached.clear();
+    levelIds = 0;
+    fanout.forAllAtOnce(partitions, partition -> walk(level, level + 1, partition));
+    if (levelIds <= idsBefore && !putOff.isEmpty()) {
+      var oldest = putOff.pollFirstEntry();
+      fanout.forAllAtOnce(
+          List.copyOf(oldest.getValue()),
+          partition -> walk(~oldest.getKey(), level + 1, partition));
+    }
+  }
+
+  private void walk(int level, int nextLevel, int partition) {
+    List<String> own = copies.get(partition);
+    var step =
+        new HintSetter.Step(
+            partition,
+            marker,
+            memories.get(partition),
+            ++steps,
+            level,
+            nextLevel,
+            own.subList(1, own.size()));
+    List<HintSetter.Stepped> result = List.of();
+    while (result.isEmpty()) {
+      result = fanout.ask(own.getFirst(), step).result();
+    }
+    HintSetter.Stepped reply = result.getFirst();
+    levelIds += reply.ids();
+    if (level >= 0 && reply.putOff()) {
+      putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
+    }
+    Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
+  }
+}

@@ -1,0 +1,32 @@
+package winnow.collector.rebuild;
+
+import java.util.List;
+import winnow.collector.rebuild.GraphSender.Receiver;
+
+/**
+ * All that another collector needs in order to go on with a build.
+ *
+ * @param takeovers how often a deputy has taken the build over
+ * @param version rises with each report, through all the build's coordinators
+ * @param receivers the copies that have had every slice so far
+ * @param next for each store partition, where its next slice begins
+ * @param sums for each index partition, the sum over all that the stores have sent it
+ * @param hinted whether the {@link HintFlood} may have begun
+ */
+record Progress(
+    long marker,
+    int takeovers,
+    long version,
+    List<Receiver> receivers,
+    long[] next,
+    long[] sums,
+    boolean hinted) {
+
+  static Progress start(long marker, int partitions) {
+    return new Progress(marker, 0, 0, List.of(), new long[partitions], new long[partitions], false);
+  }
+
+  Progress takenOver() {
+    return new Progress(marker, takeovers + 1, version, receivers, next, sums, hinted);
+  }
+}

@@ -1,0 +1,210 @@
+package winnow.collector.search;
+
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.search.SearchCalls.Halt;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
+import winnow.runtime.Unavailable;
+
+/**
+ * Confirms one object however much lies above it: first up its chain of hints, then over all its
+ * referrers, hints first. It ends at an anchor, or at an object that ranks so much lower that the
+ * path fits in between.
+ */
+final class UnboundedConfirm {
+  enum Verdict {
+    /** It is in the findings, with all that is above it. */
+    DEAD,
+    KEPT,
+    /** An older sweep is walking there. What that finds will shorten the next try. */
+    PARKED,
+    /** A row above it is missing. It waits for the index to be rebuilt. */
+    UNKNOWN,
+    /** It was given up, as the way is long and narrow. */
+    TANGLED,
+    /** The root reaches it by a long way, which has not been lowered. */
+    REACHABLE
+  }
+
+  private static final int MORE_ROOM = 16;
+
+  /**
+   * Times the round trips after which a flood spreads. Giving up on hints costs a live chain a
+   * second reading.
+   */
+  private static final int HINT_PATIENCE = 64;
+
+  private final SearchContext context;
+  private final Findings findings;
+  private final long id;
+
+  /** A path that keeps the object must end below this. */
+  private final Rank ceiling;
+
+  private Rank goal = Rank.BOTTOM;
+  private IdSet visited = new IdSet();
+  private Halt halt = Halt.NONE;
+  private boolean wasCut;
+  private boolean mayGiveUp;
+  private boolean gaveUp;
+
+  /** Whether it has yet to ask for another proof, once its way turns out long. */
+  private boolean mayAsk;
+
+  private boolean shownReachable;
+  private long keeper;
+  private Rank keeperRank = Rank.TOP;
+
+  private UnboundedConfirm(SearchContext context, Findings findings, long id, Rank ceiling) {
+    this.ceiling = ceiling;
+    this.context = context;
+    this.findings = findings;
+    this.id = id;
+  }
+
+  /** If the candidate is kept, it has a support or another turn. */
+  static Verdict candidate(SearchContext context, Findings findings, long id) {
+    if (findings.members.contains(id)) {
+      return Verdict.DEAD;
+    }
+    SearchCalls.Sketch row = context.sketch(IdSet.of(id)).getFirst();
+    if (findings.keepsItself(row, context)) {
+      return Verdict.KEPT;
+    }
+    UnboundedConfirm climb = new UnboundedConfirm(context, findings, id, row.rank());
+    climb.mayAsk = findings.skipsReachable;
+    // Where one candidate hangs from a long list, the next is likely to.
+    if (!findings.reachable.isEmpty() && climb.isShownReachable()) {
+      return Verdict.REACHABLE;
+    }
+    Verdict verdict = climb.run(row);
+    if (climb.wasCut) {
+      throw new Unavailable("the way from object " + climb.keeper + " to a candidate has been cut");
+    }
+    findings.followsARelease |= verdict == Verdict.DEAD && row.wasLastReleased();
+    return verdict;
+  }
+
+  /**
+   * For a referent of the members. What ranks above any of them may hang from it. If its path
+   * cannot be lowered, its release will queue it.
+   *
+   * @param mayGiveUp whether it may end as {@link Verdict#TANGLED}
+   * @param mayAsk whether it may end as {@link Verdict#REACHABLE}
+   */
+  static Verdict referent(
+      SearchContext context, Findings findings, long id, boolean mayGiveUp, boolean mayAsk) {
+    SearchCalls.Sketch row = context.sketch(IdSet.of(id)).getFirst();
+    UnboundedConfirm climb =
+        new UnboundedConfirm(context, findings, id, row.rank().min(findings.lowest));
+    climb.mayGiveUp = mayGiveUp;
+    climb.mayAsk = mayAsk;
+    return row.anchor() != Anchor.NONE ? Verdict.KEPT : climb.run(row);
+  }
+
+  private Verdict run(SearchCalls.Sketch row) {
+    if (row.rank().equals(Rank.TOP)) {
+      return Verdict.UNKNOWN;
+    }
+    do {
+      // If it found too little room, the next walk asks for much more than that one needed.
+      goal = ceiling.plus(-MORE_ROOM * visited.size() * visited.size());
+      alongHints();
+      if (halt == Halt.NONE && !gaveUp) {
+        overReferrers();
+      }
+      if (gaveUp) {
+        return shownReachable ? Verdict.REACHABLE : Verdict.TANGLED;
+      }
+    } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
+    if (halt.keeps()) {
+      lowerPath();
+    }
+    return switch (halt) {
+      case NONE -> Verdict.DEAD;
+      case CLAIMED -> isShownReachable() ? Verdict.REACHABLE : Verdict.PARKED;
+      case ROW_MISSING -> Verdict.UNKNOWN;
+      case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
+    };
+  }
+
+  /** Only a flood over all referrers can jump, so a very long chain of hints is left to that. */
+  private void alongHints() {
+    long[] hopsLeft = {(long) HINT_PATIENCE * context.limits().spreading().roundTrips()};
+    flood(
+        SearchCalls.Along.HINTS,
+        reply -> {
+          IdSet next = onward(reply);
+          return --hopsLeft[0] > 0 ? next : null;
+        });
+  }
+
+  private void overReferrers() {
+    IdSet referents = new IdSet();
+    LongSummaryStatistics dues = new LongSummaryStatistics();
+    PartitionedWalk.Course course =
+        reply -> {
+          referents.addAll(reply.aside());
+          dues.accept(reply.due());
+          return onward(reply);
+        };
+    if (flood(SearchCalls.Along.REFERRERS, course)) {
+      findings.members.addAll(visited);
+      findings.edge.addAll(referents);
+      findings.due = Math.min(findings.due, dues.getMin());
+      findings.lowest = findings.lowest.min(ceiling);
+    }
+  }
+
+  private boolean flood(SearchCalls.Along along, PartitionedWalk.Course course) {
+    PartitionedWalk flood = new PartitionedWalk(context.below(goal), along, findings);
+    visited = flood.visited();
+    return flood.run(
+        IdSet.of(id),
+        reply -> {
+          IdSet next = course.onward(reply);
+          gaveUp =
+              next != null
+                  && SharedReferentSearch.isOnAChain(flood, context.limits())
+                  && ((!next.isEmpty() && isShownReachable()) || mayGiveUp);
+          return gaveUp ? null : next;
+        });
+  }
+
+  /** A count needs that proof anyway, and many sweeps share the work of it. */
+  private boolean isShownReachable() {
+    shownReachable = mayAsk && findings.isShownReachable.test(id);
+    mayAsk = false;
+    return shownReachable;
+  }
+
+  private @Nullable IdSet onward(SearchCalls.Followed reply) {
+    halt = reply.halt();
+    keeper = reply.keeper();
+    keeperRank = reply.rank();
+    return halt == Halt.NONE ? reply.next().without(findings.members) : null;
+  }
+
+  private void lowerPath() {
+    if (halt == Halt.USED) {
+      context.keptByUse().accept(keeper);
+    }
+    if (keeper == id && halt != Halt.ROOT) {
+      findings.suspects.add(id);
+      return;
+    }
+
+    Lowering.Slots slots =
+        halt == Halt.ROOT || halt == Halt.LOWER
+            ? Lowering.Slots.above(keeperRank, ceiling)
+            : Lowering.Slots.below(ceiling);
+    PathReranker way = new PathReranker(context, slots, visited, id);
+    if (halt == Halt.ROOT || halt == Halt.USED) {
+      way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
+    }
+    wasCut = !way.lowerFrom(keeper);
+  }
+}

@@ -1,0 +1,269 @@
+package winnow.collector.search.spread;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.search.SearchCalls.Along;
+import winnow.collector.search.SearchCalls.Followed;
+import winnow.collector.search.SearchCalls.Halt;
+import winnow.collector.search.SearchContext;
+import winnow.collector.search.spread.SpreadCalls.Report;
+import winnow.model.IdSet;
+import winnow.replica.chain.Joiner;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The coordinator's part in a flood that workers run. Until the end it handles only counts.
+ *
+ * <p>It polls all workers, again and again. The flood has run out when two polls in a row find
+ * every worker idle and unchanged: a sender is not idle until its receiver has counted the change.
+ * A worker that does not answer is replaced, and the others send the new one its share again.
+ */
+public final class DistributedWalk {
+  private static final Logger LOG = LoggerFactory.getLogger(DistributedWalk.class);
+
+  /** Polls are this fraction of the flood's age apart, which is how far it overruns an anchor. */
+  private static final int PAUSE_DIVISOR = 16;
+
+  private static final long LONGEST_PAUSE_MS = 100;
+
+  /** While the end is far off, polls would only take time from the worker on this node. */
+  private static final long LONGEST_BUSY_PAUSE_MS = 400;
+
+  /**
+   * It is on a chain if a hop visits fewer rows than so many times the distance between samples.
+   */
+  private static final long NARROW = 4;
+
+  private final SearchContext context;
+  private final Loop loop;
+  private final Roster roster;
+  private final IdSet dead;
+  private final Outbox seeds;
+  private final boolean adopted;
+  private final boolean mayJump;
+  private final Joiner joiner;
+  private boolean surveys;
+  private Plan plan;
+  private boolean planConfirmed;
+  private boolean running = true;
+  private int partitionsReplaced;
+  private long depth;
+  private long mostWaiting;
+
+  /**
+   * In a fiber: takes over the flood that an earlier sweep began from the same ids, or else enlists
+   * workers. {@link #dismiss} must follow.
+   *
+   * @param dead objects whose referrers are all among them
+   * @param mayJump false to begin anew, and to visit each link of a chain only after the one before
+   */
+  public DistributedWalk(
+      SearchContext context, Along along, IdSet from, IdSet dead, boolean mayJump) {
+    this.context = context;
+    this.dead = dead;
+    this.mayJump = mayJump;
+    joiner = new Joiner(context.limits().mostShared());
+    loop = context.replica().loop();
+    roster = new Roster(context);
+    var name = new Plan.Name(context.replica().partition(), along, from.next(0), from.size());
+    // An early sweep would only lose by the lower horizon that older marks call for.
+    Optional<Plan> left =
+        (mayJump ? roster.find(name) : Optional.<Plan>empty())
+            .filter(old -> !context.isEarly() || old.since() >= context.view().horizon());
+    adopted = left.isPresent();
+    Plan first =
+        left.orElseGet(
+            () -> {
+              var workers =
+                  roster.enlist(
+                      roster.allPartitions(), along == Along.REFERRERS ? dead : new IdSet());
+              return new Plan(
+                  name,
+                  context.view().position(),
+                  0,
+                  context.view(),
+                  context.walker(true),
+                  workers);
+            });
+    plan = first.next(context.view(), context.walker(true), first.workers());
+    seeds = new Outbox(context.replica(), context.limits(), () -> running);
+    seeds.follow(plan);
+    seeds.add(new IdSet(), from, new IdSet());
+    context.replica().counters().get(adopted ? "searches_resumed" : "searches_spread").increment();
+  }
+
+  /** The position from which its rows were read. A later use may have gone unseen. */
+  public long since() {
+    return plan.since();
+  }
+
+  /** How many messages followed one another, at most. */
+  public long depth() {
+    return depth;
+  }
+
+  /** Whether what it visited may have gaps, if it ended early. */
+  public boolean mayHaveJumped() {
+    return surveys;
+  }
+
+  /** In a fiber: the whole flood, as if one partition had answered for it. */
+  public Followed run() {
+    long beganMs = loop.millis();
+    List<OptionalLong> before = List.of();
+    while (true) {
+      context.checkStillWanted();
+      seeds.flush(0);
+      boolean seeded = seeds.isIdle();
+      List<Report> reports = poll();
+      Optional<Followed> halted = reports.stream().flatMap(r -> r.halted().stream()).findFirst();
+      if (halted.isPresent()) {
+        return halt(halted.get());
+      }
+      boolean idle = seeded && planConfirmed && reports.stream().allMatch(Report::idle);
+      List<OptionalLong> changes = reports.stream().map(r -> OptionalLong.of(r.changes())).toList();
+      if (idle && changes.equals(before)) {
+        long walkedMs = loop.millis() - beganMs;
+        Gathering all = new Gathering(roster);
+        if (all.run(plan.workers(), changes)) {
+          LOG.info(
+              "sweep {} found {} objects along {} with {} workers in {} ms, and gathered them in {} ms",
+              context.sweep(),
+              all.visited.size(),
+              plan.name().along(),
+              plan.workers().size(),
+              walkedMs,
+              loop.millis() - beganMs - walkedMs);
+          return ranOut(all);
+        }
+      }
+      if (!idle || !before.isEmpty()) {
+        boolean busy = mostWaiting > context.limits().followRows();
+        long longestMs = busy ? LONGEST_BUSY_PAUSE_MS : LONGEST_PAUSE_MS;
+        loop.sleep(Math.clamp((loop.millis() - beganMs) / PAUSE_DIVISOR, 1, longestMs));
+      }
+      before = idle ? changes : List.of();
+    }
+  }
+
+  /** Stops the workers, without waiting. Marks that they keep are for the next attempt. */
+  public void dismiss(boolean keepMarks) {
+    running = false;
+    plan.workers().forEach(worker -> dismiss(worker, keepMarks));
+  }
+
+  private void dismiss(Plan.Contact worker, boolean keepMarks) {
+    var request = new SpreadCalls.Dismiss(worker.host(), worker.id(), context.sweep(), keepMarks);
+    long timeoutMs = context.limits().sweeping().quickTimeoutMs();
+    context.replica().network().call(worker.address(), request, timeoutMs);
+  }
+
+  /** Returns the reports that came, and replaces the workers that are lost. */
+  private List<Report> poll() {
+    List<Plan> news = planConfirmed ? List.of() : List.of(plan);
+    List<Promise<Report>> replies = new ArrayList<>();
+    for (Plan.Contact worker : plan.workers()) {
+      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys);
+      replies.add(roster.fork(() -> roster.call(worker.address(), request)));
+    }
+    IdSet lost = IdSet.of(seeds.unreachable());
+    List<Report> reports = new ArrayList<>();
+    for (int i = 0; i < replies.size(); i++) {
+      long worker = plan.workers().get(i).id();
+      Roster.answer(replies.get(i)).ifPresentOrElse(reports::add, () -> lost.add(worker));
+    }
+    for (Report report : reports) {
+      if (report.sweep() != context.sweep() || report.version() != plan.version()) {
+        throw new Unavailable("another sweep has taken this search over");
+      }
+      lost.addAll(IdSet.of(report.unreachable()));
+      depth = Math.max(depth, report.depth());
+    }
+    jumpAlongChains(reports);
+    mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
+    planConfirmed = lost.isEmpty();
+    if (!planConfirmed) {
+      replace(lost);
+    }
+    return reports;
+  }
+
+  private void jumpAlongChains(List<Report> reports) {
+    CollectorTuning.Spreading limits = context.limits().spreading();
+    long visited = reports.stream().mapToLong(Report::visited).sum();
+    boolean narrow = visited / NARROW / limits.sampleEvery() < depth;
+    if (mayJump && !surveys && narrow && depth > limits.roundTrips()) {
+      surveys = true;
+      context.replica().counters().get("searches_surveyed").increment();
+    }
+    for (Report report : reports) {
+      IdSet ahead = joiner.add(report.news().pieces(), report.news().visited());
+      seeds.add(new IdSet(), ahead, new IdSet());
+    }
+  }
+
+  private void replace(IdSet lost) {
+    List<Plan.Contact> workers = new ArrayList<>();
+    List<Integer> orphaned = new ArrayList<>();
+    for (Plan.Contact worker : plan.workers()) {
+      if (lost.contains(worker.id())) {
+        context.copies().shun(worker.address());
+        dismiss(worker, false);
+        Arrays.stream(worker.partitions()).forEach(orphaned::add);
+      } else {
+        workers.add(worker);
+      }
+    }
+    partitionsReplaced += orphaned.size();
+    if (partitionsReplaced > SpreadCalls.ATTEMPTS * context.replica().partitions()) {
+      throw new Unavailable("the collectors keep losing their parts of a search");
+    }
+    context.replica().counters().get("search_shares_replaced").add(orphaned.size());
+    workers.addAll(roster.enlist(orphaned, isUpward() ? dead : new IdSet()));
+    plan = plan.next(context.view(), context.walker(true), workers);
+    seeds.follow(plan);
+  }
+
+  /** The way to an anchor that an earlier sweep took may have been cut since. */
+  private Followed halt(Followed halted) {
+    Gathering part = new Gathering(roster);
+    dismiss(true);
+    if (halted.halt().keeps() && !adopted) {
+      part.run(plan.workers(), plan.workers().stream().map(_ -> OptionalLong.empty()).toList());
+    }
+    dismiss(false);
+    if (adopted && halted.halt() != Halt.CLAIMED) {
+      throw new Unavailable("a search that was taken over came to an anchor, and starts again");
+    }
+    noteCopies();
+    return halted.haltedAfter(part.visited);
+  }
+
+  private Followed ranOut(Gathering all) {
+    if (isUpward() && !all.presumed.without(dead).isEmpty()) {
+      dismiss(false);
+      throw new Unavailable("part of this set hangs from objects that are not known to be dead");
+    }
+    noteCopies();
+    return Followed.ranOut(all.visited, all.queued, all.due, all.aside, all.shared.toLongArray());
+  }
+
+  private void noteCopies() {
+    for (Plan.Contact worker : plan.workers()) {
+      Arrays.stream(worker.partitions())
+          .forEach(partition -> context.copies().noteAsked(partition, worker.address()));
+    }
+  }
+
+  private boolean isUpward() {
+    return plan.name().along() == Along.REFERRERS;
+  }
+}

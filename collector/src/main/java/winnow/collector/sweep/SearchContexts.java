@@ -1,0 +1,126 @@
+package winnow.collector.sweep;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import winnow.collector.index.Index;
+import winnow.collector.index.Row;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.SearchContext;
+import winnow.model.IdSet;
+import winnow.model.Rank;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.replica.Replica;
+
+/** Makes each sweep's view of the index. A sweep starts at the replica's position. */
+record SearchContexts(Replica replica, Index index, IndexClient copies, LongConsumer keptByUse) {
+  /** No commit is ever later. */
+  private static final long END_OF_TIME = Long.MAX_VALUE / 4;
+
+  private static final int CALLS_A_SLICE = 16;
+  private static final int CANDIDATES_A_SLICE = 64;
+
+  /** For candidates that are due. The horizon is the floor. */
+  SearchContext forDue(Job job, Backlog.Ticket ticket) {
+    var view =
+        new Viewpoint(replica.position(), replica.time().floor(), job.thorough(), ticket.dueMs);
+    return make(view, newName(), ticket.after, () -> true);
+  }
+
+  /**
+   * In a fiber: for candidates inside their window. It sees the graph as their own sweep will when
+   * they fall due, and ends once every one of them has been used again.
+   */
+  SearchContext forEarly(IdSet candidates, long due) {
+    long leftMs =
+        replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {due})).leftMs()[0];
+    var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
+    return make(view, newName(), due, anyUnused(candidates, due));
+  }
+
+  /** Tells whether any of this partition's candidates is still unused since the horizon. */
+  BooleanSupplier anyUnused(IdSet candidates, long horizon) {
+    long[] unused = {candidates.next(0)};
+    return () -> {
+      while (unused[0] >= 0 && !isUnused(unused[0], horizon)) {
+        unused[0] = candidates.next(unused[0] + 1);
+      }
+      return unused[0] >= 0;
+    };
+  }
+
+  /** For counting due candidates while no sweep may run. */
+  SearchContext forCount(BooleanSupplier wanted) {
+    long floor = replica.time().floor();
+    var view = new Viewpoint(replica.position(), floor, true, replica.time().clockMs());
+    return make(view, newName(), floor, wanted, true);
+  }
+
+  SearchContext forProbe(long due) {
+    return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
+  }
+
+  /**
+   * Sees the graph as if every window had ended, so that no use keeps anything. It is in no hurry.
+   */
+  SearchContext ignoringUses(boolean paced) {
+    long dueMs = replica.time().clockMs() + Replica.LAZY_MS;
+    return make(
+        new Viewpoint(replica.position(), END_OF_TIME, paced, dueMs),
+        newName(),
+        END_OF_TIME,
+        () -> true);
+  }
+
+  SearchContext forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
+    var view = new Viewpoint(replica.position(), close.horizon(), false, close.dueMs());
+    return make(view, close.sweep(), close.horizon(), isOpen);
+  }
+
+  /**
+   * In a fiber: a quick search is not paced while it runs, and most of its work is done by the
+   * copies that it asks. Each node answers about as much as it asks, so this one pays afterwards.
+   */
+  void payFor(SearchContext context, long candidates, long overdueMs) {
+    long slices = context.copies().calls() / CALLS_A_SLICE + candidates / CANDIDATES_A_SLICE;
+    for (long slice = 0; slice < slices; slice++) {
+      replica.pace(overdueMs);
+    }
+  }
+
+  /** For how long work with this due TID has been due. */
+  long ageMs(long due) {
+    long nowMs = replica.time().clockMs();
+    return nowMs - index.dueTimes().dueMs(due, nowMs);
+  }
+
+  private boolean isUnused(long id, long horizon) {
+    Row row = index.row(id);
+    return row != null && row.used() <= horizon;
+  }
+
+  private long newName() {
+    return replica.loop().random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  private SearchContext make(Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted) {
+    return make(view, sweep, startedAt, wanted, false);
+  }
+
+  private SearchContext make(
+      Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted, boolean onlyCounts) {
+    return new SearchContext(
+        replica,
+        index.alarm(),
+        copies.forOneSweep(),
+        index.limits(),
+        view,
+        sweep,
+        startedAt,
+        Rank.BOTTOM,
+        wanted,
+        keptByUse,
+        onlyCounts);
+  }
+}

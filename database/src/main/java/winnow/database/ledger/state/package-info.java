@@ -1,5 +1,0 @@
-/**
- * What every member derives from the committed log, and how it is kept on disk. Start at {@link
- * LedgerState}; {@link GraceClock} says when a TID leaves the window.
- */
-package winnow.database.ledger.state;

@@ -1,2 +1,0 @@
-/** Erasing what has died and returning its space. Start at {@code Cleaner}. */
-package winnow.database.store.freeing;

@@ -1,2 +1,0 @@
-/** The rows that say what each version of an object is, and where its body lies. */
-package winnow.database.store.objects;

@@ -1,2 +1,0 @@
-/** Finding damaged bodies, and fetching them from other copies. */
-package winnow.database.store.repair;

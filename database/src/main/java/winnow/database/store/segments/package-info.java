@@ -1,2 +1,0 @@
-/** The files that hold the bodies, and the maps from addresses to places in them. */
-package winnow.database.store.segments;

@@ -1,0 +1,134 @@
+package winnow.gateway;
+
+import java.util.List;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** What a gateway asks the collectors. No read or commit depends on any of it. In a fiber. */
+final class CollectorQuestions {
+  private static final long AUDIT_POLL_MS = 50;
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+
+  CollectorQuestions(Loop loop, Network network, Cluster cluster, NewestPosition newestPosition) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+  }
+
+  IndexCalls.Referrers referrers(long id, long from, int limit) {
+    Newest newest = newestPosition.ask();
+    int partition = cluster.topology().partitionOf(id);
+    var request = new IndexCalls.GetReferrers(partition, newest.analysed(), id, from, limit);
+    IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR, request);
+    // Clients know only the TIDs of commits. A copy can be ahead of the leader's own state.
+    while (newest.position() < page.analysedTid()) {
+      newest = newestPosition.ask();
+    }
+    return new IndexCalls.Referrers(Math.min(page.analysedTid(), newest.lastCommit()), page.ids());
+  }
+
+  ExplainCalls.Explanation explain(long id) {
+    int partition = cluster.topology().partitionOf(id);
+    long need = newestPosition.ask().position();
+    copiesUp(partition);
+    ExplainCalls.Explanation found =
+        cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+    boolean inDoubt = found.blank() && found.fate() != ExplainCalls.Fate.RECLAIMED;
+    return inDoubt && isAbsent(partition, need, id) ? ExplainCalls.Explanation.absent(id) : found;
+  }
+
+  private boolean isAbsent(int partition, long need, long id) {
+    var request =
+        new StoreCalls.Inspect(partition, need, new long[0], new long[0], new long[] {id}, 0);
+    return cluster.askCopy(Role.STORE, request).heads().getFirst().state()
+        == StoreCalls.State.ABSENT;
+  }
+
+  /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
+  ExplainCalls.Pending preview(long since, int candidates) {
+    List<ExplainCalls.CountedSet> sets = countedSets(since);
+    Newest before = newestPosition.ask();
+    int partition = loop.random().nextInt(cluster.topology().partitions());
+    List<String> copies = copiesUp(partition);
+    var preview = new ExplainCalls.Preview(partition, before.position(), since, candidates, sets);
+    // The first copy is busy with the partition's sweeps.
+    ExplainCalls.Pending pending =
+        network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+    // A TID that a lost history gave may be above what was detached after it.
+    boolean mayBeLost =
+        since > before.position() || (since > 0 && since < cluster.topology().ambiguousBelow());
+    // A new index has queued no old orphan until its build has ended.
+    return mayBeLost || before.rebuilding() || newestPosition.ask().rebuilding()
+        ? new ExplainCalls.Pending(pending.subtrees(), false)
+        : pending;
+  }
+
+  private List<ExplainCalls.CountedSet> countedSets(long since) {
+    return cluster.askLedger(new Status.Get()).sweeps().stream()
+        .filter(set -> set.horizon() > since && set.dueInMs() > 0 && set.bytes() > 0)
+        .map(
+            set -> new ExplainCalls.CountedSet(set.id(), set.horizon(), set.objects(), set.bytes()))
+        .toList();
+  }
+
+  AuditCalls.Findings audit() {
+    AuditCalls.Progress end = auditOnAnyCollector();
+    if (end instanceof AuditCalls.Failed failed) {
+      throw new Unavailable("the audit did not finish: " + failed.reason());
+    }
+    return (AuditCalls.Findings) end;
+  }
+
+  private AuditCalls.Progress auditOnAnyCollector() {
+    Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
+    for (String collector : addressesUp(cluster.topology().nodes(Role.COLLECTOR))) {
+      try {
+        return auditOn(collector);
+      } catch (Unavailable e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private AuditCalls.Progress auditOn(String address) {
+    AuditCalls.Poll poll = new AuditCalls.Poll(loop.random().nextLong());
+    while (true) {
+      AuditCalls.Progress progress =
+          network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
+      if (!(progress instanceof AuditCalls.Running)) {
+        return progress;
+      }
+      loop.sleep(AUDIT_POLL_MS);
+    }
+  }
+
+  /** Refuses at once if there is none, so that the caller learns why before it gives up. */
+  private List<String> copiesUp(int partition) {
+    List<String> copies = addressesUp(cluster.topology().copies(Role.COLLECTOR, partition));
+    if (copies.isEmpty()) {
+      throw new Unavailable(
+          "this needs the index, and every collector with partition " + partition + " is down");
+    }
+    return copies;
+  }
+
+  private static List<String> addressesUp(List<Topology.Node> nodes) {
+    return nodes.stream().filter(Topology.Node::up).map(node -> node.member().address()).toList();
+  }
+}

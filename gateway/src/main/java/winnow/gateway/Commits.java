@@ -1,0 +1,210 @@
+package winnow.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalLong;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Ground;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Request;
+import winnow.model.message.StoreCalls;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/** Takes a commit through validation and the ledger, validating again as often as it must. */
+final class Commits {
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+  private final RecentReadCache sightings;
+  private final ReplacedRefs replacedRefs;
+  private final GatewayTuning tuning;
+
+  Commits(
+      Loop loop,
+      Cluster cluster,
+      NewestPosition newestPosition,
+      RecentReadCache sightings,
+      ReplacedRefs replacedRefs,
+      GatewayTuning tuning) {
+    this.replacedRefs = replacedRefs;
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+    this.sightings = sightings;
+    this.tuning = tuning;
+  }
+
+  long commit(Api.Transaction transaction) {
+    RequestChecks.checkCommit(transaction);
+    RequestKey key = keyOf(transaction);
+    long deadline = loop.millis() + tuning.commitMs();
+    return replacedRefs.commit(
+        loop,
+        transaction,
+        cluster.topology().partitions(),
+        maxRefs -> commit(transaction, key, deadline, maxRefs));
+  }
+
+  /** Empty if the versions that it replaces have more than {@code maxRefs} references. */
+  private OptionalLong commit(
+      Api.Transaction transaction, RequestKey key, long deadline, long maxRefs) {
+    Newest fresh = null;
+    Runnable watch =
+        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+    // Only a second validation can refuse, however long the first took.
+    for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
+      long term = cluster.topology().term();
+      Validation validation =
+          fresh == null
+              ? firstValidation(transaction, maxRefs, watch)
+              : finalValidation(transaction, fresh, maxRefs, watch);
+      Refusal refusal = null;
+      Request<CommitCalls.Verdict> request;
+      try {
+        request = validation.run(key);
+      } catch (Refusal e) {
+        if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
+          return OptionalLong.empty();
+        }
+        // The fault may be a stale answer, or the work of this very request, sent before.
+        refusal = fresh == null ? null : e;
+        request =
+            fresh == null ? new CommitCalls.Recall(key) : lastWord(transaction, key, e, fresh);
+      }
+      switch (verdict(request, key)) {
+        case CommitCalls.Committed committed -> {
+          newestPosition.heardOf(committed.tid());
+          noteWritten(transaction.writes(), committed.tid(), term);
+          return OptionalLong.of(committed.tid());
+        }
+        case CommitCalls.NotCommitted answer -> {
+          // In another term, what the stores said may be of a history that the ledger has lost.
+          if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
+            throw refusal;
+          }
+          fresh = answer.newest();
+        }
+        case CommitCalls.IdReused reused ->
+            throw new Refusal(
+                Refusal.Code.INVALID,
+                "this requestId committed at "
+                    + reused.tid()
+                    + " with other content; give each commit its own");
+        case CommitCalls.RefusedBefore before -> throw Refusal.repeated(before.ground());
+        case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
+        case CommitCalls.TooLarge large ->
+            throw new Refusal(Refusal.Code.TOO_LARGE, large.reason());
+      }
+    }
+    throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
+  private CommitCalls.Verdict verdict(Request<CommitCalls.Verdict> request, RequestKey key) {
+    CommitCalls.Verdict verdict = cluster.askLedger(request);
+    return verdict instanceof CommitCalls.IdReused
+        ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0))
+        : verdict;
+  }
+
+  /**
+   * What to ask the ledger before a refusal is given. An earlier attempt may still be on its way,
+   * so the ledger must remember a refusal whose ground may pass.
+   */
+  private static Request<CommitCalls.Verdict> lastWord(
+      Api.Transaction transaction, RequestKey key, Refusal refusal, Newest fresh) {
+    Ground ground =
+        switch (refusal.code()) {
+          case INVALID -> Ground.ID_NOT_GIVEN;
+          case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
+          case CONFLICT ->
+              expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, TOO_LARGE, UNAVAILABLE -> null;
+        };
+    return ground == null
+        ? new CommitCalls.Recall(key)
+        : new CommitCalls.Refuse(key, ground, fresh.term());
+  }
+
+  private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {
+    return transaction.writes().stream().anyMatch(put -> put.version() > tid)
+        || transaction.checks().stream().anyMatch(check -> check.version() > tid);
+  }
+
+  /** In a fiber. */
+  OptionalLong committedAt(String requestId) {
+    RequestKey anyContent = keyOf(new Api.Transaction(requestId, List.of(), List.of()));
+    return switch (cluster.askLedger(new CommitCalls.Recall(anyContent))) {
+      case CommitCalls.Committed(long tid) -> OptionalLong.of(tid);
+      case CommitCalls.IdReused(long tid) -> OptionalLong.of(tid);
+      default -> OptionalLong.empty();
+    };
+  }
+
+  /**
+   * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
+   * that is behind a version that the client has seen there, which would report a false conflict.
+   */
+  private Validation firstValidation(
+      Api.Transaction transaction, long maxRefs, Runnable whileSlow) {
+    HeadLookup inspector =
+        new HeadLookup(
+            loop,
+            cluster,
+            sightings,
+            maxRefs,
+            tuning,
+            version -> Math.min(version, newestPosition.known()),
+            id -> sightings.find(id, newestPosition.known(), cluster.topology().term()),
+            whileSlow);
+    return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
+  }
+
+  private Validation finalValidation(
+      Api.Transaction transaction, Newest fresh, long maxRefs, Runnable whileSlow) {
+    HeadLookup inspector =
+        new HeadLookup(
+            loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null, whileSlow);
+    return new Validation(inspector, transaction, fresh.nextId(), tuning);
+  }
+
+  /** A client often links or rewrites at once what it has written, before any store has it. */
+  private void noteWritten(List<Api.Put> puts, long tid, long term) {
+    if (puts.size() <= tuning.writesNoted()) {
+      for (Api.Put put : puts) {
+        var head =
+            new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
+        sightings.note(new RecentReadCache.Sighting(put.id(), tid, term, head, true));
+      }
+    }
+  }
+
+  private static RequestKey keyOf(Api.Transaction transaction) {
+    ByteBuffer id =
+        ByteBuffer.wrap(
+            Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
+    Hasher content = Hashing.murmur3_128().newHasher().putInt(transaction.writes().size());
+    for (Api.Put put : transaction.writes()) {
+      content
+          .putLong(put.id())
+          .putLong(put.version())
+          .putInt(put.refs().length)
+          .putInt(put.body().length);
+      for (long ref : put.refs()) {
+        content.putLong(ref);
+      }
+      content.putBytes(put.body());
+    }
+    transaction.checks().forEach(check -> content.putLong(check.id()).putLong(check.version()));
+    return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
+  }
+}

@@ -1,0 +1,74 @@
+package winnow.gateway;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import winnow.ledger.feed.ChangePage;
+import winnow.model.message.Api;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.runtime.Loop;
+
+/**
+ * The public interface, on one of a gateway's loops. Only a fiber of {@link #loop} may call the
+ * other methods. Each checks its input, and fails with a {@link Refusal} and nothing else.
+ */
+public interface Database {
+  Loop loop();
+
+  /** The first of {@code count} consecutive unused ids. */
+  long allocate(long count);
+
+  /** Reads the snapshot {@code at}, or the newest if that is 0. */
+  default Api.Snapshot read(long[] ids, long at) {
+    return readWithin(ids, at, Api.MAX_READ_BYTES)
+        .orElseThrow(() -> Refusal.readOver(Api.MAX_READ_BYTES));
+  }
+
+  /** The same, or nothing if the bodies, with 8 bytes for a reference, exceed {@code maxBytes}. */
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes);
+
+  /** Like {@link #read}, with no references and no bodies. */
+  Api.Snapshot versions(long[] ids, long at);
+
+  /** See {@link ChangeFeed#after}. Subscribers share most if they all ask on the same loop. */
+  ChangePage changes(long after, long limit, long waitMs);
+
+  /** Returns the commit's TID. */
+  long commit(Api.Transaction transaction);
+
+  /** The TID of the commit with this request id, whatever its content, if one is remembered. */
+  OptionalLong committedAt(String requestId);
+
+  /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
+  IndexCalls.Referrers referrers(long id, long from, long limit);
+
+  /** Why an object is kept, or when it went. */
+  ExplainCalls.Explanation explain(long id);
+
+  /** What waits to be reclaimed, from so many candidates queued after the TID {@code since}. */
+  ExplainCalls.Pending preview(long since, int candidates);
+
+  /** How much is left of the window that began at each TID. Holds are not counted. */
+  long[] windowsLeftMs(long... tids);
+
+  /** At least how long ago the log passed this TID, on its own clock. */
+  LedgerCalls.Age age(long tid);
+
+  /** A position that the log had passed so long ago, on its own clock. */
+  long positionAgo(long ageMs);
+
+  Status status();
+
+  /** A ticket for one order that is made now. */
+  Order.Ticket newTicket();
+
+  /** Carries out an operator's order, durably. Returns the TID at which it took effect. */
+  long order(Optional<Order.Ticket> ticket, Order order);
+
+  /** Runs a full audit and waits for it. */
+  AuditCalls.Findings audit();
+}

@@ -1,0 +1,149 @@
+package winnow.gateway;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.FeedTuning;
+import winnow.model.message.Api;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** The public interface on one loop. It holds no state that matters, so any gateway will do. */
+public final class Gateway implements Database {
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final SnapshotReads reads;
+  private final Commits commits;
+  private final ChangeFeed feed;
+  private final OrderForwarder orders;
+  private final CollectorQuestions collectors;
+
+  public Gateway(
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      RecentReadCache sightings,
+      ReplacedRefs replacedRefs,
+      GatewayTuning tuning,
+      FeedTuning feedTuning) {
+    this.loop = loop;
+    this.cluster = cluster;
+    NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
+    reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
+    commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
+    feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
+    orders = new OrderForwarder(loop, cluster);
+    collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public long allocate(long count) {
+    RequestChecks.checkAllocation(count);
+    return refusing(() -> cluster.askLedger(new CommitCalls.Allocate(count)).first());
+  }
+
+  @Override
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+    return refusing(() -> reads.readWithin(ids, at, maxBytes, true));
+  }
+
+  @Override
+  public Api.Snapshot versions(long[] ids, long at) {
+    return refusing(() -> reads.readWithin(ids, at, Api.MAX_READ_BYTES, false)).orElseThrow();
+  }
+
+  @Override
+  public ChangePage changes(long after, long limit, long waitMs) {
+    RequestChecks.checkChanges(after, limit, waitMs);
+    return refusing(() -> feed.after(after, (int) limit, waitMs));
+  }
+
+  @Override
+  public long commit(Api.Transaction transaction) {
+    return refusing(() -> commits.commit(transaction));
+  }
+
+  @Override
+  public OptionalLong committedAt(String requestId) {
+    return refusing(() -> commits.committedAt(requestId));
+  }
+
+  @Override
+  public IndexCalls.Referrers referrers(long id, long from, long limit) {
+    RequestChecks.checkReferrers(id, from, limit);
+    return refusing(() -> collectors.referrers(id, from, (int) limit));
+  }
+
+  @Override
+  public ExplainCalls.Explanation explain(long id) {
+    return refusing(() -> collectors.explain(id));
+  }
+
+  @Override
+  public ExplainCalls.Pending preview(long since, int candidates) {
+    return refusing(() -> collectors.preview(since, candidates));
+  }
+
+  @Override
+  public long[] windowsLeftMs(long... tids) {
+    return refusing(() -> cluster.askLedger(new LedgerCalls.GetWindows(tids)).leftMs());
+  }
+
+  @Override
+  public LedgerCalls.Age age(long tid) {
+    return refusing(() -> cluster.askLedger(new LedgerCalls.GetAge(tid)));
+  }
+
+  @Override
+  public long positionAgo(long ageMs) {
+    return refusing(
+        () -> {
+          long nowMs = cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs();
+          return cluster.askLedger(new LedgerCalls.GetMoment(nowMs - ageMs)).position();
+        });
+  }
+
+  @Override
+  public Status status() {
+    return refusing(() -> cluster.askLedger(new Status.Get()));
+  }
+
+  @Override
+  public Order.Ticket newTicket() {
+    return refusing(orders::newTicket);
+  }
+
+  @Override
+  public long order(Optional<Order.Ticket> ticket, Order order) {
+    return refusing(() -> orders.give(ticket, order));
+  }
+
+  @Override
+  public AuditCalls.Findings audit() {
+    return refusing(collectors::audit);
+  }
+
+  private static <T> T refusing(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (Unavailable e) {
+      throw new Refusal(Refusal.Code.UNAVAILABLE, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package winnow.gateway;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
+import winnow.ledger.CoalescedCall;
+import winnow.ledger.CommitCalls;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+
+/**
+ * Asks the ledger where the log ends, and when some objects last changed, once for many callers.
+ */
+final class NewestPosition {
+  /**
+   * The end of the log.
+   *
+   * @param settled for each id asked about, a position since which it has not changed
+   */
+  record Located(Newest newest, IntToLongFunction settled) {}
+
+  private final Cluster cluster;
+  private final int maxIds;
+  private final CoalescedCall<CommitCalls.Changes> rounds;
+  private final LongArrayList unsentIds = new LongArrayList();
+  private long known;
+
+  NewestPosition(Loop loop, Cluster cluster, GatewayTuning tuning) {
+    maxIds = tuning.locatedIds();
+    this.cluster = cluster;
+    rounds = new CoalescedCall<>(loop, this::send);
+  }
+
+  /** In a fiber. */
+  Newest ask() {
+    return rounds.await().newest();
+  }
+
+  /** In a fiber. */
+  Located locate(long[] ids) {
+    if (ids.length > maxIds) {
+      CommitCalls.Changes end = rounds.await();
+      return new Located(end.newest(), _ -> end.appended());
+    }
+    int first = unsentIds.size();
+    unsentIds.addElements(first, ids);
+    CommitCalls.Changes changes = rounds.await();
+    return new Located(changes.newest(), i -> changes.settled()[first + i]);
+  }
+
+  /** The newest committed position that this loop has heard of. */
+  long known() {
+    return known;
+  }
+
+  void heardOf(long position) {
+    known = Math.max(known, position);
+  }
+
+  private CommitCalls.Changes send() {
+    var question = new CommitCalls.GetChanges(unsentIds.toLongArray());
+    unsentIds.clear();
+    CommitCalls.Changes changes = cluster.askLedger(question);
+    heardOf(changes.newest().position());
+    return changes;
+  }
+}

@@ -1,0 +1,73 @@
+package winnow.gateway;
+
+import java.util.Objects;
+import winnow.ledger.CommitCalls;
+import winnow.model.message.Api;
+
+/** A request that failed for a reason that the client is told. */
+public final class Refusal extends RuntimeException {
+  /** Only UNAVAILABLE leaves the outcome open. */
+  public enum Code {
+    INVALID,
+    CONFLICT,
+    DANGLING_REFERENCE,
+    RECLAIMED,
+    SNAPSHOT_TOO_OLD,
+    TOO_LARGE,
+    UNAVAILABLE
+  }
+
+  private final Code code;
+  private final long[] ids;
+
+  public Refusal(Code code, String message, long... ids) {
+    super(message, null, false, false);
+    this.code = code;
+    this.ids = ids;
+  }
+
+  /** For a read past its limit, which a gateway with a small heap lowers. */
+  public static Refusal readOver(long maxBytes) {
+    return new Refusal(
+        Code.TOO_LARGE,
+        "these objects are over %d MiB together; read fewer at a time, with the same \"at\"%s"
+            .formatted(
+                maxBytes >> 20,
+                maxBytes < Api.MAX_READ_BYTES ? ", or raise this gateway's memory-mib" : ""));
+  }
+
+  /** For a TID that a forced recovery or a restore of the ledger may have undone. */
+  public static Refusal ofLostHistory(long tid) {
+    return new Refusal(
+        Code.SNAPSHOT_TOO_OLD,
+        "TID "
+            + tid
+            + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
+  }
+
+  /** For a commit that would pass now, had an attempt at it not been refused. */
+  static Refusal repeated(CommitCalls.Ground ground) {
+    return new Refusal(
+        switch (ground) {
+          case ID_NOT_GIVEN, ID_REUSED -> Code.INVALID;
+          case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
+          case FUTURE_VERSION -> Code.CONFLICT;
+          case TOO_LARGE -> Code.TOO_LARGE;
+        },
+        "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");
+  }
+
+  public Code code() {
+    return code;
+  }
+
+  /** The objects at fault. */
+  public long[] ids() {
+    return ids;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
+  }
+}

@@ -1,0 +1,96 @@
+package winnow.gateway;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import winnow.model.log.Write;
+import winnow.model.message.Api;
+
+/** The checks on a request that need no state. */
+public final class RequestChecks {
+  private RequestChecks() {}
+
+  static void checkAllocation(long count) {
+    if (count < 1) {
+      throw invalid("count must be at least 1");
+    }
+    atMost(count, Api.MAX_IDS, "ids in one allocation");
+  }
+
+  static void checkRead(long[] ids, long at) {
+    atMost(ids.length, Api.MAX_READ_IDS, "ids in one read");
+    inRange(at, "at");
+    for (long id : ids) {
+      inRange(id, "id");
+    }
+  }
+
+  static void checkReferrers(long id, long from, long limit) {
+    inRange(from, "the page's first id");
+    inRange(id, "id");
+    if (limit < 1) {
+      throw invalid("limit must be at least 1");
+    }
+    atMost(limit, Api.MAX_REFERRERS, "referrers in one page");
+  }
+
+  static void checkChanges(long after, long limit, long waitMs) {
+    inRange(after, "after");
+    atMost(limit, Api.MAX_CHANGES, "commits in one reply");
+    atMost(waitMs, Api.MAX_WAIT_MS, "ms to wait for changes");
+  }
+
+  static void checkCommit(Api.Transaction transaction) {
+    if (transaction.requestId().isEmpty()) {
+      throw invalid(
+          "requestId is missing: give each commit a unique text, and the same one when you send it again");
+    }
+    atMost(
+        transaction.requestId().codePoints().count(),
+        Api.MAX_REQUEST_ID_CHARS,
+        "characters in a requestId");
+    atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
+    atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
+    LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
+    long bytes = 0;
+    for (Api.Put put : transaction.writes()) {
+      inRange(put.id(), "id");
+      inRange(put.version(), "version");
+      if (!written.add(put.id())) {
+        throw invalid("object " + put.id() + " is written twice in one commit", put.id());
+      }
+      atMost(put.refs().length, Api.MAX_REFS, "references in one object", put.id());
+      for (long ref : put.refs()) {
+        inRange(ref, "reference");
+      }
+      bytes += Write.bytes(put.refs(), put.body().length);
+    }
+    atMost(bytes, Api.MAX_COMMIT_BYTES, "bytes in one commit, counting 8 for a reference");
+    for (Api.Check check : transaction.checks()) {
+      inRange(check.id(), "id");
+      inRange(check.version(), "version");
+    }
+  }
+
+  static void atMost(long amount, long limit, String what, long... ids) {
+    if (amount > limit) {
+      throw new Refusal(
+          Refusal.Code.TOO_LARGE, amount + " " + what + "; the limit is " + limit, ids);
+    }
+  }
+
+  /** The wire's numbers are unsigned, and the database's are not. */
+  public static long inRange(long number, String what) {
+    if (number < 0) {
+      throw invalid(
+          what
+              + " "
+              + Long.toUnsignedString(number)
+              + " is out of range: the largest is "
+              + Long.MAX_VALUE);
+    }
+    return number;
+  }
+
+  private static Refusal invalid(String message, long... ids) {
+    return new Refusal(Refusal.Code.INVALID, message, ids);
+  }
+}

@@ -1,0 +1,171 @@
+package winnow.gateway;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import winnow.ledger.CommitCalls;
+import winnow.model.Position;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.State;
+import winnow.model.message.StoreCalls.Stored;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/** Reads objects from one snapshot, across partitions. */
+final class SnapshotReads {
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+  private final RecentReadCache sightings;
+  private final GatewayTuning tuning;
+
+  SnapshotReads(
+      Loop loop,
+      Cluster cluster,
+      NewestPosition newestPosition,
+      RecentReadCache sightings,
+      GatewayTuning tuning) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+    this.sightings = sightings;
+    this.tuning = tuning;
+  }
+
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes, boolean whole) {
+    RequestChecks.checkRead(ids, at);
+    try {
+      return Optional.of(read(ids, at, maxBytes, whole));
+    } catch (Refusal refusal) {
+      if (refusal.code() == Refusal.Code.TOO_LARGE) {
+        return Optional.empty();
+      }
+      throw refusal;
+    }
+  }
+
+  private Api.Snapshot read(long[] ids, long at, long maxBytes, boolean whole) {
+    NewestPosition.Located located = newestPosition.locate(ids);
+    Newest newest = located.newest();
+    if (at != 0 && cluster.topology().doubts(at)) {
+      throw Refusal.ofLostHistory(at);
+    }
+    if (at > newest.position()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "at " + at + " is in the future: the newest TID is " + newest.lastCommit());
+    }
+    if (at != 0) {
+      if (at < newest.oldestSnapshot()) {
+        throw tooOld(at, newest.oldestSnapshot());
+      }
+      return read(ids, at, located, maxBytes, whole);
+    }
+    try {
+      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes, whole);
+      if (whole) {
+        snapshot.objects().forEach(object -> note(object, newest.end()));
+      }
+      return snapshot;
+    } catch (Refusal refusal) {
+      if (refusal.code() == Refusal.Code.SNAPSHOT_TOO_OLD) {
+        throw new Unavailable("the read took longer than the grace window");
+      }
+      throw refusal;
+    }
+  }
+
+  private void note(Stored object, Position position) {
+    var head =
+        new StoreCalls.Head(object.state(), object.version(), object.body().length, object.refs());
+    sightings.note(
+        new RecentReadCache.Sighting(object.id(), position.tid(), position.term(), head, true));
+  }
+
+  /**
+   * Each copy says what is reclaimed at its own position, so they may be on either side of an
+   * Execute. If one shows a reclaimed object, the leader says which of the others have gone too.
+   */
+  private Api.Snapshot read(
+      long[] ids, long at, NewestPosition.Located located, long maxBytes, boolean whole) {
+    List<Stored> objects = askStores(ids, at, located.settled(), maxBytes, whole);
+    long gone = objects.stream().filter(object -> object.state() == State.RECLAIMED).count();
+    if (gone > 0 && gone < ids.length) {
+      CommitCalls.Reclaimed since =
+          cluster.askLedger(new CommitCalls.GetReclaimed(located.newest().position(), ids));
+      if (at < since.oldestSnapshot()) {
+        throw tooOld(at, since.oldestSnapshot());
+      }
+      if (!since.known()) {
+        throw new Unavailable("the ledger's leader changed, or the read took too long; try again");
+      }
+      for (int i : since.which()) {
+        objects.set(i, Stored.missing(ids[i], State.RECLAIMED));
+      }
+    }
+    if (cluster.topology().contradicts(located.newest().end())) {
+      throw new Unavailable("the ledger went back to an earlier state during the read; try again");
+    }
+    return new Api.Snapshot(at, objects);
+  }
+
+  /** A copy that has each object's last change can answer, however far it is from {@code at}. */
+  private List<Stored> askStores(
+      long[] ids, long at, IntToLongFunction settled, long maxBytes, boolean whole) {
+    int partitions = cluster.topology().partitions();
+    Allowance bytes =
+        new Allowance(
+            maxBytes, Math.clamp(ids.length, 1, partitions), () -> Refusal.readOver(maxBytes));
+    Promise<Boolean> ended = new Promise<>();
+    try {
+      return Scatter.ask(
+          loop,
+          partitions,
+          ids,
+          (partition, own, positions) -> {
+            long need = Arrays.stream(positions).mapToLong(settled).max().orElseThrow();
+            ChunkedRead.Store store =
+                (piece, most) -> {
+                  if (ended.isDone()) {
+                    throw new Unavailable("another partition has failed this read");
+                  }
+                  return cluster.askCopy(
+                      Role.STORE, new StoreCalls.Read(partition, need, at, piece, most, whole));
+                };
+            StoreCalls.ReadResult result =
+                bytes.fetch(
+                    most -> ChunkedRead.read(store, own, most, tuning.pieceBytes()),
+                    SnapshotReads::sizeOf);
+            if (result instanceof StoreCalls.TooOld old) {
+              throw tooOld(at, old.oldestSnapshot());
+            }
+            if (result instanceof StoreCalls.Lost lost) {
+              throw new Unavailable(lost.problem());
+            }
+            return ((StoreCalls.Found) result).objects();
+          });
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private static long sizeOf(StoreCalls.ReadResult result) {
+    return switch (result) {
+      case StoreCalls.Found found -> ChunkedRead.bytesIn(found);
+      case StoreCalls.TooOld _, StoreCalls.Lost _ -> 0;
+      case StoreCalls.TooLarge _ -> Allowance.EXCEEDED;
+    };
+  }
+
+  private static Refusal tooOld(long at, long oldest) {
+    return new Refusal(
+        Refusal.Code.SNAPSHOT_TOO_OLD,
+        "snapshot " + at + " has left the grace window: the oldest readable is " + oldest);
+  }
+}

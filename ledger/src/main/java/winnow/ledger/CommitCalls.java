@@ -1,0 +1,135 @@
+package winnow.ledger;
+
+import winnow.model.codec.Tag;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+
+/** What gateways ask the ledger's leader on behalf of applications. */
+public final class CommitCalls {
+  private CommitCalls() {}
+
+  /**
+   * A commit that was valid at {@code validatedAt}.
+   *
+   * @param term the newest that the gateway knew before it began to validate
+   * @param expected the written and the checked ids
+   * @param versions the version of each of those, 0 if it did not exist
+   * @param linked the older objects that gain a referrer
+   * @param grows false only if it gives space back or undoes a detach, and so is taken on a full
+   *     disk
+   * @param rescues whether it is an operator's re-link, for which a full disk keeps room
+   */
+  @RequestId(0xff470730eb8e7b4cL)
+  public record Propose(
+      Commit commit,
+      long validatedAt,
+      long term,
+      long[] expected,
+      long[] versions,
+      long[] linked,
+      boolean grows,
+      boolean rescues)
+      implements Request<Verdict> {
+    public Propose(
+        Commit commit,
+        long validatedAt,
+        long term,
+        long[] expected,
+        long[] versions,
+        long[] linked,
+        boolean grows) {
+      this(commit, validatedAt, term, expected, versions, linked, grows, false);
+    }
+  }
+
+  /**
+   * The request is slow to validate, so the leader should not forget what changes meanwhile. It is
+   * sent every few seconds.
+   *
+   * @param expected as in {@link Propose}
+   */
+  @RequestId(0xeffd743102bced0aL)
+  public record Watch(RequestKey request, long[] expected) implements Request<Request.Done> {}
+
+  /** Asks whether a request has committed, or is about to. */
+  @RequestId(0x034b372b5b927ab2L)
+  public record Recall(RequestKey request) implements Request<Verdict> {}
+
+  /**
+   * The same, but from then on no attempt at the request is taken. It is for a fault that may pass.
+   *
+   * @param term that of the position at which the fault was found. Another's leader only recalls
+   */
+  @RequestId(0x5112ab6290373234L)
+  public record Refuse(RequestKey request, Ground ground, long term) implements Request<Verdict> {}
+
+  /** The faults that may pass. The log holds their ordinals. */
+  public enum Ground {
+    ID_NOT_GIVEN,
+    DANGLING_REFERENCE,
+    FUTURE_VERSION,
+    TOO_LARGE,
+    ID_REUSED
+  }
+
+  /** The ledger's answer about a request. */
+  public sealed interface Verdict {}
+
+  @Tag(0)
+  public record Committed(long tid) implements Verdict {}
+
+  /** It has not committed. Whatever was validated before {@code newest} must be validated again. */
+  @Tag(1)
+  public record NotCommitted(LedgerCalls.Newest newest) implements Verdict {}
+
+  /** Its request id has committed with other content. */
+  @Tag(2)
+  public record IdReused(long tid) implements Verdict {}
+
+  /** It is not taken now. Another copy of the request may be taken later. */
+  @Tag(3)
+  public record Overloaded(String reason) implements Verdict {}
+
+  /** Some node has too little memory for it. */
+  @Tag(4)
+  public record TooLarge(String reason) implements Verdict {}
+
+  /** An attempt at this very request was refused for good. */
+  @Tag(5)
+  public record RefusedBefore(Ground ground) implements Verdict {}
+
+  /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
+  @RequestId(0x9bf9175567dcf6d0L)
+  public record GetChanges(long[] ids) implements Request<Changes> {}
+
+  /**
+   * The end of the log.
+   *
+   * @param settled for each id, a position between which and the end the object did not change
+   * @param appended the newest TID given, committed or not. It stands in for {@code settled} with
+   *     ids that were not named
+   */
+  public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
+
+  /**
+   * Asks which of these objects were reclaimed after {@code since}. Older ones may be named too.
+   */
+  @RequestId(0x9345e2234106acd4L)
+  public record GetReclaimed(long since, long[] ids) implements Request<Reclaimed> {}
+
+  /**
+   * The answer, as of one committed position.
+   *
+   * @param known false if the leader's memory does not reach back that far
+   * @param which indexes into the ids asked about
+   */
+  public record Reclaimed(boolean known, int[] which, long oldestSnapshot) {}
+
+  @RequestId(0xe1d5698c1f43ce39L)
+  public record Allocate(long count) implements Request<Allocated> {}
+
+  public record Allocated(long first) {}
+}

@@ -1,0 +1,106 @@
+package winnow.ledger;
+
+import java.util.function.Supplier;
+import winnow.model.log.Commit;
+import winnow.model.log.Write;
+import winnow.model.message.Api;
+
+/**
+ * The commits that a gateway or the ledger's leader works on, bounded by a heap. A node holds a
+ * commit many times over: as it came, decoded, in the log, and for each node that pulls it. Large
+ * and small commits are counted apart, so that neither crowds out the other.
+ */
+public final class CommitMemory {
+  /** The counter by which a node tells how large its heap may grow. */
+  public static final String HEAP_COUNTER = "heap_limit_bytes";
+
+  private static final long LARGE_BYTES = 1 << 20;
+  private static final int BYTES_PER_WRITE = 200;
+  private static final long IDLE_HEAP_BYTES = 80 << 20;
+
+  /** Of the largest commit, with what queues and caches hold of those before it. */
+  private static final int COPIES = 18;
+
+  private long small;
+  private long large;
+
+  /**
+   * What a commit's weights come from. Bytes count 8 for a reference.
+   *
+   * @param replaced the references that it takes out of its objects, which only validation finds
+   */
+  public record Size(long written, long replaced, int writes) {
+    public static Size of(Commit commit) {
+      long written = 0;
+      long replaced = 0;
+      for (Write write : commit.writes()) {
+        written += Write.bytes(write.refs(), write.size());
+        replaced += Write.bytes(write.undo().middle(), 0);
+      }
+      return new Size(written, replaced, commit.writes().size());
+    }
+
+    /** Roughly what one copy takes. */
+    public long weight() {
+      return weigh(Math.max(written, replaced), writes);
+    }
+  }
+
+  /** What the leader holds while it decides: the record, and the ids that it must watch. */
+  public static long weigh(CommitCalls.Propose proposal) {
+    long bytes = proposal.commit().bytes() + (long) Long.BYTES * proposal.linked().length;
+    return weigh(bytes, proposal.expected().length);
+  }
+
+  /** So many bytes, and so many objects that are written or checked. */
+  public static long weigh(long bytes, int objects) {
+    return bytes + (long) BYTES_PER_WRITE * objects;
+  }
+
+  /** Whether a commit of so many bytes and writes is taken however little memory a node has. */
+  public static boolean fitsEveryNode(long bytes, int writes) {
+    return weigh(bytes, writes) <= LARGE_BYTES;
+  }
+
+  /**
+   * Why a node with this heap can never take the commit, or nothing. The commit is not measured if
+   * the heap takes all that the API allows.
+   */
+  public static String excess(Supplier<Size> size, String node, long heapBytes) {
+    long most = Math.max(LARGE_BYTES, (heapBytes - IDLE_HEAP_BYTES) / COPIES);
+    if (most >= Api.MAX_COMMIT_BYTES) {
+      return "";
+    }
+    long weight = size.get().weight();
+    if (weight <= most) {
+      return "";
+    }
+    return ("%d bytes in one commit, counting %d for a write; %s has memory for %d. Split the"
+            + " commit, or give every node a memory-mib of 1024 or more")
+        .formatted(weight, BYTES_PER_WRITE, node, most);
+  }
+
+  /** Counts a commit until {@link #giveBack}, unless there is no room for it now. */
+  public boolean take(long weight, long heapBytes) {
+    if (weight < LARGE_BYTES) {
+      if (small > heapBytes / 12) {
+        return false;
+      }
+      small += weight;
+    } else {
+      if (large > 0 && large + weight > heapBytes / 16) {
+        return false;
+      }
+      large += weight;
+    }
+    return true;
+  }
+
+  public void giveBack(long weight) {
+    if (weight < LARGE_BYTES) {
+      small -= weight;
+    } else {
+      large -= weight;
+    }
+  }
+}

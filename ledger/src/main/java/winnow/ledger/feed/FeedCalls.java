@@ -1,0 +1,35 @@
+package winnow.ledger.feed;
+
+import winnow.model.codec.Tag;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+
+/** What a gateway asks the ledger's leader for the change feed. */
+public final class FeedCalls {
+  private FeedCalls() {}
+
+  /** If there is no commit after the TID, the leader waits a moment for one. */
+  @RequestId(0x06f47c6452850dcfL)
+  public record GetPage(long after) implements Request<Answer> {}
+
+  /** Asks about a TID that the log has passed, and that is not a commit's. */
+  @RequestId(0xd4866bffb0763057L)
+  public record FindRecord(long tid) implements Request<Finding> {}
+
+  /** The answer to a {@link FindRecord}. */
+  public enum Finding {
+    OF_THIS_LOG,
+    /** No record had it, or that was longer ago than the feed reaches. */
+    UNKNOWN
+  }
+
+  /** The answer to a {@link GetPage}. */
+  public sealed interface Answer {}
+
+  @Tag(0)
+  public record Found(ChangePage page) implements Answer {}
+
+  /** The feed no longer reaches back to the TID, or the TID may be of a lost history. */
+  @Tag(1)
+  public record Expired() implements Answer {}
+}

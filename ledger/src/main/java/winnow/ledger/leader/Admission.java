@@ -1,0 +1,227 @@
+package winnow.ledger.leader;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Ground;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.RecentRequests;
+import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Request;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/**
+ * Admits commits to the log. Nothing waits between the last check and the append: whatever had to
+ * wait is checked again from the top.
+ */
+final class Admission {
+
+  private static final List<Ground> GROUNDS = List.of(Ground.values());
+
+  /** Less than the margin by which a request id outlives its ten minutes. */
+  private static final long RENEW_MS = 2_000;
+
+  private record RequestId(long high, long low) {}
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final RecentChanges recent;
+  private final OpenSweeps sweeps;
+  private final Backpressure backpressure;
+  private final Set<RequestId> inFlight = new HashSet<>();
+  private final Set<RequestKey> justRefused = new HashSet<>();
+  private long justRefusedSinceMs;
+  private long nextId;
+  private boolean importing;
+
+  /** What was validated at or before this TID saw the stores before an import ended. */
+  private long staleThrough;
+
+  Admission(
+      Loop loop,
+      Sequencer sequencer,
+      LedgerState state,
+      RecentChanges recent,
+      OpenSweeps sweeps,
+      Backpressure backpressure) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.recent = recent;
+    this.sweeps = sweeps;
+    this.backpressure = backpressure;
+    importing = state.lastImport().open();
+    justRefusedSinceMs = loop.millis();
+  }
+
+  /** Stops taking commits for an import, unless it has taken any but the root's, or given ids. */
+  boolean closeIfNew() {
+    importing = state.totals().commits() == 1 && inFlight.isEmpty() && nextId == 0;
+    return importing;
+  }
+
+  void reopen(long baseTid, long nextImportedId) {
+    importing = false;
+    staleThrough = baseTid - 1;
+    nextId = Math.max(nextId, nextImportedId);
+  }
+
+  /** Until an import is whole, nothing may build on the stores' state or look at it. */
+  void refuseWhileImporting() {
+    if (importing) {
+      throw new Unavailable("an import is under way; if it has failed, run it again");
+    }
+  }
+
+  /** An import changes objects without a record for each. A store at this position has them all. */
+  long importedBy(long end) {
+    return importing ? end : Math.min(end, staleThrough + 1);
+  }
+
+  CommitCalls.Allocated allocate(CommitCalls.Allocate request) {
+    refuseWhileImporting();
+    long first = Math.max(nextId, state.nextId());
+    nextId = first + request.count();
+    sequencer.append(new LedgerRecord.Allocate(nextId)).await();
+    return new CommitCalls.Allocated(first);
+  }
+
+  Request.Done watch(CommitCalls.Watch request) {
+    recent.watch(request, loop.millis(), backpressure.heapBytes());
+    return new Request.Done();
+  }
+
+  Verdict propose(Propose proposal) {
+    return backpressure.withinMemory(proposal, () -> decide(proposal));
+  }
+
+  private Verdict decide(Propose proposal) {
+    String delay = backpressure.awaitTurn();
+    if (!delay.isEmpty()) {
+      return new CommitCalls.Overloaded(delay);
+    }
+    RequestKey key = proposal.commit().request();
+    RecentRequests.Lookup earlier = state.requests().lookUp(key);
+    RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
+    do {
+      sweeps.awaitUnsealed(proposal);
+    } while (earlier.readRows(loop) || refusal.readRows(loop));
+    refuseWhileImporting();
+    if (inFlight.contains(idOf(key)) || earlier.known() != null || !stillValid(proposal)) {
+      return recall(key, earlier);
+    }
+    String excess = backpressure.excess(proposal);
+    if (!excess.isEmpty()) {
+      return refusing(key, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess));
+    }
+    RecentRequests.Known refused = refusal.known();
+    if (refused != null) {
+      Ground ground = GROUNDS.get((int) refused.content());
+      return refusing(key, ground, new CommitCalls.RefusedBefore(ground));
+    }
+    if (inFlight.contains(idOf(key.ofRefusal()))) {
+      return recall(key, earlier);
+    }
+    String objection = backpressure.objectionTo(proposal);
+    return objection.isEmpty() ? admit(proposal.commit()) : new CommitCalls.Overloaded(objection);
+  }
+
+  /** In a fiber. An attempt that was admitted first still counts, and is found by the recall. */
+  Verdict refuse(CommitCalls.Refuse request) {
+    String delay = backpressure.awaitTurn();
+    if (!delay.isEmpty()) {
+      return new CommitCalls.Overloaded(delay);
+    }
+    RequestKey key = request.request();
+    if (request.ground() == Ground.ID_REUSED) {
+      // It rests on no store's word, so it holds in any term.
+      logRefusal(key, Ground.ID_REUSED);
+      sequencer.confirm();
+    } else if (request.term() == state.topology().term()) {
+      logRefusal(key, request.ground());
+    }
+    return recall(key);
+  }
+
+  /** In a fiber. */
+  private Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
+    logRefusal(key, ground);
+    sequencer.confirm();
+    return verdict;
+  }
+
+  /** Each refusal binds for ten minutes of its own, so a repeat is logged again. */
+  private void logRefusal(RequestKey key, Ground ground) {
+    if (loop.millis() - justRefusedSinceMs >= RENEW_MS) {
+      justRefused.clear();
+      justRefusedSinceMs = loop.millis();
+    }
+    if (justRefused.add(key)) {
+      appendInFlight(key.ofRefusal(), new LedgerRecord.Refused(key, GROUNDS.indexOf(ground)));
+    }
+  }
+
+  /** Whether the request has committed, once every copy that was admitted before this call has. */
+  Verdict recall(RequestKey key) {
+    RecentRequests.Lookup earlier = state.requests().lookUp(key);
+    earlier.readRows(loop);
+    return recall(key, earlier);
+  }
+
+  private Verdict recall(RequestKey key, RecentRequests.Lookup earlier) {
+    if (earlier.known() == null) {
+      sequencer.confirm();
+      earlier.readRows(loop);
+    }
+    RecentRequests.Known known = earlier.known();
+    if (known == null) {
+      return new CommitCalls.NotCommitted(state.newest());
+    }
+    return known.content() == key.content()
+        ? new CommitCalls.Committed(known.tid())
+        : new CommitCalls.IdReused(known.tid());
+  }
+
+  private boolean stillValid(Propose proposal) {
+    for (Write write : proposal.commit().writes()) {
+      if (write.id() >= state.nextId()) {
+        return false;
+      }
+    }
+
+    return proposal.term() == state.topology().term()
+        && proposal.validatedAt() > staleThrough
+        && recent.stillValid(proposal);
+  }
+
+  private Verdict admit(Commit commit) {
+    Sequencer.Appended appended = appendInFlight(commit.request(), commit);
+    backpressure.admitted(commit);
+    for (Write write : commit.writes()) {
+      recent.written(write.id(), appended.tid());
+    }
+    return new CommitCalls.Committed(appended.await());
+  }
+
+  /** The key is in flight until the state has it. */
+  private Sequencer.Appended appendInFlight(RequestKey key, LogRecord record) {
+    Sequencer.Appended appended = sequencer.append(record);
+    RequestId id = idOf(key);
+    inFlight.add(id);
+    appended.durable().whenDone(() -> inFlight.remove(id));
+    return appended;
+  }
+
+  private static RequestId idOf(RequestKey key) {
+    return new RequestId(key.high(), key.low());
+  }
+}

@@ -1,0 +1,49 @@
+package winnow.ledger.leader;
+
+import java.util.List;
+import winnow.ledger.state.LedgerState;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+
+/** The leader's part in the questions that the sweep limit puts to the operator. */
+record AwaitedApprovals(
+    Sequencer sequencer, LedgerState state, OpenSweeps sweeps, LeadershipCheck leadership) {
+  /** In a fiber. Sweeps act on the answer unchecked, so a deposed leader must give none. */
+  LimitCalls.Terms terms(LimitCalls.GetTerms request) {
+    leadership.confirm();
+    LimitCalls.Terms terms = state.sweepTerms();
+    return terms.version() == request.knownVersion() ? terms.withQuestions(List.of()) : terms;
+  }
+
+  /** In a fiber. */
+  Request.Done ask(LimitCalls.Ask request) {
+    sweeps.gate().ask(request.record());
+    return new Request.Done();
+  }
+
+  /** In a fiber. */
+  Request.Done withdraw(LimitCalls.Withdraw request) {
+    sequencer.append(request.record());
+    sequencer.confirm();
+    return new Request.Done();
+  }
+
+  /** Approving twice is allowed, so that scripts can be run again. */
+  boolean mayApprove(long commit) {
+    return state.sweepTerms().standing(commit).isPresent() || state.sweepTerms().approves(commit);
+  }
+
+  List<Status.Sweep> describe() {
+    return state.sweepTerms().standing().stream()
+        .map(
+            question ->
+                new Status.Sweep(
+                    question.commit(),
+                    question.objects(),
+                    state.clockMs() - question.askedMs(),
+                    false,
+                    true))
+        .toList();
+  }
+}

@@ -1,0 +1,126 @@
+package winnow.ledger.leader;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Supplier;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.Commit;
+import winnow.model.message.Heartbeat.Progress;
+import winnow.runtime.Loop;
+
+/** Slows and refuses commits when the stores, the log, some disk or some heap cannot take more. */
+final class Backpressure {
+  /** Commits slow down once stores are this far behind, and stop at the second limit. */
+  private static final long SLOW_AT_LAG_MS = 2_000;
+
+  private static final long REFUSE_AT_LAG_MS = 15_000;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final NodeReports roster;
+  private final CommitMemory memory = new CommitMemory();
+  private final DiskRoom disks = new DiskRoom();
+  private final RequestPace pace = new RequestPace();
+  private SmallestHeap heap = SmallestHeap.UNKNOWN;
+  private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
+  private long storeLagMs;
+
+  Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+  }
+
+  /** Reads the heartbeats, which would cost too much for each commit. */
+  void observe() {
+    storeLagMs = measureStoreLagMs();
+    disks.observe(roster.up(), sequencer.newest());
+    heap = heap.update(roster, role -> role != Role.GATEWAY);
+    memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
+  }
+
+  /** No more than this member's own, once that has been heard. */
+  long heapBytes() {
+    return heap.bytes();
+  }
+
+  /** In a fiber: decides on the commit, unless those being decided or logged take too much. */
+  Verdict withinMemory(Propose proposal, Supplier<Verdict> decision) {
+    long weight = CommitMemory.weigh(proposal);
+    if (!memory.take(weight, heap.bytes())) {
+      return new CommitCalls.Overloaded("the ledger has no memory for more commits of this size");
+    }
+    try {
+      return decision.get();
+    } finally {
+      memory.giveBack(weight);
+    }
+  }
+
+  /** Why some node could never take the commit, or nothing. */
+  String excess(Propose proposal) {
+    return CommitMemory.excess(
+        () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
+  }
+
+  /** Whether the stores are so far behind that no commit is taken. */
+  boolean refusesAll() {
+    return storeLagMs > REFUSE_AT_LAG_MS;
+  }
+
+  /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
+  String awaitTurn() {
+    if (refusesAll()) {
+      return "stores are " + storeLagMs + " ms behind the log";
+    }
+    if (storeLagMs > SLOW_AT_LAG_MS) {
+      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    }
+    return pace.awaitTurn(loop, state.requests().count(), memberHeap.bytes())
+        ? ""
+        : memberHeap.node()
+            + " has no memory for the request ids of so many commits; give it a larger memory-mib";
+  }
+
+  /** Why there is no room for the commit, or nothing. It never waits. */
+  String objectionTo(Propose proposal) {
+    return disks
+        .objectionTo(proposal)
+        .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+  }
+
+  void admitted(Commit commit) {
+    disks.admitted(commit);
+  }
+
+  /**
+   * How far behind the worst partition's second-best store is. With a copy down, the best counts
+   * instead, so that a store that is catching up after a restart does not stop commits.
+   */
+  private long measureStoreLagMs() {
+    long lag = 0;
+    for (int partition = 0; partition < state.topology().partitions(); partition++) {
+      LongArrayList clocks = new LongArrayList();
+      for (Topology.Node node : state.topology().copies(Role.STORE, partition)) {
+        String name = node.member().name();
+        Progress progress = roster.progress(name, partition);
+        if (progress != null && roster.serves(name, partition)) {
+          clocks.add(progress.clockMs() + roster.silentMs(name));
+        }
+      }
+      clocks.sort(null);
+      if (!clocks.isEmpty()) {
+        lag = Math.max(lag, state.clockMs() - clocks.getLong(clocks.size() / 2));
+      }
+    }
+    return lag;
+  }
+}

@@ -1,0 +1,362 @@
+package winnow.ledger.leader;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import winnow.ledger.BackupCalls;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.Founding;
+import winnow.ledger.ImportCalls;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Ids;
+import winnow.model.Lineage;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.SkipIds;
+import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.InUseCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Order;
+import winnow.model.message.Outcome;
+import winnow.model.message.ReachCalls;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
+import winnow.replica.Peers;
+import winnow.runtime.Addressing;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** The ledger's leader for one term. It starts with no memory but the replayed state. */
+public final class Leader {
+  private static final long CUT_EVERY_MS = 1_000;
+
+  /** An election takes less. A ledger that is restored from a copy leaves a longer gap in TIDs. */
+  private static final long NOTEWORTHY_GAP_MICROS = 5_000_000;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Peers peers;
+  private final NodeReports roster;
+  private final IncarnationCheck incarnationCheck;
+  private final OpenSweeps sweeps;
+  private final Admission admission;
+  private final ReadAnswers reads;
+  private final ClusterController controller;
+  private final Lags lags;
+  private final RelinkWatch relinks;
+  private final Timekeeper timekeeper;
+  private final WrongIndexWatch wrongIndex;
+  private final AwaitedApprovals approvals;
+  private final SetsInUse setsInUse;
+  private final Orders orders;
+  private final Imports imports;
+  private final Backups backups;
+  private final LostHistoryDetector histories;
+  private final Sequencer.Appended firstRecord;
+
+  /** Passes each request to whichever leader the member has at the time. */
+  public static void serve(Network network, Addressing addressing, Supplier<Leader> current) {
+    Router router = new Router(network, addressing, current);
+    router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
+    router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
+    router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
+    router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
+    router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
+    router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
+    router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
+    router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
+    router.serve(LedgerCalls.GetWindows.class, Leader::windows);
+    router.serve(ReachCalls.Report.class, (it, report) -> it.relinks.hear(report));
+    router.serve(LedgerCalls.GetAge.class, Leader::age);
+    router.serve(LedgerCalls.GetMoment.class, Leader::moment);
+    router.serve(LedgerCalls.Submit.class, Leader::submit);
+    router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
+    router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
+    router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
+    router.serve(LimitCalls.Ask.class, (it, request) -> it.approvals.ask(request));
+    router.serve(LimitCalls.Withdraw.class, (it, request) -> it.approvals.withdraw(request));
+    router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
+    router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
+    router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
+    router.serve(Status.Get.class, (it, _) -> it.status());
+    router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
+    router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
+    router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
+    router.serve(BackupCalls.GetNews.class, (it, request) -> it.backups.news(request));
+    router.serve(BackupCalls.Report.class, (it, report) -> it.backups.hear(report));
+  }
+
+  /** No request is answered before the term's first record has committed. */
+  private record Router(Network network, Addressing addressing, Supplier<Leader> current) {
+    <Q extends Request<R>, R> void serve(Class<Q> type, BiFunction<Leader, Q, R> handler) {
+      addressing.guard(type, (caller, _) -> current.get().requireInformed(caller));
+      serveAnyone(type, handler);
+    }
+
+    <Q extends Request<R>, R> void serveAnyone(Class<Q> type, BiFunction<Leader, Q, R> handler) {
+      network.serve(
+          type,
+          request -> {
+            Leader leader = current.get();
+            leader.firstRecord.await();
+            return handler.apply(leader, request);
+          });
+    }
+  }
+
+  /**
+   * {@code mayBeRestored} unless this member has seen the log grow since it started. {@code
+   * unledMs} is the time since the last tick.
+   */
+  public Leader(
+      Host host,
+      Loop loop,
+      Sequencer sequencer,
+      LedgerState state,
+      Peers peers,
+      Founding founding,
+      boolean mayBeRestored,
+      long unledMs) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.peers = peers;
+    boolean forced = sequencer.epochAbove() > state.epochAbove();
+    var term = new Lineage.Term(loop.random().nextLong(1, Long.MAX_VALUE), state.position());
+    // With an import open or nothing founded, the ids begin anew, as in any new cluster.
+    boolean givesIds = state.position() > 0 && !state.lastImport().open();
+    Optional<SkipIds> skip =
+        givesIds && (mayBeRestored || forced)
+            ? Optional.of(
+                LostIds.skip(
+                    state, forced ? sequencer.epochAbove() : 0, loop.wallMicros(), loop.random()))
+            : Optional.empty();
+    firstRecord =
+        state.position() == 0
+            ? found(sequencer, founding, term)
+            : beginTerm(sequencer, state, term, forced, skip);
+    RecentChanges recent = new RecentChanges(firstRecord.tid());
+
+    roster = new NodeReports(loop);
+    incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
+    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    backups = new Backups(sequencer, state);
+    sweeps =
+        new OpenSweeps(
+            loop,
+            sequencer,
+            state,
+            ids -> {
+              recent.reclaimed(ids);
+              backups.reclaimed(ids);
+            },
+            new SealWaits(host.counters()),
+            backpressure::heapBytes);
+    if (forced) {
+      sweeps.pause(
+          new Notice.Pause(
+              "a forced recovery may have lost commits, holds and other orders; check, then resume"));
+    }
+    wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
+
+    relinks = new RelinkWatch(state, roster, backpressure);
+    timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
+    admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
+    LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
+    reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
+    lags = new Lags(state, roster);
+    controller = new ClusterController(sequencer, state, roster, lags, founding);
+    imports = new Imports(sequencer, state, admission, sweeps, controller);
+    histories = new LostHistoryDetector(sequencer, state, controller, sweeps, term);
+
+    approvals = new AwaitedApprovals(sequencer, state, sweeps, leadership);
+    setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
+    orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
+
+    every(Timekeeper.TICK_MS, timekeeper::tick);
+    every(Timekeeper.TICK_MS, sweeps.gate()::expire);
+    every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
+    every(
+        Heartbeat.INTERVAL_MS,
+        () -> {
+          backpressure.observe();
+          recent.endWatches(loop.millis(), backpressure.heapBytes());
+          recent.ageIfLarge(sequencer.newest(), state.position(), backpressure.heapBytes());
+        });
+    every(Heartbeat.INTERVAL_MS, controller::place);
+    every(CUT_EVERY_MS, controller::cut);
+
+    every(CUT_EVERY_MS, setsInUse::forgetEnded);
+    every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
+    every(CUT_EVERY_MS, wrongIndex::check);
+  }
+
+  public Sequencer sequencer() {
+    return sequencer;
+  }
+
+  /** Throws Unavailable unless the caller knows this leader's history. */
+  public void requireInformed(Addressing.Envelope caller) {
+    histories.requireInformed(caller);
+  }
+
+  /** Whether another member might hear nodes that this one does not, and that it needs. */
+  public boolean seemsCutOff() {
+    List<Topology.Node> gateways = state.topology().nodes(Role.GATEWAY);
+    return (!gateways.isEmpty() && gateways.stream().noneMatch(Topology.Node::up))
+        || relinks.missesLiveStores();
+  }
+
+  public void stop() {
+    sequencer.stop();
+    sweeps.gate().forgetAll();
+  }
+
+  /** A new database's first records. They are small, so they commit as one batch. */
+  private static Sequencer.Appended found(
+      Sequencer sequencer, Founding founding, Lineage.Term term) {
+    sequencer.append(new Notice.Genesis(founding.partitions(), founding.graceMs()));
+    sequencer.append(
+        tid ->
+            new LedgerRecord.Placement(
+                Topology.unplaced(tid, founding.partitions()).withTerm(term)));
+    sequencer.append(
+        new Commit(
+            new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
+    return sequencer.append(new Notice.NewLeader(term));
+  }
+
+  /**
+   * A term's first records, which commit as one batch. Their topology also replaces any that nodes
+   * took from a part of the log that is lost.
+   */
+  private static Sequencer.Appended beginTerm(
+      Sequencer sequencer,
+      LedgerState state,
+      Lineage.Term term,
+      boolean forced,
+      Optional<SkipIds> skip) {
+    long epoch = forced ? startEpoch(sequencer, state) : 0;
+    Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
+    var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
+    Topology inTerm = state.topology().withTerm(term);
+    Topology next =
+        forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
+    sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
+    skip.ifPresent(sequencer::append);
+    return notice;
+  }
+
+  /** The first record after a forced recovery. It commits in one batch with the pause. */
+  private static long startEpoch(Sequencer sequencer, LedgerState state) {
+    long above = sequencer.epochAbove();
+    long nextId = LostIds.afterForcedRecovery(state.nextId(), above);
+    return sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
+  }
+
+  private void every(long pauseMs, Runnable duty) {
+    loop.spawn(
+        () -> {
+          try {
+            firstRecord.await();
+            for (loop.sleep(pauseMs); !sequencer.stopped(); loop.sleep(pauseMs)) {
+              duty.run();
+            }
+          } catch (Unavailable e) {
+            // The term is over.
+          }
+        });
+  }
+
+  private Outcome submit(LedgerCalls.Submit request) {
+    histories.requireKept(request.from());
+    if (request.record() instanceof Notice.Marker) {
+      admission.refuseWhileImporting();
+    }
+    if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
+      return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
+    }
+    Sequencer.Appended appended =
+        switch (request.record()) {
+          case Notice.Rebuild _ -> sweeps.rebuild();
+          case Notice.Pause pause -> sweeps.pause(pause);
+          case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
+          case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _, LedgerRecord.Rebuilt _ ->
+              sequencer.append(request.record());
+          default ->
+              throw new Unavailable(
+                  "only the ledger writes a " + request.record().getClass().getSimpleName());
+        };
+    return new Outcome.Accepted(appended.await());
+  }
+
+  /** A rebuild may end just after the marker, or begin just before it, in the same batch. */
+  private Outcome markWholeIndex() {
+    if (!state.rebuild().wanted()) {
+      Outcome marked = submit(new LedgerCalls.Submit(new Notice.Marker()));
+      if (!state.rebuild().wanted()) {
+        return marked;
+      }
+    }
+    return new Outcome.Refused(Outcome.Reason.REBUILDING);
+  }
+
+  private Request.Done hear(LedgerCalls.Heartbeats request) {
+    request.heartbeats().stream()
+        .filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
+        .forEach(roster::hear);
+    request.heartbeats().forEach(beat -> beat.seen().forEach(histories::hear));
+    return new Request.Done();
+  }
+
+  private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {
+    return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
+  }
+
+  private LedgerCalls.Age age(LedgerCalls.GetAge request) {
+    return new LedgerCalls.Age(
+        state.history().ageMs(request.tid(), state.clockMs()),
+        state.history().covers(request.tid()));
+  }
+
+  private LedgerCalls.Moment moment(LedgerCalls.GetMoment request) {
+    sequencer.confirm();
+    return request.clockMs() > state.clockMs()
+        ? new LedgerCalls.Moment(state.position(), state.clockMs())
+        : state.history().at(request.clockMs());
+  }
+
+  /** In a fiber. Operators empty the next disk once it is healthy, so that is checked afresh. */
+  private Status status() {
+    Status heard = status(List.of());
+    return heard.healthy()
+        ? status(
+            incarnationCheck.unconfirmed(
+                () -> StatusReport.holders(state.topology(), roster, peers)))
+        : heard;
+  }
+
+  private Status status(List<String> unconfirmed) {
+    timekeeper.logLostTime();
+    controller.recordAnalysis();
+    List<Status.Sweep> listed =
+        Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
+    return new StatusReport(state, roster, peers, listed)
+        .build(unconfirmed, lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
+  }
+}

@@ -1,0 +1,309 @@
+package winnow.ledger.leader;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import winnow.ledger.placement.Planner;
+import winnow.ledger.state.GraceClock;
+import winnow.ledger.state.LedgerState;
+import winnow.model.codec.Codec;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.Ordered;
+import winnow.model.message.Order;
+import winnow.model.message.Order.Answer;
+import winnow.model.message.Status;
+
+/**
+ * Carries out operators' orders. An order may arrive twice, or long after its sender gave up. So
+ * each acts once, and is turned away if it would undo something that was done after it was made.
+ */
+final class Orders {
+  private static final Codec<Order> ORDERS = Codec.of(Order.class);
+  private static final int MAX_TEXT_CHARS = 200;
+  private static final int MAX_HOLDS = 1_000;
+  private static final int MAX_PAUSES = 100;
+  private static final long MAX_HOLD_MS = 365L * 24 * 3_600_000;
+
+  /**
+   * An order that is fit to be carried out.
+   *
+   * @param effect names what it does
+   * @param undoes the effects of other orders that it would reverse
+   * @param unprotects whether it lets something go that is protected now, without naming that
+   *     protection by its id
+   * @param action appends its records, without waiting
+   */
+  private record Change(String effect, Set<String> undoes, boolean unprotects, Runnable action) {
+    Change(String effect, Set<String> undoes, Runnable action) {
+      this(effect, undoes, false, action);
+    }
+
+    Change unprotectingIf(boolean condition) {
+      return new Change(effect, undoes, condition, action);
+    }
+
+    /** A change to a setting, which any later change to that setting outdates. */
+    static Change ofSetting(String effect, Runnable action) {
+      return new Change(effect, Set.of(effect), action);
+    }
+  }
+
+  /** Ends the checking of an order with this answer. */
+  private static final class Objection extends RuntimeException {
+    private final transient Answer answer;
+
+    Objection(Answer answer) {
+      super(null, null, false, false);
+      this.answer = answer;
+    }
+  }
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final Timekeeper timekeeper;
+  private final OpenSweeps sweeps;
+  private final AwaitedApprovals approvals;
+  private final ClusterController controller;
+
+  Orders(
+      Sequencer sequencer,
+      LedgerState state,
+      Timekeeper timekeeper,
+      OpenSweeps sweeps,
+      AwaitedApprovals approvals,
+      ClusterController controller) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.timekeeper = timekeeper;
+    this.sweeps = sweeps;
+    this.approvals = approvals;
+    this.controller = controller;
+  }
+
+  /** In a fiber. */
+  Answer carryOut(Order.Give request) {
+    sequencer.confirm();
+    do {
+      controller.awaitPlaced();
+      timekeeper.awaitTurn();
+    } while (controller.isPlacing());
+    try {
+      return carryOutOnce(request);
+    } catch (Objection e) {
+      return e.answer;
+    }
+  }
+
+  private Answer carryOutOnce(Order.Give request) {
+    Order.Ticket ticket = request.ticket();
+    require(ticket.position() <= state.position(), "the order's ticket is not of this database");
+    long content = Hashing.murmur3_128().hashBytes(ORDERS.encode(request.order())).asLong();
+    List<Ordered> since =
+        state
+            .orders()
+            .after(ticket.position())
+            .orElseThrow(() -> outdated("it is too old to tell what has been ordered since"));
+    for (Ordered earlier : since) {
+      if (earlier.nonce() == ticket.nonce()) {
+        require(
+            earlier.content() == 0 || earlier.content() == content,
+            "this ticket was used for another order; get one for each");
+        return new Order.CarriedOut(earlier.tid());
+      }
+    }
+    if (ticket.position() < state.epochAbove()) {
+      throw outdated("recovery was forced after it was made");
+    }
+    if (state.topology().doubts(ticket.position())) {
+      throw outdated("the ledger was restored from an older copy after it was made");
+    }
+    Change change = check(ticket, request.order());
+    for (Ordered newer : since) {
+      boolean mayBeARepeat = !request.ownTicket() && newer.effect().equals(change.effect());
+      if (mayBeARepeat || change.undoes().contains(newer.effect())) {
+        throw outdated("after it was made, another order " + newer.effect());
+      }
+    }
+    // No node can tell how long the network has held such an order up.
+    require(
+        request.ownTicket() || !change.unprotects(),
+        "an order that takes protection away needs a ticket, so that a late copy of it cannot end"
+            + " a newer protection. Get one from /v1/ticket, and send it as 'ticket'");
+    change.action().run();
+    long tid = sequencer.newest();
+    timekeeper.endTurn(
+        sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
+    return new Order.CarriedOut(tid);
+  }
+
+  private Change check(Order.Ticket ticket, Order order) {
+    return switch (order) {
+      case Order.Pause pause -> pause(pause.reason());
+      case Order.Resume resume -> resume(ticket, resume.pause());
+      case Order.Hold hold -> hold(hold);
+      case Order.ReleaseHold(String name) ->
+          new Change(
+                  released(name),
+                  Set.of(held(name)),
+                  () -> sequencer.append(new LedgerRecord.ReleaseHold(name)))
+              .unprotectingIf(holdNamed(name).isPresent());
+      case Order.SetGrace(long graceMs) -> {
+        requireNone(GraceClock.objectionToGrace(graceMs));
+        yield Change.ofSetting(
+                "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)))
+            .unprotectingIf(graceMs < state.clock().graceMs());
+      }
+      case Order.SetSweepLimit(long objects) -> {
+        require(objects >= 1, "the sweep limit must be at least 1 object");
+        yield Change.ofSetting(
+                "set the sweep limit",
+                () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(objects)))
+            .unprotectingIf(objects > state.sweepTerms().limit());
+      }
+      case Order.Approve(long commit) -> {
+        require(
+            approvals.mayApprove(commit),
+            "no sweep " + commit + " awaits approval; status lists those that do");
+        yield new Change(
+            "approved " + commit,
+            Set.of(),
+            () -> sequencer.append(new LedgerRecord.ApproveOrphans(commit)));
+      }
+      case Order.Rebuild _ -> {
+        require(
+            !state.lastImport().open(), "an import is under way; the index is built when it ends");
+        yield Change.ofSetting(
+            "began a rebuild",
+            () -> sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
+      }
+      case Order.ForgetBackups _ ->
+          Change.ofSetting(
+              "forgot the backups", () -> sequencer.append(new LedgerRecord.ForgetBackups()));
+      case Order.Drain(String node) -> {
+        requireNone(Planner.objectionToDraining(state.topology(), node));
+        yield Change.ofSetting("drained " + node, () -> controller.drain(node));
+      }
+    };
+  }
+
+  private Change pause(String given) {
+    require(
+        given.length() <= MAX_TEXT_CHARS,
+        "a pause's reason may have at most " + MAX_TEXT_CHARS + " characters");
+    require(
+        sweeps.pauses().standing().size() < MAX_PAUSES,
+        "there are " + MAX_PAUSES + " pauses already; resume some first");
+    String reason = given.isBlank() ? "paused by an operator" : given;
+    return new Change(
+        "paused for '" + reason + "'", Set.of(resumed(reason)), () -> sweeps.pauses().add(reason));
+  }
+
+  /** Ending a pause that does not stand changes nothing, so that scripts can be run again. */
+  private Change resume(Order.Ticket ticket, long id) {
+    requireNone(WrongIndexWatch.objectionToResuming(state).orElse(""));
+    List<Status.Pause> meant =
+        sweeps.pauses().standing().stream().filter(pause -> id == 0 || pause.id() == id).toList();
+    if (meant.isEmpty()) {
+      return new Change("resumed nothing", Set.of(), () -> {});
+    }
+    require(
+        meant.size() == 1,
+        meant.stream()
+            .map(pause -> pause.id() + " (" + pause.reason() + ")")
+            .collect(Collectors.joining(", ", "several pauses stand; name the one to end: ", "")));
+    Status.Pause pause = meant.getFirst();
+    if (pause.id() > ticket.position()) {
+      throw outdated("after it was made, reclaiming was paused: " + pause.reason());
+    }
+    return new Change(resumed(pause.reason()), Set.of(), () -> sweeps.pauses().end(pause))
+        .unprotectingIf(id == 0);
+  }
+
+  private Change hold(Order.Hold order) {
+    String name = order.name();
+    require(
+        !name.isBlank() && name.length() <= MAX_TEXT_CHARS,
+        "a hold needs a name of 1 to " + MAX_TEXT_CHARS + " characters");
+    require(
+        order.lifetimeMs() >= 1 && order.lifetimeMs() <= MAX_HOLD_MS,
+        "a hold must last between 1 ms and 365 days");
+    Optional<LedgerRecord.Hold> renewed = holdNamed(name);
+    require(
+        renewed.isPresent() || state.holds().size() < MAX_HOLDS,
+        "there are " + MAX_HOLDS + " holds already; release one first");
+    LedgerRecord.Hold asked = newHold(order);
+    LedgerRecord.Hold hold = renewed.map(old -> renew(old, asked, order.shorten())).orElse(asked);
+    return new Change(
+            held(name),
+            order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
+            () -> sweeps.hold(hold))
+        .unprotectingIf(renewed.filter(old -> hold.untilMs() < old.untilMs()).isPresent());
+  }
+
+  private Optional<LedgerRecord.Hold> holdNamed(String name) {
+    return state.holds().stream().filter(hold -> hold.name().equals(name)).findAny();
+  }
+
+  private LedgerRecord.Hold newHold(Order.Hold order) {
+    GraceClock clock = state.clock();
+    boolean fromTid = order.from() != 0;
+    require(
+        !fromTid || order.from() >= clock.floor().oldestSnapshot(),
+        "TID " + order.from() + " has left the grace window, so a hold cannot start there");
+    require(
+        order.from() <= state.position(),
+        "TID " + order.from() + " has not been given out, so a hold cannot start there");
+    require(
+        !fromTid || !state.topology().doubts(order.from()),
+        "TID " + order.from() + " may be of a lost history, so a hold cannot start there");
+    GraceClock.Floor floor = fromTid ? clock.floorKeeping(order.from()) : clock.floor();
+    return new LedgerRecord.Hold(
+        order.name(),
+        floor.tid(),
+        timekeeper.nowMs() + order.lifetimeMs(),
+        floor.oldestSnapshot(),
+        fromTid);
+  }
+
+  /** A renewal keeps all that the hold kept, and for as long unless it is asked to shorten it. */
+  private static LedgerRecord.Hold renew(
+      LedgerRecord.Hold old, LedgerRecord.Hold asked, boolean shorten) {
+    LedgerRecord.Hold lower = old.floor() < asked.floor() ? old : asked;
+    return new LedgerRecord.Hold(
+        old.name(),
+        lower.floor(),
+        shorten ? asked.untilMs() : Math.max(old.untilMs(), asked.untilMs()),
+        lower.oldestSnapshot(),
+        old.fromTid() && asked.fromTid());
+  }
+
+  private static String resumed(String reason) {
+    return "ended the pause '" + reason + "'";
+  }
+
+  private static String held(String name) {
+    return "added or renewed the hold '" + name + "'";
+  }
+
+  private static String released(String name) {
+    return "released the hold '" + name + "'";
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new Objection(new Order.Refused(otherwise));
+    }
+  }
+
+  private static void requireNone(String objection) {
+    require(objection.isEmpty(), objection);
+  }
+
+  private static Objection outdated(String why) {
+    return new Objection(
+        new Order.Outdated(
+            "the order was not carried out: " + why + ". Give it again if it is still wanted"));
+  }
+}

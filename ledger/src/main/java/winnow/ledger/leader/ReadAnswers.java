@@ -1,0 +1,56 @@
+package winnow.ledger.leader;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.state.LedgerState;
+import winnow.model.message.LedgerCalls;
+
+/** What a reader must know from the leader before it can trust a copy's answer. In a fiber. */
+final class ReadAnswers {
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final RecentChanges recent;
+  private final Admission admission;
+  private final LeadershipCheck leadership;
+
+  ReadAnswers(
+      Sequencer sequencer,
+      LedgerState state,
+      RecentChanges recent,
+      Admission admission,
+      LeadershipCheck leadership) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.recent = recent;
+    this.admission = admission;
+    this.leadership = leadership;
+  }
+
+  LedgerCalls.Newest newest() {
+    return confirmed(state.newest());
+  }
+
+  CommitCalls.Changes changes(long[] ids) {
+    long end = state.position();
+    long least = admission.importedBy(end);
+    long[] settled = new long[ids.length];
+    Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
+    return confirmed(new CommitCalls.Changes(state.newest(), settled, sequencer.newest()));
+  }
+
+  /** The memory includes what is only appended, so it waits for that to commit. */
+  CommitCalls.Reclaimed reclaimed(CommitCalls.GetReclaimed request) {
+    long[] ids = request.ids();
+    boolean known = recent.reachesBackTo(request.since());
+    int[] which = IntStream.range(0, ids.length).filter(i -> recent.wasReclaimed(ids[i])).toArray();
+    sequencer.confirm();
+    return new CommitCalls.Reclaimed(known, which, state.newest().oldestSnapshot());
+  }
+
+  /** The state at the question is new enough, and stores have had longer to reach it. */
+  private <T> T confirmed(T answer) {
+    leadership.confirm();
+    return answer;
+  }
+}

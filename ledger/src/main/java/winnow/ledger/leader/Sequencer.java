@@ -1,0 +1,199 @@
+package winnow.ledger.leader;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
+import winnow.model.log.SweepRecord;
+import winnow.runtime.Consensus;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Gives TIDs and turns records into batches, for one term.
+ *
+ * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
+ * That holds because a term's batches commit as a prefix, and the deciding state ends with the
+ * term. Batches leave 2 ms apart and only a few are in flight, so they grow with the load.
+ */
+public final class Sequencer {
+  private static final int MAX_IN_FLIGHT = 4;
+  private static final long SPACING_MS = 2;
+  private static final long BATCH_BYTES = 2 << 20;
+  private static final long MAX_QUEUED_BYTES = 192 << 20;
+
+  /** A record's place, and the moment at which a quorum has it. */
+  record Appended(long tid, Promise<Boolean> durable) {
+    /** In a fiber. Throws Unavailable if the term ends first, with the outcome unknown. */
+    long await() {
+      durable.await();
+      return tid;
+    }
+  }
+
+  private static final class Pending {
+    final Batch batch;
+    final Promise<Boolean> durable = new Promise<>();
+    long bytes;
+    long sentNanos;
+
+    Pending(long previous) {
+      batch = new Batch(previous, new ArrayList<>());
+    }
+  }
+
+  private final Loop loop;
+  private final Consensus consensus;
+  private final long term;
+  private final ArrayDeque<Pending> queued = new ArrayDeque<>();
+  private final ArrayDeque<Pending> inFlight = new ArrayDeque<>();
+  private long newest;
+  private long queuedBytes;
+  private long slowestNanos;
+  private boolean resting;
+  private boolean stopped;
+
+  public Sequencer(Loop loop, Consensus consensus, long term, long position) {
+    this.loop = loop;
+    this.consensus = consensus;
+    this.term = term;
+    newest = position;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  /** The batch that commits next, which spares the leader from decoding its own. */
+  public Batch oldestInFlight() {
+    return inFlight.getFirst().batch;
+  }
+
+  /** The oldest batch in flight has committed and been applied. */
+  public void committed() {
+    Pending done = inFlight.remove();
+    queuedBytes -= done.bytes;
+    slowestNanos = Math.max(slowestNanos, loop.nanos() - done.sentNanos);
+    done.durable.complete(true);
+    send();
+  }
+
+  long epochAbove() {
+    return consensus.epochAbove();
+  }
+
+  /** The newest TID given, committed or not. */
+  long newest() {
+    return newest;
+  }
+
+  Appended append(LogRecord record) {
+    return append(_ -> record);
+  }
+
+  /** Appends a record that names its own TID. */
+  Appended append(LongFunction<LogRecord> recordAt) {
+    return appendAbove(newest, recordAt);
+  }
+
+  /** Appends a record whose TID is also above {@code aboveTid}. */
+  Appended appendAbove(long aboveTid, LongFunction<LogRecord> recordAt) {
+    long tid = Math.max(Math.max(newest, aboveTid) + 1, loop.wallMicros());
+    LogRecord record = recordAt.apply(tid);
+    long bytes = roughSize(record);
+    Pending pending = room(bytes);
+    pending.batch.entries().add(new Entry(tid, record));
+    pending.bytes += bytes;
+    queuedBytes += bytes;
+    newest = tid;
+    return new Appended(tid, pending.durable);
+  }
+
+  /**
+   * In a fiber: waits for all appended so far, and for proof that this member led after the call.
+   */
+  void confirm() {
+    barrier().await();
+  }
+
+  /** Adds no record, and is durable once all appended so far is. */
+  Appended barrier() {
+    return new Appended(newest, room(0).durable);
+  }
+
+  boolean overloaded() {
+    return queuedBytes > MAX_QUEUED_BYTES;
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
+
+  /** How long the slowest batch since the last call took to commit. */
+  long takeSlowestMicros() {
+    long micros = slowestNanos / 1_000;
+    slowestNanos = 0;
+    return micros;
+  }
+
+  void stop() {
+    stopped = true;
+    Stream.concat(inFlight.stream(), queued.stream())
+        .toList()
+        .forEach(pending -> pending.durable.fail(deposed()));
+    inFlight.clear();
+    queued.clear();
+  }
+
+  private Pending room(long bytes) {
+    if (stopped) {
+      throw deposed();
+    }
+    if (queued.isEmpty() || (bytes > 0 && queued.getLast().bytes + bytes > BATCH_BYTES)) {
+      queued.add(new Pending(newest));
+      loop.execute(this::send);
+    }
+    return queued.getLast();
+  }
+
+  private void send() {
+    if (!queued.isEmpty() && !resting && inFlight.size() < MAX_IN_FLIGHT) {
+      resting = true;
+      loop.after(SPACING_MS, this::endRest);
+      Pending next = queued.remove();
+      next.sentNanos = loop.nanos();
+      inFlight.add(next);
+      consensus.append(term, next.batch.encode());
+    }
+  }
+
+  private void endRest() {
+    resting = false;
+    send();
+  }
+
+  private static Unavailable deposed() {
+    return new Unavailable("the ledger's leader changed");
+  }
+
+  private static long roughSize(LogRecord record) {
+    if (record instanceof LedgerRecord.Ordered) {
+      return 0; // It never opens a batch, so it commits together with the order's own record.
+    }
+    return 64
+        + switch (record) {
+          case Commit commit -> commit.bytes();
+          case SweepRecord.Condemn condemn -> condemn.ids().bytes();
+          case SweepRecord.Spare spare -> spare.ids().bytes();
+          case CollectorRecord _ -> 16 << 10;
+          default -> 0;
+        };
+  }
+}

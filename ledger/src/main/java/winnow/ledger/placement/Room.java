@@ -1,0 +1,45 @@
+package winnow.ledger.placement;
+
+import winnow.model.Role;
+import winnow.model.message.Heartbeat;
+
+/**
+ * What is left of a node's disk, in levels: the whole reserves that are free, up to three.
+ *
+ * @param reserveBytes 0 if it is not known what would fit, which counts as plenty
+ * @param doubts each doubles the size that a copy is feared to have
+ */
+record Room(boolean full, long freeBytes, long reserveBytes, int doubts) {
+  static final int PLENTY = 3;
+  static final Room UNKNOWN = new Room(false, 0, 0, 0);
+
+  /** From here on, no copy is trusted to fit. */
+  private static final int MOST_DOUBTS = 16;
+
+  static final Room UNHEARD_STORE = new Room(false, 0, 0, MOST_DOUBTS);
+
+  /** Nothing says how large an index's partition is. */
+  static Room of(Heartbeat node, int movesCalledOff) {
+    return node.member().role() == Role.STORE
+        ? new Room(
+            node.full(),
+            node.freeBytes(),
+            node.counter(Heartbeat.DISK_RESERVE_BYTES),
+            movesCalledOff)
+        : new Room(node.full(), 0, 0, 0);
+  }
+
+  boolean isHeard() {
+    return !equals(UNHEARD_STORE);
+  }
+
+  /** Like {@link #levelWith}, if the copies are as large as feared. */
+  int fearedLevelWith(long bytes) {
+    return doubts >= MOST_DOUBTS ? 0 : levelWith(bytes << doubts);
+  }
+
+  /** The level once so many more bytes have arrived. At 0 the disk is full. */
+  int levelWith(long bytes) {
+    return reserveBytes == 0 ? PLENTY : Math.clamp((freeBytes - bytes) / reserveBytes, 0, PLENTY);
+  }
+}

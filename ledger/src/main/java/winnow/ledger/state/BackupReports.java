@@ -1,0 +1,43 @@
+package winnow.ledger.state;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import winnow.model.log.LedgerRecord.BackedUp;
+
+/** The last report of each backup, so that a new leader knows of one that has stopped. */
+public final class BackupReports {
+  private static final int MOST_BACKUPS = 16;
+
+  private static final Comparator<BackedUp> FURTHEST_FIRST =
+      Comparator.comparingLong(BackedUp::tid).thenComparingLong(BackedUp::position).reversed();
+
+  private final List<BackedUp> reports;
+
+  BackupReports(List<BackedUp> saved) {
+    reports = new ArrayList<>(saved);
+  }
+
+  /** That of the backup which can restore the newest state. */
+  public Optional<BackedUp> furthest() {
+    return reports.stream().findFirst();
+  }
+
+  void apply(BackedUp report) {
+    reports.removeIf(earlier -> earlier.backup() == report.backup());
+    reports.add(report);
+    reports.sort(FURTHEST_FIRST);
+    if (reports.size() > MOST_BACKUPS) {
+      reports.removeLast();
+    }
+  }
+
+  void forget() {
+    reports.clear();
+  }
+
+  List<BackedUp> save() {
+    return List.copyOf(reports);
+  }
+}

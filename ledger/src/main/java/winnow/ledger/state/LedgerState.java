@@ -1,0 +1,507 @@
+package winnow.ledger.state;
+
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import winnow.gate.OpenSet;
+import winnow.gate.OpenSets;
+import winnow.model.IdLine;
+import winnow.model.Ids;
+import winnow.model.Topology;
+import winnow.model.codec.Since;
+import winnow.model.log.Batch;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.Analysed;
+import winnow.model.log.LedgerRecord.Cut;
+import winnow.model.log.LedgerRecord.Hold;
+import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.InUseCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Status;
+
+/** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
+public final class LedgerState {
+  private static final long DEFAULT_SWEEP_LIMIT = 500_000_000;
+
+  /** The id of a pause of 0.1.0, which kept one reason and no TID. */
+  private static final long OLD_PAUSE = 1;
+
+  /** Counts over the database's life. */
+  public record Totals(long commits, long objectsReclaimed, long bytesReclaimed) {}
+
+  /** The last audit's end, and its findings if it had any. */
+  public record LastAudit(long clockMs, String findings, @Since(2) long tid) {}
+
+  /** The import that began at {@code tid}, which is 0 if none ever did, and where it ended. */
+  public record Import(long load, long tid, boolean open, @Since(3) long end) {
+    public Import(long load, long tid, boolean open) {
+      this(load, tid, open, 0);
+    }
+  }
+
+  /**
+   * Why the index must be built from the stores, or nothing; and the marker of the last attempt.
+   */
+  public record Rebuild(String reason, long marker) {
+    static final Rebuild NONE = new Rebuild("", 0);
+
+    public boolean wanted() {
+      return !reason.isEmpty();
+    }
+
+    /** The marker of the attempt that is under way, or 0. */
+    public long attempt() {
+      return wanted() ? marker : 0;
+    }
+  }
+
+  record Saved(
+      Rebuild rebuild,
+      long position,
+      long lastCommit,
+      long nextId,
+      long epochAbove,
+      GraceClock.Saved clock,
+      List<Hold> holds,
+      String reasonOfOldPause,
+      long sweepLimit,
+      Totals totals,
+      Import lastImport,
+      Topology topology,
+      Cut cut,
+      Analysed analysed,
+      LastAudit lastAudit,
+      @Since(2) List<Status.Pause> pauses,
+      @Since(2) RecentOrders.Saved orders,
+      @Since(2) List<LedgerCalls.Moment> history,
+      @Since(2) IndexStanding index,
+      @Since(2) SweepLimit.Saved approvals,
+      @Since(3) long[] lostTerms,
+      @Since(3) LedgerRecord.SkipIds lastSkip,
+      @Since(3) List<LedgerRecord.BackedUp> backups,
+      @Since(3) List<InUseCalls.Seen> setsInUse,
+      @Since(3) boolean gaveIds) {
+    static final Saved START =
+        new Saved(
+            Rebuild.NONE,
+            0,
+            0,
+            Ids.FIRST,
+            0,
+            GraceClock.Saved.START,
+            List.of(),
+            "",
+            DEFAULT_SWEEP_LIMIT,
+            new Totals(0, 0, 0),
+            new Import(0, 0, false),
+            Topology.unplaced(0, 0),
+            new Cut(0, 0),
+            new Analysed(0, 0, 0, 0, 0),
+            new LastAudit(0, "", 0),
+            List.of(),
+            RecentOrders.Saved.START,
+            List.of(),
+            IndexStanding.START,
+            SweepLimit.Saved.START,
+            new long[0],
+            new LedgerRecord.SkipIds(0, 0),
+            List.of(),
+            List.of(),
+            false);
+  }
+
+  private final RecentRequests requests;
+  private final OpenSets openSets;
+  private final GraceClock clock;
+  private final SweepLimit sweepLimit;
+  private final Handovers handovers;
+  private final ClockHistory history;
+  private final RecentOrders orders;
+  private final BackupReports backups;
+  private final List<Status.Pause> pauses;
+  private final LongArrayList lostTerms;
+  private final Map<String, Hold> holds = new TreeMap<>();
+
+  /** The log's clock when each node went down. It is not saved: a restart counts from the save. */
+  private Map<String, Long> downSinceMs = Map.of();
+
+  private long position;
+  private long lastCommit;
+  private long nextId;
+  private boolean gaveIds;
+  private LedgerRecord.SkipIds lastSkip;
+  private long epochAbove;
+
+  private Totals totals;
+  private Import lastImport;
+  private Rebuild rebuild;
+  private Topology topology;
+  private Cut cut;
+  private Analysed analysed;
+  private LastAudit lastAudit;
+  private IndexStanding index;
+  private List<InUseCalls.Seen> setsInUse;
+
+  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
+    this.openSets = openSets;
+    this.requests = requests;
+    clock = new GraceClock(saved.clock());
+    saved.holds().forEach(hold -> holds.put(hold.name(), hold));
+    position = saved.position();
+    handovers = new Handovers(position);
+    lastCommit = saved.lastCommit();
+    nextId = saved.nextId();
+    gaveIds = saved.gaveIds();
+    lastSkip = saved.lastSkip();
+    epochAbove = saved.epochAbove();
+    history = new ClockHistory(saved.history());
+    orders = new RecentOrders(saved.orders());
+    setsInUse = saved.setsInUse();
+    backups = new BackupReports(saved.backups());
+    pauses = new ArrayList<>(saved.pauses());
+    if (!saved.reasonOfOldPause().isEmpty()) {
+      pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
+    }
+    sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId, position);
+    lostTerms = new LongArrayList(saved.lostTerms());
+    totals = saved.totals();
+    lastImport = saved.lastImport();
+    rebuild = saved.rebuild();
+    topology = saved.topology();
+    noteWhoIsDown();
+    cut = saved.cut();
+    analysed = saved.analysed();
+    lastAudit = saved.lastAudit();
+    index = saved.index();
+  }
+
+  Saved save() {
+    return new Saved(
+        rebuild,
+        position,
+        lastCommit,
+        nextId,
+        epochAbove,
+        clock.save(),
+        holds(),
+        "",
+        sweepLimit.terms().limit(),
+        totals,
+        lastImport,
+        topology,
+        cut,
+        analysed,
+        lastAudit,
+        pauses(),
+        orders.save(),
+        history.save(),
+        index,
+        sweepLimit.save(),
+        lostTerms.toLongArray(),
+        lastSkip,
+        backups.save(),
+        setsInUse,
+        gaveIds);
+  }
+
+  void apply(Batch batch) {
+    if (batch.previous() != position) {
+      throw new IllegalStateException(
+          "the log has a gap: this member is at "
+              + position
+              + " and the next batch follows "
+              + batch.previous()
+              + "; once the other members are proven, move this one's folder aside and start it again");
+    }
+    for (Entry entry : batch.entries()) {
+      position = entry.tid();
+      sweepLimit.apply(entry, clockMs());
+      handovers.apply(position, entry.record(), openSets);
+      switch (entry.record()) {
+        case Commit commit -> {
+          if (lastCommit == 0) {
+            clock.foundedBy(position);
+          }
+          lastCommit = position;
+          totals =
+              new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
+          requests.add(commit.request(), position);
+        }
+        case SweepRecord record -> apply(record);
+        case Notice notice -> apply(notice);
+        case LedgerRecord record -> apply(record);
+        case CollectorRecord _ -> {}
+      }
+    }
+  }
+
+  private void apply(SweepRecord record) {
+    Optional<OpenSet> set = openSets.apply(position, record);
+    if (record instanceof SweepRecord.Execute execute) {
+      set.ifPresent(openSets::forget);
+      totals =
+          new Totals(
+              totals.commits(),
+              totals.objectsReclaimed() + execute.objects(),
+              totals.bytesReclaimed() + execute.bytes());
+    }
+  }
+
+  private void apply(Notice notice) {
+    openSets.apply(notice);
+    switch (notice) {
+      case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
+      case Notice.Tick tick -> {
+        clock.apply(position, tick, lastCommit, analysed().settledMs());
+        history.tick(position, tick.clockMs());
+        orders.expire(tick.clockMs());
+        holds.values().removeIf(hold -> hold.untilMs() <= tick.clockMs());
+      }
+      case Notice.Pause pause -> {
+        if (!pause.separate()) {
+          pauses.clear();
+        }
+        pauses.add(new Status.Pause(pause.separate() ? position : OLD_PAUSE, pause.reason()));
+      }
+      case Notice.Resume _ -> pauses.clear();
+      case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
+      case Notice.Rebuild _ ->
+          rebuild =
+              new Rebuild(
+                  rebuild.wanted() ? rebuild.reason() : "an attempt began as another ended",
+                  position);
+      case Notice.Base base -> {
+        rebuild = new Rebuild("data was imported", 0);
+        lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
+        lastCommit = position;
+        nextId = Math.max(nextId, base.nextId());
+        lastSkip = new LedgerRecord.SkipIds(nextId, position);
+      }
+      case Notice.NewLeader _, Notice.Marker _ -> {}
+    }
+  }
+
+  private void apply(LedgerRecord record) {
+    switch (record) {
+      case LedgerRecord.Allocate allocate -> {
+        nextId = allocate.nextId();
+        gaveIds = true;
+      }
+      case LedgerRecord.Refused(RequestKey request, int ground) ->
+          requests.addRefusal(request, ground, position);
+      case LedgerRecord.SkipIds skip -> {
+        lastSkip = skip;
+        nextId = skip.nextId();
+      }
+      case LedgerRecord.LostTerm lost -> lostTerms.add(lost.id());
+      case LedgerRecord.Epoch epoch -> {
+        epochAbove = epoch.aboveTid();
+        nextId = epoch.nextId();
+      }
+      case LedgerRecord.Placement placement -> {
+        topology = placement.topology();
+        noteWhoIsDown();
+      }
+      case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
+      case LedgerRecord.BackedUp report -> backups.apply(report);
+      case LedgerRecord.ForgetBackups _ -> backups.forget();
+      case Cut next -> cut = next;
+      case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
+      case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
+      case Hold hold -> holds.put(hold.name(), hold);
+      case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
+      case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
+      case LedgerRecord.SetSweepLimit _,
+          LedgerRecord.ApproveOrphans _,
+          LedgerRecord.AskApproval _,
+          LedgerRecord.WithdrawQuestion _ -> {}
+      case Analysed next ->
+          analysed =
+              new Analysed(
+                  Math.max(analysed.position(), next.position()),
+                  Math.max(analysed.clockMs(), next.clockMs()),
+                  Math.max(analysed.settledMs(), next.settledMs()),
+                  next.purgedMs(),
+                  next.erasedMs());
+      case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
+      case LedgerRecord.Rebuilt built -> {
+        if (built.marker() == rebuild.marker()) {
+          rebuild = new Rebuild("", built.marker());
+          index = index.rebuiltAt(built.marker());
+        }
+      }
+      case LedgerRecord.IndexFault fault -> index = index.with(fault);
+      case LedgerRecord.Audited audit -> {
+        // A late repeat must not hide what a newer audit found.
+        if (audit.tid() >= lastAudit.tid()) {
+          lastAudit = new LastAudit(clockMs(), audit.findings(), audit.tid());
+        }
+      }
+    }
+  }
+
+  private void noteWhoIsDown() {
+    downSinceMs =
+        topology.nodes().stream()
+            .filter(node -> !node.up())
+            .map(node -> node.member().name())
+            .collect(
+                Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
+  }
+
+  public long windowDelayMs() {
+    return clock.delayMs();
+  }
+
+  /** Whether orphans wait because a new index counts every object as used when it was built. */
+  public boolean windowsRestarted() {
+    return rebuild.wanted() || clock.time().floor() < rebuild.marker();
+  }
+
+  /** For each node that is down, the least time that it has been so. */
+  public Map<String, Long> downForMs() {
+    long now = clockMs();
+    return Map.copyOf(Maps.transformValues(downSinceMs, since -> now - since));
+  }
+
+  public LedgerCalls.Newest newest() {
+    return new LedgerCalls.Newest(
+        position,
+        lastCommit,
+        clock.time().oldestSnapshot(),
+        nextId,
+        analysed.position(),
+        clockMs() - lastAudit.clockMs(),
+        rebuild.wanted(),
+        rebuild.attempt(),
+        topology.term(),
+        Math.max(nextId, idLine().at(position)));
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long nextId() {
+    return nextId;
+  }
+
+  /** It goes through where the ids last jumped, or else as if they had at the founding. */
+  public IdLine idLine() {
+    return lastSkip.nextId() == 0
+        ? new IdLine(nextId, topology.founded())
+        : new IdLine(lastSkip.nextId(), lastSkip.wallMicros());
+  }
+
+  /** Whether any client was ever given ids. */
+  public boolean gaveIds() {
+    return gaveIds;
+  }
+
+  /** The TID that the last forced recovery started above, or 0. */
+  public long epochAbove() {
+    return epochAbove;
+  }
+
+  /** Whether reclaiming has been paused once for the loss of this term, or of its end. */
+  public boolean knowsAsLost(long term) {
+    return lostTerms.contains(term);
+  }
+
+  public OpenSets openSets() {
+    return openSets;
+  }
+
+  public RecentRequests requests() {
+    return requests;
+  }
+
+  public GraceClock clock() {
+    return clock;
+  }
+
+  public long clockMs() {
+    return clock.time().clockMs();
+  }
+
+  public List<Hold> holds() {
+    return List.copyOf(holds.values());
+  }
+
+  /** Whether some hold stops all reclaiming. */
+  public boolean held() {
+    return holds.values().stream().anyMatch(hold -> !hold.fromTid());
+  }
+
+  /** Oldest first. */
+  public List<Status.Pause> pauses() {
+    return List.copyOf(pauses);
+  }
+
+  public RecentOrders orders() {
+    return orders;
+  }
+
+  public BackupReports backups() {
+    return backups;
+  }
+
+  public ClockHistory history() {
+    return history;
+  }
+
+  public LimitCalls.Terms sweepTerms() {
+    return sweepLimit.terms();
+  }
+
+  public List<InUseCalls.Seen> setsInUse() {
+    return setsInUse;
+  }
+
+  public Handovers handovers() {
+    return handovers;
+  }
+
+  public Totals totals() {
+    return totals;
+  }
+
+  public Import lastImport() {
+    return lastImport;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public Cut cut() {
+    return cut;
+  }
+
+  public Analysed analysed() {
+    return analysed;
+  }
+
+  public LastAudit lastAudit() {
+    return lastAudit;
+  }
+
+  public IndexStanding index() {
+    return index;
+  }
+
+  public Rebuild rebuild() {
+    return rebuild;
+  }
+}

@@ -1,0 +1,143 @@
+package winnow.ledger.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import winnow.gate.OpenSets;
+import winnow.ledger.feed.ChangeHistory;
+import winnow.ledger.feed.FeedTuning;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
+import winnow.model.log.Batch;
+import winnow.runtime.Consensus;
+import winnow.runtime.Consensus.Place;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+
+/**
+ * A member's state and the table that it is saved in: one head row, the open sets, the change feed,
+ * and the request ids. A table without a head is an unfinished copy.
+ */
+public final class LedgerTable {
+  private static final Codec<Head> HEAD = Codec.of(Head.class);
+
+  static final byte[] HEAD_KEY = Keys.of('h');
+
+  /** The log's files hold nothing up to the TID {@code heldAfter}. It is 0 if not known. */
+  record Head(
+      Place place, LedgerState.Saved state, RetainedLog.Saved log, @Since(3) long heldAfter) {
+    static final Head START = at(Place.START, LedgerState.Saved.START, 0, 0);
+
+    /** The head of a member whose consensus log has nothing up to {@code place}. */
+    static Head at(Place place, LedgerState.Saved state, long archivedAfter, long bodiesThrough) {
+      return new Head(
+          place,
+          state,
+          new RetainedLog.Saved(
+              List.of(new RetainedLog.Mark(state.position(), place.index() + 1)),
+              archivedAfter,
+              bodiesThrough),
+          state.position());
+    }
+
+    static Head decode(byte[] row) {
+      return HEAD.decodeVersioned(row, "the ledger's state");
+    }
+
+    KeyValues.Change toRow() {
+
+      return new KeyValues.Change(HEAD_KEY, HEAD.encodeVersioned(this));
+    }
+  }
+
+  private final Consensus consensus;
+  private final KeyValues table;
+  private final ReadDamage damage = new ReadDamage();
+  private final LedgerState state;
+  private final RetainedLog log;
+  private final ChangeHistory changes;
+
+  /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
+  private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
+
+  private long heldAfter;
+  private Place place;
+
+  LedgerTable(Consensus consensus, KeyValues table, Head head, FeedTuning feedTuning) {
+    this.consensus = consensus;
+    this.table = table;
+    place = head.place();
+    heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
+    state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
+    changes =
+        new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
+    log = new RetainedLog(consensus, table, head.log());
+  }
+
+  public LedgerState state() {
+    return state;
+  }
+
+  public Place place() {
+    return place;
+  }
+
+  public void apply(Place at, Batch batch, int bytes) {
+    state.apply(batch);
+    changes.apply(batch);
+    place = at;
+    log.applied(state.position(), at.index(), bytes);
+  }
+
+  /** The log's clock at the oldest commit that its files may hold, or else the present. */
+  public long oldestHeldMs() {
+    long nowMs = state.clockMs();
+    return state.newest().lastCommit() <= heldAfter
+        ? nowMs
+        : nowMs - state.history().ageMs(heldAfter, nowMs);
+  }
+
+  public ChangeHistory changes() {
+    return changes;
+  }
+
+  public ReadDamage damage() {
+    return damage;
+  }
+
+  RetainedLog log() {
+    return log;
+  }
+
+  KeyValues rows() {
+    return table;
+  }
+
+  /**
+   * In a fiber: saves the state, and only then lets consensus drop what the state no longer uses.
+   */
+  void save(Loop loop) {
+    while (!released.isEmpty() && released.getFirst().index() <= consensus.firstHeld()) {
+      heldAfter = released.remove().tid();
+    }
+    Head head = new Head(place, state.save(), log.save(), heldAfter);
+    List<KeyValues.Change> rows = new ArrayList<>();
+    state.requests().save(state.clockMs(), rows::add);
+    state.openSets().save(rows::add);
+    changes.save(rows::add);
+    long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
+    long expired = Math.min(kept, state.clock().time().floor());
+    loop.awaitOffloaded(
+        () -> {
+          changes.dropThrough(expired, rows::add);
+          rows.add(head.toRow());
+          table.write(rows);
+        });
+    RetainedLog.Mark first = head.log().marks().getFirst();
+    consensus.release(head.place(), first.index() - 1);
+    if (!first.equals(released.peekLast())) {
+      released.add(first);
+    }
+  }
+}

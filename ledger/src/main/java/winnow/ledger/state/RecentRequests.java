@@ -1,0 +1,200 @@
+package winnow.ledger.state;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
+import winnow.model.log.RequestKey;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+
+/**
+ * The request ids that committed lately: 12 million of them at 20,000 commits a second.
+ *
+ * <p>They are in rows of the member's table. The heap holds only the rows that are not yet durable,
+ * and a {@link RequestIndex}. So a new id is told at once, and a repeated one costs a read.
+ */
+public final class RecentRequests {
+  /** The most heap that an id takes. */
+  public static final int BYTES_EACH = 12;
+
+  /** The interface promises ten minutes. The rest covers a tick that was under way. */
+  private static final long LIFE_MS = 605_000;
+
+  private static final char REQUESTS = 'r';
+  private static final int IDS_A_ROW = 256;
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  // An entry is four longs.
+  private static final int HIGH = 0;
+  private static final int LOW = 1;
+  private static final int CONTENT = 2;
+  private static final int TID = 3;
+  private static final int WIDTH = 4;
+
+  /** How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground. */
+  public record Known(long content, long tid) {}
+
+  /** A row as it is saved, under a TID that is at or after its last. */
+  private record Stored(long clockMs, long[] entries) {}
+
+  private static final class Row {
+    long tid;
+    int ids;
+
+    /** When it was saved. */
+    long clockMs = Long.MAX_VALUE;
+
+    /** Null once it is durable. */
+    @Nullable LongArrayList entries;
+  }
+
+  private final KeyValueReader table;
+  private final ReadDamage damage;
+
+  /** By number, oldest first. */
+  private final Int2ObjectLinkedOpenHashMap<Row> rows = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final RequestIndex index = new RequestIndex(rows::containsKey);
+  private List<Row> unsaved = new ArrayList<>();
+  private List<Row> inLastSave = List.of();
+  private int newestRow;
+  private long count;
+
+  RecentRequests(KeyValueReader table, ReadDamage damage) {
+    this.table = table;
+    this.damage = damage;
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
+      while (scan.next()) {
+        Stored stored = STORED.decode(scan.value());
+        Row row = startRow();
+        row.tid = Keys.number(scan.key(), 0);
+        row.clockMs = stored.clockMs();
+        for (int at = 0; at < stored.entries().length; at += WIDTH) {
+          addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);
+        }
+      }
+    }
+  }
+
+  public long count() {
+    return count;
+  }
+
+  public Lookup lookUp(RequestKey key) {
+    return new Lookup(key);
+  }
+
+  /** The search for one id. It may be repeated, and reads no row twice. */
+  public final class Lookup {
+    private final RequestKey key;
+    private final IntSet read = new IntArraySet();
+    private @Nullable Known found;
+
+    private Lookup(RequestKey key) {
+      this.key = key;
+    }
+
+    /** In a fiber: reads the saved rows that may hold the id. Returns whether it had to wait. */
+    public boolean readRows(Loop loop) {
+      int before = read.size();
+      for (int number = unreadRow(); number != 0; number = unreadRow()) {
+        byte[] rowKey = Keys.of(REQUESTS, rows.get(number).tid);
+        // A row that has gone meanwhile was forgotten.
+        byte[] value = damage.guard(() -> loop.offload(() -> valueOf(rowKey)).await());
+        found = value.length == 0 ? null : search(STORED.decode(value).entries());
+        read.add(number);
+      }
+      return read.size() > before;
+    }
+
+    /** Exact if the caller has not waited since {@link #readRows}. */
+    public @Nullable Known known() {
+      for (int number : index.rowsOf(key.high(), key.low())) {
+        LongArrayList entries = rows.get(number).entries;
+        if (found == null && entries != null) {
+          found = search(entries.toLongArray());
+        }
+      }
+      return found;
+    }
+
+    /** 0 if there is none, or no need for one. */
+    private int unreadRow() {
+      for (int number : index.rowsOf(key.high(), key.low())) {
+        if (found == null && rows.get(number).entries == null && !read.contains(number)) {
+          return number;
+        }
+      }
+      return 0;
+    }
+
+    private @Nullable Known search(long[] entries) {
+      for (int at = 0; at < entries.length; at += WIDTH) {
+        if (entries[at + HIGH] == key.high() && entries[at + LOW] == key.low()) {
+          return new Known(entries[at + CONTENT], entries[at + TID]);
+        }
+      }
+      return null;
+    }
+  }
+
+  void addRefusal(RequestKey request, int ground, long tid) {
+    RequestKey key = request.ofRefusal();
+    add(new RequestKey(key.high(), key.low(), ground), tid);
+  }
+
+  void add(RequestKey key, long tid) {
+    if (unsaved.isEmpty() || unsaved.getLast().ids == IDS_A_ROW) {
+      unsaved.add(startRow());
+      unsaved.getLast().entries = new LongArrayList();
+    }
+    Row row = unsaved.getLast();
+    Objects.requireNonNull(row.entries)
+        .addElements(row.ids * WIDTH, new long[] {key.high(), key.low(), key.content(), tid});
+    row.tid = tid;
+    addToNewestRow(row, key.high(), key.low());
+  }
+
+  /** Hands over the rows of the next save, and forgets the old. The last save must be durable. */
+  void save(long clockMs, Consumer<KeyValues.Change> changes) {
+    inLastSave.forEach(row -> row.entries = null);
+    while (!rows.isEmpty() && rows.get(rows.firstIntKey()).clockMs < clockMs - LIFE_MS) {
+      Row old = rows.removeFirst();
+      count -= old.ids;
+      changes.accept(new KeyValues.Change(Keys.of(REQUESTS, old.tid), null));
+    }
+    for (Row row : unsaved) {
+      row.clockMs = clockMs;
+      Stored stored = new Stored(clockMs, Objects.requireNonNull(row.entries).toLongArray());
+      changes.accept(new KeyValues.Change(Keys.of(REQUESTS, row.tid), STORED.encode(stored)));
+    }
+    inLastSave = unsaved;
+    unsaved = new ArrayList<>();
+  }
+
+  private byte[] valueOf(byte[] rowKey) {
+    return Objects.requireNonNullElse(table.get(rowKey), new byte[0]);
+  }
+
+  private Row startRow() {
+    newestRow = newestRow % RequestIndex.LAST_ROW + 1;
+    Row row = new Row();
+    rows.put(newestRow, row);
+    return row;
+  }
+
+  private void addToNewestRow(Row row, long high, long low) {
+    index.add(high, low, newestRow);
+    row.ids++;
+    count++;
+  }
+}

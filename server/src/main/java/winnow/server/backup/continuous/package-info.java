@@ -1,2 +1,0 @@
-/** Taking a continuous backup ({@link Backup}), and restoring from one ({@link Restore}). */
-package winnow.server.backup.continuous;

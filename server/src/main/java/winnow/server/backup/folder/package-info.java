@@ -1,2 +1,0 @@
-/** The folder that {@code winnow backup} writes: its catalog, and its checksummed files. */
-package winnow.server.backup.folder;

@@ -1,2 +1,0 @@
-/** Finds what the root of an import file does not reach, before the file is loaded. */
-package winnow.server.backup.reach;

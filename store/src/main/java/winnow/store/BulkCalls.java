@@ -1,0 +1,149 @@
+package winnow.store;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Position;
+import winnow.model.log.Write;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+
+/** How imports, exports and new copies reach the stores directly. */
+public final class BulkCalls {
+
+  private BulkCalls() {}
+
+  /** An object as it moves between databases. Its version stays behind. */
+  public record Item(long id, long[] refs, byte[] body) {
+    /** Roughly, in memory. */
+    public long bytes() {
+      return 64 + Write.bytes(refs, body.length);
+    }
+  }
+
+  /**
+   * Adds objects to one copy, for the import that began at {@code tid}. It is answered once they
+   * are durable. An id that is already loaded is passed over.
+   *
+   * @param lost those of the items whose body is lost, and is given as empty
+   */
+  @RequestId(0x6949af443eff8c5bL)
+  public record Load(int partition, long tid, List<Item> items, IdSet lost)
+      implements Request<Loaded> {}
+
+  /** Asks a copy that holds all the {@code objects} of an import for some, ascending from an id. */
+  @RequestId(0x0449b35fe77acbe0L)
+  public record GetLinks(int partition, long tid, long objects, long from)
+      implements Request<Links> {}
+
+  /** Objects, and all that they refer to. {@code next} is where to go on, or -1 at the end. */
+  public record Links(IdSet objects, IdSet referenced, long next) {}
+
+  /**
+   * How many objects the copy holds durably.
+   *
+   * @param differing the request's ids that it had loaded already, with other content
+   */
+  public record Loaded(long objects, IdSet differing) {}
+
+  /** One of {@code count} equal shares of the blocks of ids, so that several calls can be open. */
+  public record Stripe(int number, int count) {
+    public static final Stripe ALL = new Stripe(0, 1);
+
+    public boolean has(long id) {
+      return Math.floorMod(HashCommon.murmurHash3(Ids.block(id)), count) == number;
+    }
+  }
+
+  /**
+   * Asks for objects as they were at a TID, less what has died since, ascending from an id. While
+   * that TID is inside the window, only reclaimed objects have died. Later, so have versions that
+   * were replaced.
+   *
+   * @param after leaves out the versions that are not newer than this TID
+   * @param repaired whether to wait for sound bodies. Otherwise a damaged one comes as it is
+   * @param onlySmall whether the answer ends before an object that is larger than a usual answer,
+   *     even if it is then empty. Otherwise such an object comes alone
+   */
+  @RequestId(0xe6fb6863ad603640L)
+  public record GetObjects(
+      int partition,
+      long after,
+      long at,
+      Stripe stripe,
+      long from,
+      boolean repaired,
+      boolean onlySmall)
+      implements Request<Objects> {
+    public GetObjects(
+        int partition, long after, long at, Stripe stripe, long from, boolean repaired) {
+      this(partition, after, at, stripe, from, repaired, false);
+    }
+  }
+
+  /** {@code checksum} is the CRC-32C that the body was committed with. Backups store this. */
+  public record Version(Item item, long version, int checksum) {
+    /**
+     * Whether an answer with these versions and lost objects gives this one's body as lost. An
+     * object may also have a version there that was written as empty, with a checksum of 0.
+     */
+    public boolean isLost(List<Version> versions, IdSet lost) {
+      long id = item.id();
+      return lost.contains(id)
+          && isEmpty()
+          && (checksum != 0
+              || versions.stream()
+                  .noneMatch(it -> it.item.id() == id && it.isEmpty() && it.checksum != 0));
+    }
+
+    private boolean isEmpty() {
+      return item.body().length == 0;
+    }
+  }
+
+  /**
+   * Some of a partition's objects, or none.
+   *
+   * @param next where to go on, or -1 at the end
+   * @param position where in the log the copy was
+   * @param lost those whose body is damaged in every copy. If repaired, it is given as empty
+   */
+  public record Objects(List<Version> versions, long next, Position position, IdSet lost) {}
+
+  /** Asks for the version that each commit gave an object. The TIDs ascend. */
+  @RequestId(0xe303bc3ee30bb995L)
+  public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}
+
+  /**
+   * The first {@code answered} of them, in order, less those that have died.
+   *
+   * @param lost as in {@link Objects}
+   */
+  public record Written(List<Version> versions, int answered, Position position, IdSet lost) {}
+
+  /**
+   * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
+   * replaced and are still readable, ascending from a key.
+   *
+   * @param onlySmall as in {@link GetObjects}
+   */
+  @RequestId(0x51541ad910514467L)
+  public record GetOldVersions(
+      int partition, long need, long at, Stripe stripe, byte[] from, boolean onlySmall)
+      implements Request<OldVersions> {}
+
+  /** {@code refs} turns the references of the version that replaced it into its own. */
+  public record OldVersion(
+      long id, long version, long replacedAt, Write.Splice refs, int checksum, byte[] body) {}
+
+  /** {@code next} is empty at the end. */
+  public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}
+
+  /** The lowest of the ids that were reclaimed by a marker, from a block's start on. */
+  @RequestId(0x9b03ed7cb6501358L)
+  public record GetReclaimed(int partition, long marker, long from) implements Request<Gone> {}
+
+  /** Whole blocks; none at the end. */
+  public record Gone(IdSet ids) {}
+}

@@ -1,0 +1,93 @@
+package winnow.store;
+
+import org.jspecify.annotations.Nullable;
+import winnow.model.log.Write;
+import winnow.replica.Replica;
+import winnow.replica.Rows;
+import winnow.store.freeing.DeadRanges;
+import winnow.store.freeing.Wakeup;
+import winnow.store.objects.Body;
+import winnow.store.objects.Header;
+import winnow.store.objects.Headers;
+import winnow.store.objects.OldVersions;
+import winnow.store.repair.Damage;
+import winnow.store.segments.RegionMap;
+import winnow.store.segments.Segments;
+
+/** All that one copy of a partition holds, in rows and in segments. */
+public record Contents(
+    StoreTuning tuning,
+    Rows rows,
+    Totals totals,
+    Headers headers,
+    OldVersions oldVersions,
+    Segments segments,
+    RegionMap space,
+    DeadRanges deaths,
+    Damage damage,
+    Wakeup cleaner,
+    Metering metering) {
+
+  static Contents open(Replica replica, StoreTuning tuning) {
+    RegionMap space = new RegionMap(replica.rows());
+    Totals totals = new Totals(replica.rows());
+    Wakeup cleaner = new Wakeup();
+    DeadRanges deaths = new DeadRanges(replica, tuning.cleaning(), cleaner);
+    Damage damage = new Damage(replica);
+    return new Contents(
+        tuning,
+        replica.rows(),
+        totals,
+        new Headers(replica.rows(), totals),
+        new OldVersions(replica, totals, deaths, tuning.purging()),
+        new Segments(replica, totals, space, damage, tuning.reading()),
+        space,
+        deaths,
+        damage,
+        cleaner,
+        new Metering(replica, tuning.reading().smallAnswerBytes()));
+  }
+
+  public void write(long tid, Write write) {
+    write(tid, write, segments.append(write.body()));
+  }
+
+  /**
+   * Writes a version whose body another database had lost. One byte stands in for it, under a
+   * checksum that no single byte has, so every later check and copy finds it damaged too.
+   */
+  public void writeLost(long tid, Write write) {
+    Body body = new Body(segments.append(new byte[1]).address(), 1, Body.CHECKSUM_OF_NO_BYTE);
+    write(tid, write, body);
+    damage.addLost(new Header(write.id(), tid, body, null));
+  }
+
+  private void write(long tid, Write write, Body body) {
+    Header previous = headers.write(write.id(), tid, body, write.refs());
+    if (previous == null) {
+      totals.objects++;
+    } else {
+      oldVersions.keep(previous, tid, write);
+    }
+  }
+
+  /** Null if the object did not exist at the snapshot, or that version is pruned or purged. */
+  public @Nullable Header at(long id, long snapshot) {
+    Header newest = headers.get(id);
+    return newest == null ? null : OldVersions.at(rows, newest, snapshot);
+  }
+
+  /** Returns the blocking work that must finish before the rows are written. */
+  Runnable flush() {
+    headers.flush();
+    oldVersions.flush();
+    totals.flush(rows);
+    return segments.flush();
+  }
+
+  void close() {
+    segments.close();
+
+    damage.close();
+  }
+}

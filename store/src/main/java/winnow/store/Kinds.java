@@ -1,0 +1,48 @@
+package winnow.store;
+
+import winnow.store.objects.Header;
+import winnow.store.repair.Damage;
+import winnow.store.segments.Region;
+
+/** The kinds of row that a store keeps. Part of the disk format. */
+public final class Kinds {
+  /** One row: {@link Totals}. */
+  static final char TOTALS = 'a';
+
+  /** One row, while every body is being checked: how far that has got. See {@link Damage}. */
+  public static final char TO_CHECK = 'c';
+
+  /** By id and version: a body that failed its checksum, and is not repaired yet. */
+  public static final char DAMAGED = 'd';
+
+  /** One row: the segments that have been deleted, whose regions have no rows. */
+  public static final char DELETED = 'e';
+
+  /** By stripe, while a new copy is being filled: how far that has got. */
+  public static final char TO_FILL = 'f';
+
+  /** By page of ids: the newest {@link Header} of each. */
+  public static final char HEADERS = 'h';
+
+  /** By id: the newest references of an object that has too many for its header. */
+  public static final char WIDE_REFS = 'w';
+
+  /** By id and the TID that replaced it: a version that snapshots may still read. */
+  public static final char OLD_VERSIONS = 'v';
+
+  /** By number: a {@link Region}. */
+  public static final char REGIONS = 'm';
+
+  /** One row, during a visit: the numbers of the regions whose files may not match their maps. */
+  public static final char MARKED = 'n';
+
+  public static final char TO_PURGE = 'p';
+  public static final char TO_PURGE_IN_BULK = 'q';
+  public static final char TO_PURGE_AT_LEISURE = 'l';
+  public static final char TO_PRUNE = 'r';
+  public static final char TO_CLEAN = 's';
+  public static final char TO_REPACK = 'o';
+  public static final char TO_PRUNE_COPIED = 'u';
+
+  private Kinds() {}
+}

@@ -1,0 +1,178 @@
+package winnow.store;
+
+import winnow.gate.OpenSet;
+import winnow.model.IdSet;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.Upkeep;
+import winnow.replica.PartitionState;
+import winnow.replica.Replica;
+import winnow.replica.RescueCalls;
+import winnow.runtime.Gauge;
+import winnow.runtime.Network;
+import winnow.store.bulk.ImportReceiver;
+import winnow.store.bulk.ObjectStreamSource;
+import winnow.store.bulk.ReplicaBackfill;
+import winnow.store.freeing.Cleaner;
+import winnow.store.freeing.Compaction;
+import winnow.store.freeing.DeadRanges;
+import winnow.store.freeing.Evacuation;
+import winnow.store.freeing.FreeingPlanner;
+import winnow.store.freeing.Purge;
+import winnow.store.objects.OldVersions;
+import winnow.store.repair.Bodies;
+import winnow.store.repair.Damage;
+import winnow.store.repair.FileCheck;
+import winnow.store.repair.Rescue;
+import winnow.store.repair.Scrub;
+
+/**
+ * One copy of one partition of the objects.
+ *
+ * <p>Space comes back in stages, each with a durable {@link Backlog}: {@link Purge} and {@link
+ * OldVersions} add bodies to the {@link DeadRanges}, and the {@link Cleaner} erases them and
+ * returns their space. A large set takes a shorter way: the {@link FreeingPlanner} finds its
+ * bodies, and the cleaner sets them aside, before it is due.
+ */
+final class Store implements PartitionState<StoreKind.Writes> {
+  private final Replica replica;
+  private final Contents contents;
+  private final FreeingPlanner planner;
+  private final Purge purge;
+  private final ImportReceiver importReceiver;
+  private final Bodies bodies;
+  private final ObjectStreamSource outlet;
+  private final Compaction compaction;
+  private final FileCheck files;
+  private final Gauge objects;
+  private final Gauge liveBytes;
+
+  Store(Replica replica) {
+    StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
+    this.replica = replica;
+    contents = Contents.open(replica, tuning);
+    planner = new FreeingPlanner(replica, contents);
+    purge = new Purge(replica, contents, planner);
+    importReceiver = new ImportReceiver(replica, contents);
+    bodies = new Bodies(replica, contents);
+    outlet = new ObjectStreamSource(replica, contents, bodies);
+    compaction = new Compaction(replica, contents, purge);
+    files = new FileCheck(replica, contents);
+    objects = new Gauge(replica.counters(), "store_objects");
+    liveBytes = new Gauge(replica.counters(), "store_live_bytes");
+    showTotals();
+  }
+
+  void start() {
+    Reads reads = new Reads(replica, contents, bodies);
+    Network network = replica.network();
+    network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
+    network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
+    network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
+    Rescue rescue = new Rescue(replica, contents, bodies);
+    network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
+    network.serve(RescueCalls.Offer.class, replica.partition(), rescue::take);
+    network.serve(BulkCalls.Load.class, replica.partition(), importReceiver::load);
+    network.serve(BulkCalls.GetLinks.class, replica.partition(), importReceiver::links);
+    network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
+    network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
+    network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
+    network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
+
+    files.start();
+    planner.start();
+    purge.start();
+    contents.oldVersions().start();
+    new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
+    compaction.start();
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              replica.filling().ifPresent(it -> new ReplicaBackfill(replica, it, contents).run());
+              new Scrub(replica, contents, bodies).start();
+              new Evacuation(replica, contents).start();
+            });
+  }
+
+  @Override
+  public void apply(long tid, StoreKind.Writes share) {
+    for (Write write : share.writes()) {
+      contents.write(tid, write);
+    }
+  }
+
+  @Override
+  public void notice(long tid, Notice notice) {
+    if (notice instanceof Notice.Loading) {
+      importReceiver.begin(tid);
+    } else if (notice instanceof Notice.Base base) {
+      importReceiver.end(base);
+    }
+  }
+
+  @Override
+  public boolean fallsShortOf(Notice notice) {
+    return notice instanceof Notice.Base base && !importReceiver.holdsAll(base);
+  }
+
+  @Override
+  public void closed(OpenSet set) {
+    planner.consider(set);
+  }
+
+  @Override
+  public void ended(OpenSet set) {
+    if (!importReceiver.isUnderWay()) {
+      planner.ended(set);
+    }
+  }
+
+  @Override
+  public void reclaim(long tid, long clockMs, IdSet ids) {
+    if (!importReceiver.isUnderWay()) {
+      purge.add(ids);
+    }
+  }
+
+  @Override
+  public Runnable flush() {
+    showTotals();
+    return contents.flush();
+  }
+
+  @Override
+  public long settledMs() {
+    return compaction.settledMs(contents.deaths().toRepack().settledMs(erasedMs()));
+  }
+
+  @Override
+  public Upkeep upkeep() {
+    Damage damage = contents.damage();
+    return new Upkeep(
+        contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : erasedMs(),
+        damage.isUnchecked() || !files.hasCheckedOnce(),
+        damage.lostBodies(),
+        damage.someLostIds(),
+        contents.totals().liveBytes + contents.totals().objects * Totals.HEADER_BYTES);
+  }
+
+  @Override
+  public void close() {
+    contents.close();
+    compaction.close();
+    files.close();
+    objects.show(0);
+    liveBytes.show(0);
+  }
+
+  private void showTotals() {
+    objects.show(contents.totals().objects);
+    liveBytes.show(contents.totals().liveBytes);
+  }
+
+  private long erasedMs() {
+    return contents.deaths().settledMs(replica.time().clockMs());
+  }
+}

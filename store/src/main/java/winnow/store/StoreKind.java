@@ -1,0 +1,67 @@
+package winnow.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.model.log.Commit;
+import winnow.model.log.LogRecord;
+import winnow.model.log.Write;
+import winnow.model.view.StoreView;
+import winnow.replica.PartitionState;
+import winnow.replica.Replica;
+import winnow.replica.ReplicaKind;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.RowPage;
+
+/** The replicas that hold objects: their references, bodies and recent versions. */
+public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
+  /** A partition's share of a commit. */
+  public record Writes(List<Write> writes) {}
+
+  public static StoreView view(Replica.Checkpoint checkpoint) {
+    return new CheckpointView(checkpoint);
+  }
+
+  @Override
+  public Role role() {
+    return Role.STORE;
+  }
+
+  @Override
+  public Class<Writes> shareType() {
+    return Writes.class;
+  }
+
+  @Override
+  public void split(LogRecord record, int partitions, Shares<Writes> shares) {
+    if (record instanceof Commit commit) {
+      Map<Integer, List<Write>> byPartition = new TreeMap<>();
+      for (Write write : commit.writes()) {
+        int partition = Ids.partition(write.id(), partitions);
+        byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(write);
+      }
+      byPartition.forEach((partition, writes) -> shares.add(partition, new Writes(writes)));
+    }
+  }
+
+  @Override
+  public PartitionState<Writes> open(Replica replica) {
+    Store store = new Store(replica);
+    store.start();
+    return store;
+  }
+
+  @Override
+  public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
+    return List.of(Totals.seed(rows));
+  }
+
+  @Override
+  public Optional<BodyFinder> bodyFinder() {
+    return Optional.of(SavedObjects::soundBodies);
+  }
+}

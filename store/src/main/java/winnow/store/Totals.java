@@ -1,0 +1,115 @@
+package winnow.store;
+
+import java.util.Arrays;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
+import winnow.store.segments.Region;
+import winnow.store.segments.RegionMap;
+
+/** The partition's running figures, saved with its rows. */
+public final class Totals {
+  /** About what one header takes in the table. */
+  public static final int HEADER_BYTES = 32;
+
+  private static final int FORMAT = 3;
+  private static final int FORMAT_BEFORE_ERASURE = 2;
+  private static final byte[] KEY = Keys.of(Kinds.TOTALS);
+
+  /** The address after the last body. */
+  public long end;
+
+  /** Objects that are not purged. */
+  public long objects;
+
+  /** The bytes that the regions' maps name. */
+  public long liveBytes;
+
+  /** The bytes of the rows that were removed since the table was last compacted. */
+  public long removedRowBytes;
+
+  /** The id that the scrub checks next. */
+  public long scrubFrom;
+
+  /** The TID at which the import that is under way began, or 0. */
+  public long loading;
+
+  /** The regions below this number may hold dead bytes that version 0.1.0 did not erase. */
+  public long unerasedRegions;
+
+  /** How many old versions are kept, and the bytes of their rows. */
+  public long oldVersions;
+
+  public long oldVersionRowBytes;
+
+  /** The id at which the ledger went on after an import, or 0. Only salvage needs it. */
+  public long idAfterImport;
+
+  private byte[] written = {};
+
+  private Totals() {}
+
+  Totals(KeyValueReader rows) {
+    byte[] row = rows.get(KEY);
+    if (row != null && new Decoder(row).number() == FORMAT_BEFORE_ERASURE) {
+      upgrade(
+          new Decoder(row).requireFormat(FORMAT_BEFORE_ERASURE, "this store"), new RegionMap(rows));
+    } else if (row != null) {
+      read(new Decoder(row).requireFormat(FORMAT, "this store"));
+    }
+  }
+
+  /** The row with which a copy of the store that has these rows starts. */
+  static RowPage.Row seed(KeyValueReader rows) {
+
+    Totals empty = new Totals();
+    Totals source = new Totals(rows);
+    empty.loading = source.loading;
+    empty.idAfterImport = source.idAfterImport;
+    return new RowPage.Row(KEY, empty.encode());
+  }
+
+  private void read(Decoder in) {
+    end = in.number();
+    objects = in.number();
+    liveBytes = in.number();
+    removedRowBytes = in.number();
+    scrubFrom = in.number();
+    loading = in.number();
+    unerasedRegions = in.number();
+    oldVersions = in.number();
+    oldVersionRowBytes = in.number();
+    idAfterImport = in.remaining() > 0 ? in.number() : 0;
+  }
+
+  /** That format knew neither what was left in the files, nor how large the removed rows were. */
+  private void upgrade(Decoder in, RegionMap space) {
+    end = in.number();
+    objects = in.number();
+    in.number(); // The live bytes, without those that had died and were still to be freed.
+    liveBytes = end - space.freedBytes();
+    in.number(); // The bytes in use, which the file system is now asked for.
+    removedRowBytes = in.number() > 0 ? Long.MAX_VALUE / 2 : 0;
+    scrubFrom = in.number();
+    loading = in.number();
+    unerasedRegions = Math.ceilDiv(end, Region.BYTES);
+  }
+
+  void flush(Rows rows) {
+    byte[] row = encode();
+    if (!Arrays.equals(row, written)) {
+      rows.put(KEY, row);
+      written = row;
+    }
+  }
+
+  private byte[] encode() {
+    Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
+    out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
+    out.number(oldVersions).number(oldVersionRowBytes);
+    return (idAfterImport == 0 ? out : out.number(idAfterImport)).toArray();
+  }
+}

@@ -1,0 +1,131 @@
+package winnow.store.bulk;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
+import winnow.store.BulkCalls;
+import winnow.store.Contents;
+import winnow.store.Totals;
+import winnow.store.objects.Body;
+import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
+
+/**
+ * Takes imported objects, which do not come through the log. The log's Base says how many each
+ * partition got, so a copy that missed any, or that replays the log from its start, knows it.
+ */
+public final class ImportReceiver {
+  private static final int LINKS_AN_ANSWER = 65_536;
+
+  private final Replica replica;
+  private final Contents contents;
+
+  public ImportReceiver(Replica replica, Contents contents) {
+    this.replica = replica;
+    this.contents = contents;
+  }
+
+  public void begin(long tid) {
+    contents.totals().loading = tid;
+  }
+
+  /**
+   * The only ids that are reclaimed meanwhile are those that the old database had reclaimed. They
+   * may be billions, and none has an object here, so there is nothing to plan or purge.
+   */
+  public boolean isUnderWay() {
+    return contents.totals().loading != 0;
+  }
+
+  public BulkCalls.Loaded load(BulkCalls.Load request) {
+    long tid = request.tid();
+    awaitTurn(tid);
+    IdSet differing = new IdSet();
+    for (BulkCalls.Item item : request.items()) {
+      Header present = contents.headers().get(item.id());
+      if (present != null && present.version() == tid) {
+        if (!isSame(present, item, request.lost().contains(item.id()))) {
+          differing.add(item.id());
+        }
+        continue;
+      }
+      Write write =
+          present == null
+              ? Write.creating(item.id(), item.refs(), item.body())
+              : Write.replacing(item.id(), present.refs(replica.rows()), item.refs(), item.body());
+      if (request.lost().contains(item.id())) {
+        contents.writeLost(tid, write);
+      } else {
+        contents.write(tid, write);
+      }
+    }
+    long objects = loaded();
+    replica.awaitSaved();
+    return new BulkCalls.Loaded(objects, differing);
+  }
+
+  /** A restore that is run again may have found a body that it had lost, or the reverse. */
+  private boolean isSame(Header present, BulkCalls.Item item, boolean lost) {
+    Body body = present.body();
+    return Arrays.equals(present.refs(replica.rows()), item.refs())
+        && (lost || body.isImportedAsLost() || body.matches(item.body()));
+  }
+
+  /** It reads no body. */
+  public BulkCalls.Links links(BulkCalls.GetLinks request) {
+    awaitTurn(request.tid());
+    if (loaded() != request.objects()) {
+      throw new Unavailable("this copy does not hold all of the import");
+    }
+    contents.headers().flush();
+    IdSet objects = new IdSet();
+    IdSet referenced = new IdSet();
+    long[] links = {0};
+    long next =
+        HeaderPage.walk(
+            replica.rows(),
+            request.from(),
+            _ -> true,
+            contents.tuning().reading().streamObjects(),
+            header -> {
+              if (header.version() == request.tid()) {
+                long[] refs = header.refs(replica.rows());
+                objects.add(header.id());
+                LongStream.of(refs).forEach(referenced::add);
+                links[0] += 1 + refs.length;
+              }
+              return links[0] < LINKS_AN_ANSWER;
+            });
+    return new BulkCalls.Links(objects, referenced, next);
+  }
+
+  /** In a fiber. */
+  private void awaitTurn(long tid) {
+    replica.awaitPosition(tid);
+    replica.paceIdly();
+    if (contents.totals().loading != tid) {
+      throw new Unavailable("the import that began at " + tid + " is not under way");
+    }
+  }
+
+  public boolean holdsAll(Notice.Base base) {
+    return loaded() == base.objects()[replica.partition()];
+  }
+
+  public void end(Notice.Base base) {
+    contents.totals().idAfterImport = base.nextId();
+    contents.totals().loading = 0;
+  }
+
+  /** The root is there from the start, and counts only once it has been replaced. */
+  private long loaded() {
+    Totals totals = contents.totals();
+    Header root = contents.headers().get(Ids.ROOT);
+    return totals.objects - (root != null && root.version() != totals.loading ? 1 : 0);
+  }
+}

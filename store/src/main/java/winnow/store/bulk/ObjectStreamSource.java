@@ -1,0 +1,237 @@
+package winnow.store.bulk;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import winnow.model.IdSet;
+import winnow.model.Position;
+import winnow.replica.MemoryUse;
+import winnow.replica.Reclaimed;
+import winnow.replica.Replica;
+import winnow.runtime.Damaged;
+import winnow.runtime.Unavailable;
+import winnow.store.BulkCalls;
+import winnow.store.Contents;
+import winnow.store.Metering.Job;
+import winnow.store.StoreTuning;
+import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
+import winnow.store.objects.OldRow;
+import winnow.store.objects.OldVersions;
+import winnow.store.repair.Bodies;
+
+/**
+ * Serves the stream of objects from which copies, exports and backups are made. It keeps nothing
+ * between calls and holds nothing back, so any copy can answer any call, and what has died is left
+ * out.
+ */
+public final class ObjectStreamSource {
+  private static final int MAX_BLOCKS = 256;
+
+  private final Replica replica;
+  private final Contents contents;
+  private final Bodies bodies;
+  private final StoreTuning.Reading tuning;
+
+  public ObjectStreamSource(Replica replica, Contents contents, Bodies bodies) {
+    this.replica = replica;
+    this.contents = contents;
+    this.bodies = bodies;
+    tuning = contents.tuning().reading();
+  }
+
+  public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
+    replica.awaitPosition(request.at());
+    replica.paceIdly();
+    return metered(most -> lookUp(request, most));
+  }
+
+  /** It is not paced, since a backup that falls out of the window loses these versions. */
+  public BulkCalls.Written written(BulkCalls.GetWritten request) {
+    replica.awaitPosition(request.tids()[request.ids().length - 1]);
+    return metered(most -> lookUp(request, most));
+  }
+
+  public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
+    replica.awaitPosition(request.need());
+    replica.paceIdly();
+    return metered(most -> lookUp(request, most));
+  }
+
+  public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
+    Reclaimed reclaimed = replica.checkpoint(request.marker()).reclaimed();
+    return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
+  }
+
+  private <T> T metered(IntFunction<Job<T>> lookUp) {
+    return contents.metering().run(MemoryUse.ANSWERS, tuning.streamBytes(), () -> intact(lookUp));
+  }
+
+  /**
+   * Looks up fewer rows until they are all sound, and leaves the damaged ones to another copy. Only
+   * damage that is news stops this copy, which is how its replacement begins.
+   */
+  private <T> Job<T> intact(IntFunction<Job<T>> lookUp) {
+    for (int most = tuning.streamObjects(); most > 0; most /= 2) {
+      try {
+        return lookUp.apply(most);
+      } catch (Damaged damage) {
+        if (!replica.isDamaged()) {
+          throw damage;
+        }
+      }
+    }
+    throw new Unavailable(
+        "those rows are damaged in this copy of partition " + replica.partition());
+  }
+
+  private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request, int most) {
+    contents.headers().flush();
+    Position position = replica.place();
+    Answer<Header> answer = new Answer<>(request.onlySmall());
+    long after =
+        HeaderPage.walk(
+            replica.rows(),
+            request.from(),
+            request.stripe()::has,
+            most,
+            newest -> {
+              Header header = wantedVersion(request, newest);
+              return header == null || answer.add(header, header.bytes(replica.rows()));
+            });
+    long next = answer.leftOut == null ? after : answer.leftOut.id();
+    return new Job<>(
+        answer.bytes,
+        () -> {
+          List<Header> headers = withRefs(answer.items);
+          IdSet lost = lostAmong(headers);
+          byte[][] bytes = request.repaired() ? soundOrEmpty(headers) : bodies.readAsIs(headers);
+          return new BulkCalls.Objects(versions(headers, bytes), next, position, lost);
+        });
+  }
+
+  private @Nullable Header wantedVersion(BulkCalls.GetObjects request, Header newest) {
+    if (newest.version() <= request.after() || replica.reclaimed().contains(newest.id())) {
+      return null;
+    }
+    long snapshot = Math.max(request.at(), replica.time().oldestSnapshot());
+    Header header = OldVersions.at(replica.rows(), newest, snapshot);
+    return header != null && header.version() > request.after() && header.version() <= request.at()
+        ? header
+        : null;
+  }
+
+  private Job<BulkCalls.Written> lookUp(BulkCalls.GetWritten request, int most) {
+    Answer<Header> answer = new Answer<>(false);
+    int taken = 0;
+    for (; taken < Math.min(request.ids().length, most); taken++) {
+      Header header = bodies.readable(request.ids()[taken], request.tids()[taken]).orElse(null);
+      if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
+        break;
+      }
+    }
+    int answered = taken;
+    Position position = replica.place();
+    return new Job<>(
+        answer.bytes,
+        () -> {
+          List<Header> headers = withRefs(answer.items);
+          IdSet lost = lostAmong(headers);
+          return new BulkCalls.Written(
+              versions(headers, soundOrEmpty(headers)), answered, position, lost);
+        });
+  }
+
+  private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request, int most) {
+    Position position = replica.place();
+    OldVersions.Page page =
+        contents
+            .oldVersions()
+            .list(request.from(), request.stripe()::has, most, tuning.streamBytes());
+    Answer<OldRow> answer = new Answer<>(request.onlySmall());
+    for (OldRow old : page.rows()) {
+      if (old.header().version() <= request.at()
+          && old.replacedAt() > replica.time().oldestSnapshot()
+          && !replica.reclaimed().contains(old.header().id())
+          && !answer.add(old, old.decodedBytes())) {
+        break;
+      }
+    }
+    byte[] next = answer.leftOut == null ? page.next().orElse(new byte[0]) : answer.leftOut.key();
+    return new Job<>(
+        answer.bytes, () -> new BulkCalls.OldVersions(read(answer.items), next, position));
+  }
+
+  private List<BulkCalls.OldVersion> read(List<OldRow> rows) {
+    byte[][] bytes = bodies.readAsIs(rows.stream().map(OldRow::header).toList());
+    List<BulkCalls.OldVersion> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      OldRow old = rows.get(i);
+      Header header = old.header();
+      versions.add(
+          new BulkCalls.OldVersion(
+              header.id(),
+              header.version(),
+              old.replacedAt(),
+              old.splice(),
+              header.body().checksum(),
+              bytes[i]));
+    }
+    return versions;
+  }
+
+  private List<Header> withRefs(List<Header> headers) {
+    return headers.stream().map(header -> header.withRefs(replica.rows())).toList();
+  }
+
+  private List<BulkCalls.Version> versions(List<Header> headers, byte[][] bytes) {
+    List<BulkCalls.Version> versions = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      Header header = headers.get(i);
+      var item = new BulkCalls.Item(header.id(), header.refs(replica.rows()), bytes[i]);
+      versions.add(new BulkCalls.Version(item, header.version(), header.body().checksum()));
+    }
+    return versions;
+  }
+
+  private IdSet lostAmong(List<Header> headers) {
+    return IdSet.of(headers.stream().filter(bodies::isLost).mapToLong(Header::id).toArray());
+  }
+
+  private byte[][] soundOrEmpty(List<Header> headers) {
+    Set<Header> unreadable = headers.stream().filter(bodies::isLost).collect(Collectors.toSet());
+    List<Header> others = headers.stream().filter(it -> !unreadable.contains(it)).toList();
+    Iterator<byte[]> sound = Arrays.asList(bodies.read(others)).iterator();
+    return headers.stream()
+        .map(header -> unreadable.contains(header) ? new byte[0] : sound.next())
+        .toArray(byte[][]::new);
+  }
+
+  /** The versions for one answer: as many as fit its usual size, or one that is larger. */
+  private final class Answer<T> {
+    final List<T> items = new ArrayList<>();
+    final boolean onlySmall;
+    long bytes;
+    @Nullable T leftOut;
+
+    Answer(boolean onlySmall) {
+      this.onlySmall = onlySmall;
+    }
+
+    /** False if there is no room for it, and the next answer must begin with it. */
+    boolean add(T item, long size) {
+      boolean fits = items.size() < tuning.streamObjects() && bytes + size <= tuning.streamBytes();
+      if (!fits && (onlySmall || !items.isEmpty())) {
+        leftOut = item;
+        return false;
+      }
+      bytes += size;
+      return items.add(item);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** A store's side of imports and exports. */
+package winnow.store.bulk;

@@ -1,0 +1,192 @@
+package winnow.store.freeing;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import winnow.replica.Replica;
+import winnow.store.Backlog;
+import winnow.store.Contents;
+import winnow.store.StoreTuning;
+import winnow.store.Totals;
+import winnow.store.segments.Ranges;
+import winnow.store.segments.Region;
+import winnow.store.segments.RegionMap;
+import winnow.store.segments.SegmentFiles;
+
+/**
+ * Erases dead bytes and gives their space back. One fiber makes every {@link RegionRewrite}, so no
+ * two meet in a segment. It takes executed sets, everyday deaths and the preparing of open sets in
+ * turn. {@link SmallGapFinder} get the time that is left.
+ */
+public final class Cleaner {
+  private static final long POLL_MS = 100;
+
+  /** The node shows these from its start. */
+  private static final List<String> COUNTERS =
+      List.of(
+          "store_punches",
+          "store_returned_bytes",
+          "store_rewritten_bytes",
+          "store_set_aside_bytes",
+          "store_zeroed_bytes");
+
+  private final Replica replica;
+  private final Contents contents;
+  private final StoreTuning.Cleaning tuning;
+  private final DeadRanges deaths;
+  private final FreeingPlanner planner;
+  private final SmallGapFinder specks;
+
+  private long deathsVisitedMs;
+  private boolean keepsUp;
+
+  public Cleaner(Replica replica, Contents contents, FreeingPlanner planner) {
+    this.replica = replica;
+    this.contents = contents;
+    this.planner = planner;
+
+    tuning = contents.tuning().cleaning();
+    deaths = contents.deaths();
+    specks = new SmallGapFinder(replica, contents);
+    deathsVisitedMs = replica.loop().millis();
+    COUNTERS.forEach(replica.counters()::get);
+  }
+
+  /** {@code awaitMeasured} returns once the files' lengths are known. */
+  public void start(Runnable awaitMeasured) {
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              awaitMeasured.run();
+              visit(deaths.settledMs(clockMs())).resume();
+              while (contents.totals().unerasedRegions > 0) {
+                eraseOldRegions();
+                do {
+                  freeDeaths();
+                } while (freePlan());
+              }
+              long end = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
+              for (long segment : contents.space().segmentsBelow(end).toArray()) {
+                punchIfFilled(segment);
+                if (segment < end - 1) {
+                  replica.paceBriefly(0);
+                  freeDeaths();
+                }
+              }
+              replica.loop().repeat(0, this::turn);
+            });
+  }
+
+  /** A tool that copied the folder may have filled its holes. */
+  private void punchIfFilled(long segment) {
+    long written = contents.segments().written();
+    long needed = contents.space().pageBytes(segment, written);
+    if (contents.segments().allocatedBytes(segment) > needed + Region.BYTES) {
+      visit(clockMs())
+          .wipeUnnamed(
+              RegionMap.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray());
+    }
+  }
+
+  /** Version 0.1.0 left dead bytes on pages in use, and kept no note of where. */
+  private void eraseOldRegions() {
+    Totals totals = contents.totals();
+    long from = Math.max(0, totals.unerasedRegions - tuning.maxRegions());
+    visit(clockMs()).wipeUnnamed(LongStream.range(from, totals.unerasedRegions).toArray());
+    totals.unerasedRegions = from;
+    replica.awaitSaved();
+  }
+
+  private void turn() {
+    boolean freedPlan = freePlan();
+    boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
+    if (freedPlan || prepare() || freedDeaths || repack() || specks.returnSome()) {
+      return;
+    }
+    if (!deaths.isEmpty() || deaths.toRepack().size() > 0) {
+      replica.loop().sleep(POLL_MS);
+    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
+      contents.cleaner().awaitAtMost(POLL_MS);
+    } else {
+      contents.cleaner().awaitAtMost(specks.msUntilDue());
+    }
+  }
+
+  /** A visit for everyday deaths takes about as long as one for a plan, and returns far less. */
+  private boolean mayDeathsWait() {
+    return replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs();
+  }
+
+  private boolean freePlan() {
+    Plan plan = planner.plans().stream().filter(Plan::mayFree).findFirst().orElse(null);
+    if (plan == null) {
+      return false;
+    }
+    List<Long> regions = plan.toFree(tuning.regionsAVisit());
+    if (plan.freed(regions.isEmpty() ? 0 : visit(plan.dueMs()).free(regions, plan::dead))) {
+      planner.freed(plan);
+    }
+    return true;
+  }
+
+  /** Each visit costs two saves and some fsyncs, so a cleaner that keeps up makes few of them. */
+  private boolean freeDeaths() {
+    if (keepsUp && replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs() / 2) {
+      return false;
+    }
+    List<DeadRanges.Dead> due = deaths.due(tuning.regionsAVisit());
+    if (due.isEmpty()) {
+      return false;
+    }
+    Map<Long, DeadRanges.Dead> byRegion = new LinkedHashMap<>();
+    due.forEach(dead -> byRegion.put(dead.region, dead));
+    int visited =
+        visit(deaths.settledMs(clockMs()))
+            .free(
+                List.copyOf(byRegion.keySet()),
+                region -> Objects.requireNonNull(byRegion.get(region)).ranges());
+    keepsUp = visited == due.size() && visited < tuning.regionsAVisit() && !deaths.isFull();
+    deaths.done(due.subList(0, visited));
+    deathsVisitedMs = replica.loop().millis();
+    return true;
+  }
+
+  private boolean repack() {
+    Backlog<long[]> owed = deaths.toRepack();
+    if (owed.size() == 0 || !RegionRewrite.hasRoomToMove(replica, Region.BYTES)) {
+      return false;
+    }
+    Backlog.Item<long[]> oldest = owed.get(0);
+    visit(oldest.dueMs()).free(List.of(oldest.work()[0]), _ -> Ranges.NONE);
+    owed.removeOldest(1);
+    return true;
+  }
+
+  private boolean prepare() {
+    long nowMs = clockMs();
+    Plan plan =
+        planner.plans().stream()
+            .filter(it -> it.isToPrepare() && it.nextVisitMs() <= nowMs)
+            .findFirst()
+            .orElse(null);
+    if (plan == null) {
+      return false;
+    }
+    int readyPercent = contents.tuning().planning().readyPercent();
+    List<Long> regions = plan.toPrepare(tuning.regionsAVisit());
+    int visited = visit(plan.readyMs(readyPercent)).prepare(regions, planner::doomed);
+    plan.prepared(regions.subList(0, visited), nowMs, readyPercent);
+    return true;
+  }
+
+  private RegionRewrite visit(long dueMs) {
+    return new RegionRewrite(replica, contents, dueMs);
+  }
+
+  private long clockMs() {
+    return replica.time().clockMs();
+  }
+}

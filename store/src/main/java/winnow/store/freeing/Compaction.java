@@ -1,0 +1,67 @@
+package winnow.store.freeing;
+
+import winnow.replica.Replica;
+import winnow.runtime.Gauge;
+import winnow.runtime.Keys;
+import winnow.store.Contents;
+import winnow.store.Totals;
+
+/**
+ * Gives back the space of removed rows. Under load the table does that by itself, in time; this
+ * covers a burst, and the deaths after which nothing more is written.
+ */
+public final class Compaction {
+  private static final long PAUSE_MS = 5_000;
+
+  /** Once all is quiet, one removed byte in this many is worth rewriting the table. */
+  private static final int QUIET_SHARE = 100;
+
+  /** While changes go on, less than this is not worth a compaction, however small the table. */
+  private static final long BUSY_BYTES = 100_000L * Totals.HEADER_BYTES;
+
+  private final Replica replica;
+  private final Totals totals;
+  private final Purge purge;
+  private final Gauge tableGauge;
+  private long removedBefore;
+  private long dueMs = Long.MAX_VALUE;
+
+  public Compaction(Replica replica, Contents contents, Purge purge) {
+    this.replica = replica;
+    this.totals = contents.totals();
+    this.purge = purge;
+    tableGauge = new Gauge(replica.counters(), "store_table_bytes");
+  }
+
+  public void start() {
+    replica.loop().repeat(PAUSE_MS, this::turn);
+  }
+
+  /** When the compaction that is under way fell due, or {@code nowMs} if there is none. */
+  public long settledMs(long nowMs) {
+    return Math.min(nowMs, dueMs);
+  }
+
+  public void close() {
+    tableGauge.show(0);
+  }
+
+  private void turn() {
+    long tableBytes =
+        replica.loop().offload(() -> replica.disk().allocatedBytes(replica.rowsFolder())).await();
+    tableGauge.show(tableBytes);
+    long removed = totals.removedRowBytes;
+    boolean quiet = removed == removedBefore;
+    long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
+    // In the middle of a burst it would rewrite the rows that are about to go.
+    if (removed > enough && !purge.isInBurst() && replica.disk().hasRoomToRewrite(tableBytes)) {
+      dueMs = replica.time().clockMs();
+      replica.awaitSaved();
+      replica.paceIdly();
+      replica.rows().compact(Keys.of('a'), Keys.after('z'));
+      totals.removedRowBytes -= removed;
+      dueMs = Long.MAX_VALUE;
+    }
+    removedBefore = totals.removedRowBytes;
+  }
+}

@@ -1,0 +1,196 @@
+package winnow.store.freeing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import winnow.gate.OpenSet;
+import winnow.model.IdSet;
+import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
+import winnow.store.Contents;
+import winnow.store.StoreTuning;
+import winnow.store.objects.Body;
+import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
+import winnow.store.segments.Ranges;
+
+/** Keeps a {@link Plan} for each large set, from its Close until its space is back. */
+public final class FreeingPlanner {
+  private static final long SPARES_POLL_MS = 1_000;
+  private static final int IDS_A_MS_OF_REST = 10;
+
+  private final Replica replica;
+  private final Contents contents;
+  private final StoreTuning tuning;
+  private final List<Plan> plans = new ArrayList<>();
+  private final Wakeup wakeup = new Wakeup();
+
+  /** The {@link Plan#amongSurvivors} of freed plans, until the purge comes to them. */
+  private final IdSet erased = new IdSet();
+
+  private long lastFreedDueMs;
+  private long restEndsMs;
+
+  public FreeingPlanner(Replica replica, Contents contents) {
+    this.replica = replica;
+    this.contents = contents;
+    tuning = contents.tuning();
+  }
+
+  public void start() {
+    replica.reclaimed().openSets().stream()
+        .filter(set -> set.close().isPresent())
+        .forEach(this::consider);
+    replica.loop().repeat(0, this::turn);
+  }
+
+  /** Takes a set that can only shrink. */
+  public void consider(OpenSet set) {
+    if (planOf(set).isEmpty() && set.members() >= tuning.planning().leastIds()) {
+      plans.add(new Plan(set, replica.time().clockMs()));
+      wakeup.signal();
+    }
+  }
+
+  public void ended(OpenSet set) {
+    if (set.executedAt() == 0) {
+      planOf(set).ifPresent(plans::remove);
+    } else {
+      consider(set);
+      planOf(set).ifPresent(this::executed);
+    }
+  }
+
+  /** The set's space is back. The node's other partitions may need a little longer for theirs. */
+  void freed(Plan plan) {
+    plans.remove(plan);
+    erased.addAll(plan.amongSurvivors().without(plan.set().spared()));
+    lastFreedDueMs = plan.dueMs();
+    restEndsMs =
+        replica.time().clockMs()
+            + Math.min(tuning.planning().longestRestMs(), plan.set().members() / IDS_A_MS_OF_REST);
+  }
+
+  /** Those of the ids whose bodies are gone, and whose headers are in no hurry. */
+  IdSet erasedAmong(IdSet ids) {
+    return ids.and(erased);
+  }
+
+  void purged(IdSet ids) {
+    erased.removeAll(ids);
+    plans.forEach(plan -> plan.amongSurvivors().removeAll(ids));
+  }
+
+  /** The most urgent first. */
+  List<Plan> plans() {
+    return plans.stream().sorted(Comparator.comparingLong(Plan::dueMs)).toList();
+  }
+
+  /** Whether the headers of what was reclaimed at this time should wait for a plan. */
+  boolean isFreeing(long clockMs) {
+    return plans.stream().anyMatch(plan -> plan.isExecuted() && plan.dueMs() <= clockMs)
+        || (lastFreedDueMs <= clockMs && replica.time().clockMs() < restEndsMs);
+  }
+
+  /** Whether the space of what was reclaimed at this time is likely to be back. */
+  boolean hasFreed(long clockMs) {
+    return lastFreedDueMs != 0 && lastFreedDueMs <= clockMs;
+  }
+
+  /** What any plan has found in a region. */
+  Ranges doomed(long region) {
+    Ranges.Builder all = new Ranges.Builder();
+    plans.forEach(plan -> all.add(plan.doomed(region)));
+    return all.build();
+  }
+
+  private Optional<Plan> planOf(OpenSet set) {
+    return plans.stream().filter(plan -> plan.set().equals(set)).findAny();
+  }
+
+  private void executed(Plan plan) {
+    plan.executedAt(replica.time().clockMs());
+    wakeup.signal();
+    contents.cleaner().signal();
+  }
+
+  private void turn() {
+    Plan plan =
+        plans().stream()
+            .filter(it -> !it.hasFoundAll() || !it.hasExcludedAll())
+            .findFirst()
+            .orElse(null);
+    if (plan == null && plans.isEmpty()) {
+      wakeup.await();
+    } else if (plan == null) {
+      wakeup.awaitAtMost(SPARES_POLL_MS);
+    } else {
+      if (plan.hasFoundAll()) {
+        excludeSome(plan);
+      } else {
+        findSome(plan);
+      }
+      if (plan.hasFoundAll()) {
+        contents.cleaner().signal();
+      }
+    }
+  }
+
+  /** An id that is spared after this look-up is excluded later. */
+  private void findSome(Plan plan) {
+    long[] ids = plan.unfound(tuning.planning().idsAStep()).toArray();
+    for (int next = 0; next < ids.length; ) {
+      Slice slice = Slice.await(replica, plan.dueMs(), tuning.purging().pagesASlice());
+      Ranges.Builder addresses = new Ranges.Builder();
+      do {
+        contents.headers().expect(ids, next);
+        next = findOnPage(plan, ids, next, addresses);
+      } while (next < ids.length && slice.hasRoom());
+      plan.found(ids[next - 1], addresses.build());
+    }
+  }
+
+  /** Looks up the ids that share a page with the first, and returns where the others begin. */
+  private int findOnPage(Plan plan, long[] ids, int first, Ranges.Builder addresses) {
+    HeaderPage page = contents.headers().page(ids[first]);
+    int end = first;
+    while (end < ids.length && HeaderPage.numberOf(ids[end]) == page.number()) {
+      end++;
+    }
+    boolean hasSurvivors = page.count() > end - first;
+    for (int i = first; i < end; i++) {
+      Body body = page.body(ids[i]);
+      if (body != null && !plan.set().spared().contains(ids[i])) {
+        addresses.add(body.address(), body.end());
+        if (hasSurvivors && !page.isWide(ids[i])) {
+          plan.amongSurvivors().add(ids[i]);
+        }
+      }
+    }
+    return end;
+  }
+
+  /** A spared object may have been written since it was found, so its old versions count too. */
+  private void excludeSome(Plan plan) {
+    long[] ids = plan.newlySpared().take(tuning.planning().idsAStep()).toArray();
+    for (int next = 0; next < ids.length; ) {
+      Slice slice = Slice.await(replica, plan.dueMs(), tuning.purging().pagesASlice());
+      Ranges.Builder addresses = new Ranges.Builder();
+      IdSet done = new IdSet();
+      do {
+        addNewest(ids[next], addresses);
+        contents.oldVersions().addAddresses(ids[next], addresses);
+        done.add(ids[next++]);
+      } while (next < ids.length && slice.hasRoom());
+      plan.exclude(done, addresses.build());
+    }
+  }
+
+  private void addNewest(long id, Ranges.Builder addresses) {
+    Header header = contents.headers().get(id);
+    if (header != null) {
+      addresses.add(header.body().address(), header.body().end());
+    }
+  }
+}

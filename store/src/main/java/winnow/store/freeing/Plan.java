@@ -1,0 +1,167 @@
+package winnow.store.freeing;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import winnow.gate.OpenSet;
+import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
+import winnow.store.segments.Ranges;
+import winnow.store.segments.RegionMap;
+
+/**
+ * The addresses that die if a set is executed, and how far the {@link Cleaner} has got with them.
+ *
+ * <p>It holds addresses, which are never reused, and not positions. It is only in memory: a restart
+ * plans the open sets again, and the {@link Purge} frees whatever no plan has freed.
+ */
+final class Plan {
+  private final OpenSet set;
+  private final RangesByRegion condemned = new RangesByRegion();
+  private final RangesByRegion spared = new RangesByRegion();
+
+  /** The spared ids none of whose addresses the plan would free. */
+  private final IdSet excluded;
+
+  private final IdSet amongSurvivors = new IdSet();
+
+  private final long madeMs;
+  private long nextId;
+  private long dueMs;
+
+  /** The regions below this have had their doomed bytes set aside. */
+  private long nextRegion;
+
+  private long nextVisitMs;
+
+  /** From the Execute on: the regions that are still to free, in the order in which they go. */
+  private List<Long> toFree = List.of();
+
+  private boolean ordered;
+
+  Plan(OpenSet set, long clockMs) {
+    madeMs = clockMs;
+    this.set = set;
+    excluded = set.spared().copy();
+    dueMs = set.close().map(SweepRecord.Close::dueMs).orElse(clockMs);
+  }
+
+  OpenSet set() {
+    return set;
+  }
+
+  /** On the log's clock: when the set should be executed, or when it was. */
+  long dueMs() {
+    return dueMs;
+  }
+
+  void executedAt(long clockMs) {
+    dueMs = clockMs;
+  }
+
+  boolean isExecuted() {
+    return set.executedAt() != 0;
+  }
+
+  /** The next members to look up. They count as found once {@link #found} has them. */
+  IdSet unfound(int ids) {
+    return set.condemned().slice(nextId, ids, ids);
+  }
+
+  void found(long lastId, Ranges addresses) {
+    condemned.add(addresses);
+    nextId = lastId + 1;
+  }
+
+  /** The ids that were found on pages of headers that have others too. */
+  IdSet amongSurvivors() {
+    return amongSurvivors;
+  }
+
+  boolean hasFoundAll() {
+    return nextId > set.condemned().last();
+  }
+
+  IdSet newlySpared() {
+    return set.spared().without(excluded);
+  }
+
+  /** Takes every address that these ids have, since any may be the one that was found. */
+  void exclude(IdSet ids, Ranges addresses) {
+    spared.add(addresses);
+    excluded.addAll(ids);
+  }
+
+  boolean hasExcludedAll() {
+    return excluded.size() == set.spared().size();
+  }
+
+  /** What is doomed in a region, as far as is known. Only {@link #dead} may be freed. */
+  Ranges doomed(long region) {
+    return condemned.in(region).without(spared.in(region));
+  }
+
+  boolean mayFree() {
+    return isExecuted() && hasFoundAll() && hasExcludedAll();
+  }
+
+  Ranges dead(long region) {
+    if (!mayFree()) {
+      throw new IllegalStateException("the plan of sweep " + set.sweep() + " is not ready to free");
+    }
+    return doomed(region);
+  }
+
+  boolean isToPrepare() {
+    return !isExecuted() && hasFoundAll() && condemned.regions().ceiling(nextRegion) != null;
+  }
+
+  /** When all regions should be prepared, on the log's clock. */
+  long readyMs(int readyPercent) {
+    return madeMs + (dueMs - madeMs) * readyPercent / 100;
+  }
+
+  /** When the next regions should be prepared, on the log's clock. */
+  long nextVisitMs() {
+    return nextVisitMs;
+  }
+
+  List<Long> toPrepare(int most) {
+    return condemned.regions().tailSet(nextRegion).stream().limit(most).toList();
+  }
+
+  /**
+   * Spreads the rest evenly over a part of the time that is left, so that commits feel little, and
+   * a set that is spared early has cost little.
+   */
+  void prepared(List<Long> regions, long beganMs, int readyPercent) {
+    int left = condemned.regions().tailSet(nextRegion).size();
+    nextVisitMs = beganMs + Math.max(0, readyMs(readyPercent) - beganMs) * regions.size() / left;
+    nextRegion = regions.getLast() + 1;
+  }
+
+  /** Whole segments, of which the prepared come first, and then those that lose most. */
+  List<Long> toFree(int most) {
+    if (!ordered) {
+      Map<Long, Long> bytes =
+          condemned.regions().stream()
+              .collect(Collectors.toMap(RegionMap::segmentOf, condemned::bytes, Long::sum));
+      toFree =
+          condemned.regions().stream()
+              .sorted(
+                  Comparator.comparing((Long region) -> region >= nextRegion)
+                      .thenComparingLong(
+                          region -> -bytes.getOrDefault(RegionMap.segmentOf(region), 0L)))
+              .toList();
+      ordered = true;
+    }
+    return toFree.subList(0, Math.min(most, toFree.size()));
+  }
+
+  /** Counts the first regions as freed, and says whether they were the last. */
+  boolean freed(int regions) {
+    toFree = toFree.subList(regions, toFree.size());
+    return toFree.isEmpty();
+  }
+}

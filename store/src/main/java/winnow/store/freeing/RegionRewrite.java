@@ -1,0 +1,222 @@
+package winnow.store.freeing;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import winnow.model.codec.Codec;
+import winnow.replica.Replica;
+import winnow.replica.pacing.Slice;
+import winnow.runtime.Keys;
+import winnow.store.Contents;
+import winnow.store.Kinds;
+import winnow.store.StoreTuning;
+import winnow.store.segments.Ranges;
+import winnow.store.segments.Region;
+import winnow.store.segments.RegionMap;
+import winnow.store.segments.SegmentFiles;
+import winnow.store.segments.Segments;
+
+/**
+ * One change to the maps of some regions. Nothing else changes a map, and visits never overlap.
+ *
+ * <p>Each step is durable before the next begins: the regions' mark; the moved bytes; the new maps,
+ * with the deaths that they leave out; the {@link Wipe}; and only then the removal of the mark. So
+ * no crash brings back a map that points into a hole, or dead bytes in a region that is not marked.
+ * A start wipes all that the maps of marked regions do not name. All methods run in a fiber.
+ */
+final class RegionRewrite {
+
+  private static final int FREE_SPACE_SHARE = 256;
+  private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
+  private static final Codec<long[]> MARK = Codec.of(long[].class);
+
+  private final Replica replica;
+  private final Contents contents;
+  private final StoreTuning.Cleaning tuning;
+  private final Segments segments;
+  private final RegionMap space;
+
+  private final long dueMs;
+  private final Wipe wipe = new Wipe();
+
+  /** By segment. An area that this visit gives up is in use until its end, so it is not added. */
+  private final Map<Long, Ranges> roomForAreas = new TreeMap<>();
+
+  private boolean markSaved;
+  private boolean changed;
+  private long returnedBytes;
+
+  /** {@code dueMs} is on the log's clock. */
+  RegionRewrite(Replica replica, Contents contents, long dueMs) {
+    this.replica = replica;
+    this.contents = contents;
+
+    this.dueMs = dueMs;
+    tuning = contents.tuning().cleaning();
+    segments = contents.segments();
+    space = contents.space();
+  }
+
+  /** Finishes the visit that a crash cut short, if there is one. */
+  void resume() {
+    byte[] mark = replica.rows().get(MARK_KEY);
+    if (mark != null) {
+      wipeUnnamed(MARK.decode(mark));
+      replica.rows().delete(MARK_KEY);
+    }
+  }
+
+  /** For regions that may have dead bytes anywhere, and whose maps are saved. */
+  void wipeUnnamed(long[] regions) {
+    for (long region : regions) {
+      replica.paceBriefly(overdueMs());
+      wipe.addUnnamed(space.region(region));
+    }
+    for (long segment : LongStream.of(regions).map(RegionMap::segmentOf).distinct().toArray()) {
+      wipe.addUnowned(space.outsideAreas(segment));
+    }
+    carryOutWipe();
+  }
+
+  /** Frees the dead addresses. Returns how many of the regions it had room and time for. */
+  int free(List<Long> regions, LongFunction<Ranges> dead) {
+    return change(
+        regions,
+        before ->
+            Repack.afterDeaths(
+                before, before.without(dead.apply(before.number())), segments.written()));
+  }
+
+  /** Returns the space of dead bytes that are already erased, however little it is. */
+  void rewrite(long region) {
+    change(List.of(region), before -> Repack.whole(before, segments.written()));
+  }
+
+  /** Sets the doomed addresses aside. Returns how many of the regions it had room and time for. */
+  int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
+    return change(
+        regions,
+        before ->
+            Repack.beforeDeaths(
+                before,
+                doomed.apply(before.number()),
+                segments.written(),
+                contents.tuning().planning().longRunPages(),
+                pages -> takeArea(before.segment(), pages)));
+  }
+
+  private int change(List<Long> regions, Function<Region, Repack> repacks) {
+    replica.rows().put(MARK_KEY, MARK.encode(regions.stream().mapToLong(it -> it).toArray()));
+    long room = Math.min(tuning.movedBytesAVisit(), replica.disk().freeBytes() / FREE_SPACE_SHARE);
+    long endMs = replica.loop().millis() + tuning.longestMovingMs();
+    int visited = 0;
+    do {
+      Slice slice = Slice.await(replica, dueMs, regions.size());
+      do {
+        Region before = space.region(regions.get(visited++));
+        room -= remap(before, repacks.apply(before));
+      } while (visited < regions.size() && room >= 0 && slice.hasRoom());
+    } while (visited < regions.size() && room >= 0 && replica.loop().millis() < endMs);
+    if (changed) {
+      replica.awaitSaved();
+      segments.awaitOffloaded();
+      carryOutWipe();
+      count("store_returned_bytes", returnedBytes);
+    }
+    replica.rows().delete(MARK_KEY);
+    return visited;
+  }
+
+  /** Returns the bytes to move. */
+  private int remap(Region before, Repack repack) {
+    if (repack.movedBytes() > 0) {
+      if (!markSaved) {
+        replica.awaitSaved();
+        markSaved = true;
+      }
+      inTurn(() -> segments.alone(() -> putMap(before, move(repack))));
+    } else if (repack.after().liveBytes() < before.liveBytes()) {
+      putMap(before, repack.after());
+    }
+    return repack.movedBytes();
+  }
+
+  /** Moving takes space before it gives any, and other lanes may be moving too. */
+  static boolean hasRoomToMove(Replica replica, int bytes) {
+    return 4L * bytes <= replica.disk().freeBytes();
+  }
+
+  /** Bytes that cannot be read stay where they are, for a repair to find. */
+  private Region move(Repack repack) {
+    if (!hasRoomToMove(replica, repack.movedBytes())) {
+      contents.deaths().toRepack().add(dueMs, new long[] {repack.unmoved().number()});
+      return repack.unmoved();
+    }
+    if (!segments.attempt(repack::move)) {
+      contents.damage().checkAll("the cleaner could not read bodies that it was to move");
+      return repack.unmoved();
+    }
+    count("store_rewritten_bytes", repack.survivorBytes());
+    count("store_set_aside_bytes", repack.doomedBytes());
+    return repack.after();
+  }
+
+  private void putMap(Region before, Region after) {
+    replica.rows().put(RegionMap.key(after.number()), after.encode());
+    contents.totals().liveBytes -= before.liveBytes() - after.liveBytes();
+    wipe.addChange(before, after);
+    returnedBytes += Math.max(0, before.pageBytes() - after.pageBytes());
+    changed = true;
+  }
+
+  private Optional<Region.Area> takeArea(long segment, int pages) {
+    Ranges room = roomForAreas.computeIfAbsent(segment, space::outsideAreas);
+    for (int i = 0; i < room.count(); i++) {
+      long end = room.start(i) + (long) pages * Region.PAGE;
+      if (end <= room.end(i)) {
+        roomForAreas.put(segment, room.without(Ranges.of(room.start(i), end)));
+        long offset = room.start(i) - SegmentFiles.doomedStart(segment);
+        return Optional.of(new Region.Area((int) (offset / Region.PAGE), pages));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void carryOutWipe() {
+    for (Wipe.Part part : wipe.byFile()) {
+      long[] unused = space.unusedWith(part.file());
+      if (unused.length > 0) {
+        inTurn(() -> segments.delete(unused));
+        space.deletedWith(part.file(), replica.rows());
+      } else if (segments.size(part.file()) > 0) {
+        for (Consumer<SegmentFiles> slice : part.slices(tuning)) {
+          inTurn(() -> segments.offload(slice));
+        }
+        count("store_punches", part.holes().count());
+        count("store_zeroed_bytes", part.zeros().bytes());
+      }
+    }
+  }
+
+  private void inTurn(Runnable work) {
+    replica.paceDisk(
+        overdueMs(),
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  private void count(String counter, long amount) {
+    replica.counters().get(counter).add(amount);
+  }
+
+  private long overdueMs() {
+    return replica.time().clockMs() - dueMs;
+  }
+}

@@ -1,0 +1,2 @@
+/** Erasing what has died and returning its space. Start at {@code Cleaner}. */
+package winnow.store.freeing;

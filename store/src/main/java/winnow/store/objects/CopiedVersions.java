@@ -1,0 +1,64 @@
+package winnow.store.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.model.codec.Codec;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.store.Kinds;
+import winnow.store.objects.OldVersions.Replaced;
+
+/**
+ * When to prune the old versions that came from a peer. They arrive by id, so they cannot join the
+ * queue of those that the log replaced, which is in TID order. Their keys sort them instead.
+ */
+final class CopiedVersions {
+  static final long NONE = Long.MAX_VALUE;
+
+  private static final Codec<Replaced> CODEC = Codec.of(Replaced.class);
+
+  private final Rows rows;
+  private long oldest;
+
+  CopiedVersions(Rows rows) {
+    this.rows = rows;
+    findOldest();
+  }
+
+  /** The lowest TID at which one of them was replaced, or {@link #NONE}. */
+  long oldest() {
+    return oldest;
+  }
+
+  void add(Replaced version) {
+    rows.put(key(version.tid(), version.id()), CODEC.encode(version));
+    oldest = Math.min(oldest, version.tid());
+  }
+
+  /** Removes and returns the oldest of those that were replaced by this TID. */
+  List<Replaced> take(long throughTid, int limit) {
+    List<Replaced> taken = list(throughTid, limit);
+    taken.forEach(version -> rows.delete(key(version.tid(), version.id())));
+    findOldest();
+    return taken;
+  }
+
+  private void findOldest() {
+    oldest = list(NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
+  }
+
+  private List<Replaced> list(long throughTid, int limit) {
+    List<Replaced> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan = rows.scan(key(oldest, 0), key(throughTid + 1, 0))) {
+      while (found.size() < limit && scan.next()) {
+        found.add(CODEC.decode(scan.value()));
+      }
+    }
+    return found;
+  }
+
+  private static byte[] key(long replacedAt, long id) {
+    return Keys.of(Kinds.TO_PRUNE_COPIED, replacedAt, id);
+  }
+}

@@ -1,0 +1,71 @@
+package winnow.store.objects;
+
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Codec;
+import winnow.model.codec.Decoder;
+import winnow.runtime.Damaged;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.store.Kinds;
+
+/**
+ * One version of an object, without the bytes of its body.
+ *
+ * @param inlineRefs null if they are in rows of their own
+ * @param replaced for an old version whose references are not inline, where to find them
+ */
+public record Header(
+    long id, long version, Body body, long @Nullable [] inlineRefs, @Nullable Replaced replaced) {
+  /** The TID that replaced a version, and the object's newest header. */
+  public record Replaced(long at, Header newest) {}
+
+  private static final Codec<long[]> REFS = Codec.of(long[].class);
+
+  public Header(long id, long version, Body body, long @Nullable [] inlineRefs) {
+    this(id, version, body, inlineRefs, null);
+  }
+
+  static byte[] wideKey(long id) {
+    return Keys.of(Kinds.WIDE_REFS, id);
+  }
+
+  public static byte[] wideRow(long[] refs) {
+    return REFS.encode(refs);
+  }
+
+  /** The references, from the same rows that the header came from. */
+  public long[] refs(KeyValueReader rows) {
+    if (inlineRefs != null) {
+      return inlineRefs;
+    }
+    return replaced == null ? REFS.decode(readWideRow(rows)) : OldRefs.read(rows, replaced);
+  }
+
+  /** How many there are, without decoding them. */
+  public int refCount(KeyValueReader rows) {
+    if (inlineRefs != null) {
+      return inlineRefs.length;
+    }
+    return replaced == null
+        ? new Decoder(readWideRow(rows)).count()
+        : OldRefs.count(rows, replaced);
+  }
+
+  /** The object's size as the limits count it. */
+  public long bytes(KeyValueReader rows) {
+    return (long) Long.BYTES * refCount(rows) + body.size();
+  }
+
+  /** A header that holds its references, and so outlasts a wait. */
+  public Header withRefs(KeyValueReader rows) {
+    return new Header(id, version, body, refs(rows));
+  }
+
+  private byte[] readWideRow(KeyValueReader rows) {
+    byte[] row = rows.get(wideKey(id));
+    if (row == null) {
+      throw new Damaged("the references of object " + id + " are missing");
+    }
+    return row;
+  }
+}

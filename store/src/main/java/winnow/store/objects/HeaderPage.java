@@ -1,0 +1,250 @@
+package winnow.store.objects;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.store.Kinds;
+import winnow.store.Totals;
+
+/**
+ * The newest headers of consecutive ids, as one row. Objects are made and die in runs, so a row for
+ * each would multiply the work of a purge, and the tombstones that it leaves.
+ *
+ * <p>Most callers want one header of a page, or only some bodies, so a header is made when it is
+ * asked for. The references of the others stay as the row had them.
+ */
+public final class HeaderPage {
+  private static final int BITS = 4;
+  private static final int SLOTS = 1 << BITS;
+
+  /** No row is larger: each number takes at most ten bytes. */
+  public static final int MAX_ROW_BYTES =
+      SLOTS * (Totals.HEADER_BYTES + 10 * Headers.MAX_INLINE_REFS);
+
+  private static final byte[] NO_ROW = {};
+
+  // What is kept for each slot that the row has. A wide object's references end where they start.
+  private static final int VERSION = 0;
+  private static final int ADDRESS = 1;
+  private static final int SIZE_AND_CHECKSUM = 2;
+  private static final int REFS_START_AND_END = 3;
+  private static final int FIELDS = 4;
+
+  private final long number;
+  private final byte[] row;
+  private final long[] fields;
+
+  /** Headers that were set since the row was read. */
+  private final @Nullable Header[] changed = new Header[SLOTS];
+
+  /** A bit for each slot that has a header. */
+  private int present;
+
+  private HeaderPage(long number, byte[] row) {
+    this.number = number;
+    this.row = row;
+    fields = new long[row.length == 0 ? 0 : FIELDS * SLOTS];
+    Decoder in = new Decoder(row);
+    for (long version = 0, address = 0; in.remaining() > 0; ) {
+      int tag = (int) in.number();
+      int at = FIELDS * (tag / 2);
+      present |= 1 << (tag / 2);
+      version += in.signed();
+      fields[at + VERSION] = version;
+      int size = (int) in.number();
+      if (size > 0) {
+        fields[at + ADDRESS] = address + in.signed();
+        fields[at + SIZE_AND_CHECKSUM] = pair(size, (int) in.signed());
+        address = fields[at + ADDRESS] + size;
+      }
+      int refsStart = row.length - in.remaining();
+      if (tag % 2 == 1) {
+        in.skipNumbers();
+      }
+      fields[at + REFS_START_AND_END] = pair(refsStart, row.length - in.remaining());
+    }
+  }
+
+  public static long numberOf(long id) {
+    return id >>> BITS;
+  }
+
+  public static HeaderPage read(KeyValueReader rows, long number) {
+    byte[] row = rows.get(key(number));
+    return new HeaderPage(number, row == null ? NO_ROW : row);
+  }
+
+  /** Consecutive pages, empty ones included, by one scan. */
+  public static HeaderPage[] read(KeyValueReader rows, long first, int count) {
+    HeaderPage[] pages = new HeaderPage[count];
+
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + count))) {
+      while (scan.next()) {
+        long number = Keys.number(scan.key(), 0);
+        pages[(int) (number - first)] = new HeaderPage(number, scan.value());
+      }
+    }
+    Arrays.setAll(pages, i -> pages[i] == null ? new HeaderPage(first + i, NO_ROW) : pages[i]);
+    return pages;
+  }
+
+  /** Up to {@code limit} headers of wanted ids, ascending from {@code from}. */
+  public static List<Header> scan(KeyValueReader rows, LongPredicate wanted, long from, int limit) {
+    List<Header> found = new ArrayList<>();
+    walk(
+        rows,
+        from,
+        _ -> true,
+        Integer.MAX_VALUE,
+        header -> {
+          if (wanted.test(header.id())) {
+            found.add(header);
+          }
+          return found.size() < limit;
+        });
+    return found;
+  }
+
+  /**
+   * Visits headers, ascending from {@code from}, until the visitor returns false or so many pages
+   * have been passed. Returns the id at which to go on, or a negative one at the end.
+   *
+   * @param wantedPage is asked about each page's first id
+   */
+  public static long walk(
+      KeyValueReader rows,
+      long from,
+      LongPredicate wantedPage,
+      int maxPages,
+      Predicate<Header> visitor) {
+    try (KeyValueReader.Scan scan = rows.scan(key(numberOf(from)), Keys.after(Kinds.HEADERS))) {
+      for (int pages = 1; scan.next(); pages++) {
+        long first = Keys.number(scan.key(), 0) * SLOTS;
+        HeaderPage page =
+            new HeaderPage(numberOf(first), wantedPage.test(first) ? scan.value() : NO_ROW);
+        for (int slot = 0; slot < SLOTS; slot++) {
+          if (page.has(slot) && first + slot >= from && !visitor.test(page.header(slot))) {
+            return first + slot + 1;
+          }
+        }
+        if (pages == maxPages) {
+          // The next row is not read, since it may be damaged.
+          return first + SLOTS;
+        }
+      }
+    }
+    return -1;
+  }
+
+  public long number() {
+    return number;
+  }
+
+  /** How many headers it has. */
+  public int count() {
+    return Integer.bitCount(present);
+  }
+
+  public @Nullable Header get(long id) {
+    return has(slot(id)) ? header(slot(id)) : null;
+  }
+
+  /** Cheaper than the whole header. */
+  public @Nullable Body body(long id) {
+    return has(slot(id)) ? bodyIn(slot(id)) : null;
+  }
+
+  /** Whether an object that the page has keeps its references in a row of their own. */
+  public boolean isWide(long id) {
+    Header header = changed[slot(id)];
+    return header == null ? refsLength(slot(id)) == 0 : header.inlineRefs() == null;
+  }
+
+  void set(long id, @Nullable Header header) {
+    changed[slot(id)] = header;
+    present = header == null ? present & ~(1 << slot(id)) : present | (1 << slot(id));
+  }
+
+  /** Versions and addresses are written as steps from the header before, which are mostly zero. */
+  void write(Rows rows) {
+    if (present == 0) {
+      rows.delete(key(number));
+      return;
+    }
+    Encoder out = new Encoder(32 * SLOTS);
+    long lastVersion = 0;
+    long address = 0;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (!has(slot)) {
+        continue;
+      }
+      Header header = changed[slot];
+      long version = header == null ? fields[FIELDS * slot + VERSION] : header.version();
+      Body body = bodyIn(slot);
+      out.number(slot * 2L + (isWide(number * SLOTS + slot) ? 0 : 1));
+      out.signed(version - lastVersion).number(body.size());
+      lastVersion = version;
+      if (body.size() > 0) {
+        out.signed(body.address() - address).signed(body.checksum());
+        address = body.end();
+      }
+      if (header == null) {
+        out.raw(row, refsStart(slot), refsLength(slot));
+      } else if (header.inlineRefs() != null) {
+        out.numbers(header.inlineRefs(), header.id());
+      }
+    }
+    rows.put(key(number), out.toArray());
+  }
+
+  private boolean has(int slot) {
+    return (present & (1 << slot)) != 0;
+  }
+
+  private Header header(int slot) {
+    if (changed[slot] != null) {
+      return changed[slot];
+    }
+    long id = number * SLOTS + slot;
+    Decoder in = new Decoder(row);
+    in.skip(refsStart(slot));
+    long[] refs = isWide(id) ? null : in.numbers(id);
+    return new Header(id, fields[FIELDS * slot + VERSION], bodyIn(slot), refs);
+  }
+
+  private Body bodyIn(int slot) {
+    if (changed[slot] != null) {
+      return changed[slot].body();
+    }
+    long both = fields[FIELDS * slot + SIZE_AND_CHECKSUM];
+    return new Body(fields[FIELDS * slot + ADDRESS], (int) (both >> Integer.SIZE), (int) both);
+  }
+
+  private int refsStart(int slot) {
+    return (int) (fields[FIELDS * slot + REFS_START_AND_END] >> Integer.SIZE);
+  }
+
+  private int refsLength(int slot) {
+    return (int) fields[FIELDS * slot + REFS_START_AND_END] - refsStart(slot);
+  }
+
+  private static long pair(int high, int low) {
+    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+  }
+
+  private static int slot(long id) {
+    return (int) id & (SLOTS - 1);
+  }
+
+  private static byte[] key(long number) {
+    return Keys.of(Kinds.HEADERS, number);
+  }
+}

@@ -1,0 +1,255 @@
+package winnow.store.objects;
+
+import static winnow.store.objects.OldRow.key;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import winnow.model.log.Notice;
+import winnow.model.log.Write;
+import winnow.replica.Replica;
+import winnow.replica.Rows;
+import winnow.replica.pacing.RowRoom;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.store.Backlog;
+import winnow.store.Kinds;
+import winnow.store.StoreTuning;
+import winnow.store.Totals;
+import winnow.store.freeing.DeadRanges;
+import winnow.store.freeing.Wakeup;
+import winnow.store.segments.Ranges;
+
+/**
+ * Replaced versions, for as long as a snapshot may read them.
+ *
+ * <p>A wide object's old references are kept as a splice of the next version's, so a hot folder
+ * costs its edits, not its width. Versions go oldest first, which never breaks such a chain.
+ */
+public final class OldVersions {
+  private static final long POLL_MS = 200;
+
+  /** A version to prune when the window has passed the TID that replaced it. */
+  record Replaced(long id, long tid, long address, int size) {}
+
+  /** In TID order. */
+  record Group(List<Replaced> versions) {}
+
+  /** A version, the TID that replaced it, and its references as its row has them. */
+  public record Listed(Header header, long replacedAt, Write.Splice refs) {}
+
+  /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
+  public record Page(List<OldRow> rows, Optional<byte[]> next) {}
+
+  private final Replica replica;
+  private final Rows rows;
+  private final Totals totals;
+  private final DeadRanges deaths;
+  private final StoreTuning.Purging tuning;
+  private final Backlog<Group> toPrune;
+  private final List<Replaced> recent = new ArrayList<>();
+  private final CopiedVersions copied;
+  private final Wakeup wakeup = new Wakeup();
+  private final LongAdder pruned;
+
+  /** All that was due at this time, on the log's clock, is pruned. */
+  private long prunedThroughMs;
+
+  /** The last TID in the oldest group, or 0 if it has not been read. */
+  private long oldestDueAt;
+
+  public OldVersions(
+      Replica replica, Totals totals, DeadRanges deaths, StoreTuning.Purging tuning) {
+    this.tuning = tuning;
+    this.replica = replica;
+    this.rows = replica.rows();
+    this.totals = totals;
+    this.deaths = deaths;
+    toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
+    copied = new CopiedVersions(rows);
+    pruned = replica.counters().get("store_pruned_versions");
+    prunedThroughMs = deaths.newestDueMs(replica.time().clockMs());
+    deaths.comeFrom(this::settledMs);
+  }
+
+  public void start() {
+    replica
+        .loop()
+        .repeat(
+            1,
+            () -> {
+              while (!isEmpty()) {
+                prune();
+              }
+              wakeup.await();
+            });
+  }
+
+  /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
+  public void keep(Header previous, long tid, Write write) {
+    boolean whole =
+        previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
+    Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
+    recent.add(put(new Listed(previous, tid, refs)));
+    if (recent.size() == tuning.versionsAnItem()) {
+      flush();
+    }
+  }
+
+  /** Keeps a version that came from a peer. It is older than any of its object's from the log. */
+  public void keepCopied(Listed version) {
+    wake();
+    copied.add(put(version));
+  }
+
+  public boolean has(long id, long replacedAt) {
+    return rows.get(key(id, replacedAt)) != null;
+  }
+
+  /**
+   * The object at a snapshot, or null if it was created later or that version is pruned. It reads
+   * one row, and decodes no references.
+   */
+  public static @Nullable Header at(KeyValueReader rows, Header newest, long snapshot) {
+    if (newest.version() <= snapshot) {
+      return newest;
+    }
+    try (KeyValueReader.Scan scan = OldRow.scan(rows, newest.id(), snapshot + 1)) {
+      OldRow row = scan.next() ? new OldRow(scan) : null;
+      if (row == null || row.header().version() > snapshot) {
+        return null;
+      }
+      boolean inline =
+          row.middleLength() <= Headers.MAX_INLINE_REFS && row.refCount() == row.middleLength();
+      return new Header(
+          newest.id(),
+          row.header().version(),
+          row.header().body(),
+          inline ? row.splice().middle() : null,
+          new Header.Replaced(row.replacedAt(), newest));
+    }
+  }
+
+  /**
+   * The rows of wanted ids, in the order of their keys. It ends once it has passed so many rows, or
+   * so many bytes of them, wanted or not.
+   */
+  public Page list(byte[] from, LongPredicate wanted, int maxRows, long maxBytes) {
+    List<OldRow> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan = rows.scan(from, Keys.after(Kinds.OLD_VERSIONS))) {
+      for (long passed = 1, bytes = 0; scan.next(); passed++) {
+        OldRow row = new OldRow(scan);
+        long id = row.header().id();
+        boolean taken = wanted.test(id);
+        if (taken) {
+          found.add(row);
+        }
+        bytes += row.rowBytes();
+        if (passed == maxRows || bytes >= maxBytes) {
+          return new Page(found, Optional.of(taken ? row.nextKey() : key(id, Long.MAX_VALUE)));
+        }
+      }
+    }
+    return new Page(found, Optional.empty());
+  }
+
+  /** Adds the addresses of all versions of an object that are kept. */
+  public void addAddresses(long id, Ranges.Builder addresses) {
+    try (KeyValueReader.Scan scan = OldRow.scan(rows, id, 0)) {
+      while (scan.next()) {
+        Body body = new OldRow(scan).header().body();
+        addresses.add(body.address(), body.end());
+      }
+    }
+  }
+
+  public void flush() {
+    if (!recent.isEmpty()) {
+      wake();
+      toPrune.add(replica.time().clockMs(), new Group(recent));
+      recent.clear();
+    }
+  }
+
+  private Replaced put(Listed version) {
+    Header header = version.header();
+    byte[] row = OldRow.encode(header, version.refs());
+    rows.put(key(header.id(), version.replacedAt()), row);
+    totals.oldVersions++;
+    totals.oldVersionRowBytes += row.length;
+    return new Replaced(
+        header.id(), version.replacedAt(), header.body().address(), header.body().size());
+  }
+
+  private boolean isEmpty() {
+    return toPrune.size() == 0 && copied.oldest() == CopiedVersions.NONE;
+  }
+
+  /** Before something is added. */
+  private void wake() {
+    if (isEmpty()) {
+      prunedThroughMs = replica.time().clockMs();
+      wakeup.signal();
+    }
+  }
+
+  private long settledMs(long nowMs) {
+    return isDue(replica.time()) ? prunedThroughMs : nowMs;
+  }
+
+  private void prune() {
+    Notice.Tick start = replica.time();
+    while (isDue(start)) {
+      replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
+      if (RowRoom.forFreeing(replica) <= 0) {
+        replica.loop().sleep(POLL_MS);
+        continue;
+      }
+      List<Replaced> versions = takeOldest(start);
+      Ranges.Builder bodies = new Ranges.Builder();
+      for (Replaced version : versions) {
+        rows.delete(key(version.id(), version.tid()));
+        bodies.add(version.address(), version.address() + version.size());
+      }
+      deaths.add(bodies.build(), prunedThroughMs);
+      countRemoved(versions.size());
+      pruned.add(versions.size());
+    }
+    prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
+    replica.loop().sleep(POLL_MS);
+  }
+
+  private List<Replaced> takeOldest(Notice.Tick time) {
+    if (copied.oldest() <= time.oldestSnapshot()) {
+      return copied.take(time.oldestSnapshot(), tuning.versionsAnItem());
+    }
+    Group group = toPrune.get(0).work();
+    toPrune.removeOldest(1);
+    oldestDueAt = 0;
+    return group.versions();
+  }
+
+  /**
+   * Looking up each row's size would double the work, so they count at the mean of all that are
+   * kept. The sum is exact once the last has gone.
+   */
+  private void countRemoved(int versions) {
+    long kept = Math.max(totals.oldVersions, versions);
+    long bytes = (long) ((double) totals.oldVersionRowBytes * versions / kept);
+    totals.oldVersions = kept - versions;
+    totals.oldVersionRowBytes -= bytes;
+    totals.removedRowBytes += bytes + (long) versions * Totals.HEADER_BYTES;
+  }
+
+  private boolean isDue(Notice.Tick time) {
+    if (oldestDueAt == 0 && toPrune.size() > 0) {
+      oldestDueAt = toPrune.get(0).work().versions().getLast().tid();
+    }
+    return (oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot())
+        || copied.oldest() <= time.oldestSnapshot();
+  }
+}

@@ -1,0 +1,174 @@
+package winnow.store.repair;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import winnow.replica.MemoryUse;
+import winnow.replica.Replica;
+import winnow.runtime.Keys;
+import winnow.store.Contents;
+import winnow.store.Kinds;
+import winnow.store.Metering.Job;
+import winnow.store.StoreTuning;
+import winnow.store.Totals;
+import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
+import winnow.store.objects.OldRow;
+import winnow.store.objects.OldVersions;
+
+/**
+ * Reads bodies that nobody has asked for, so that damage is repaired while other copies are sound.
+ * It goes through the current bodies once a week or sooner. When {@link Damage} calls for a check,
+ * it goes through all bodies at once, old versions included. And it tries failed repairs again.
+ */
+public final class Scrub {
+  private static final long PASS_MS = TimeUnit.DAYS.toMillis(7);
+  private static final int LEAST_OBJECTS_A_TURN = 64;
+
+  /** Bodies to check now, and the key at which to go on if there are more of their kind. */
+  private record Batch(List<Header> headers, Optional<byte[]> next) {}
+
+  private final Replica replica;
+  private final Contents contents;
+  private final Damage damage;
+  private final Bodies bodies;
+  private final StoreTuning.Checking tuning;
+
+  public Scrub(Replica replica, Contents contents, Bodies bodies) {
+    this.replica = replica;
+    this.contents = contents;
+    this.bodies = bodies;
+    damage = contents.damage();
+    tuning = contents.tuning().checking();
+  }
+
+  public void start() {
+    replica.loop().repeat(tuning.pauseMs(), this::spotCheck);
+    replica.loop().repeat(1, this::checkSomeOfAll);
+    replica.loop().repeat(tuning.pauseMs() / 5, this::retryRepairs);
+  }
+
+  private void spotCheck() {
+    Totals totals = contents.totals();
+    long left = LEAST_OBJECTS_A_TURN + totals.objects * tuning.pauseMs() / PASS_MS;
+    do {
+      replica.pace(-Replica.LAZY_MS);
+      int most = (int) Math.min(left, tuning.bodiesASlice());
+      Batch batch =
+          metered(() -> currentBodies(totals.scrubFrom, most), it -> bodies.check(it, true));
+      totals.scrubFrom = batch.next().map(key -> Keys.number(key, 0)).orElse(0L);
+      left -= batch.headers().isEmpty() ? most : batch.headers().size();
+
+    } while (left > 0 && totals.scrubFrom != 0);
+  }
+
+  /** Old versions come last, so a body that is replaced meanwhile is not missed. */
+  private void checkSomeOfAll() {
+    byte[] from = damage.awaitCheck();
+    replica.pace(0);
+    boolean current = from[0] == Kinds.HEADERS;
+    Batch batch =
+        metered(
+            () ->
+                current
+                    ? currentBodies(Keys.number(from, 0), tuning.bodiesASlice())
+                    : oldBodies(from),
+            it -> bodies.check(it, false));
+    if (batch.next().isPresent() || current) {
+      damage.checkedUpTo(batch.next().orElse(Keys.of(Kinds.OLD_VERSIONS, 0, 0)));
+    } else {
+      damage.checkedAll();
+    }
+  }
+
+  /** In a fiber: works on a batch once there is memory for its bodies. */
+  private Batch metered(Supplier<Batch> lookUp, Consumer<List<Header>> work) {
+    return contents
+        .metering()
+        .run(
+            MemoryUse.BACKGROUND,
+            () -> {
+              Batch batch = lookUp.get();
+              long bytes = batch.headers().stream().mapToLong(it -> it.body().size()).sum();
+              return new Job<>(
+                  bytes,
+                  () -> {
+                    work.accept(batch.headers());
+                    return batch;
+                  });
+            });
+  }
+
+  /** Reclaimed ids count toward the limit, or a slice could be as long as the purge's backlog. */
+  private Batch currentBodies(long from, int limit) {
+    List<Header> listed = HeaderPage.scan(replica.rows(), _ -> true, from, limit);
+    List<Header> headers = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < listed.size(); i++) {
+      long id = listed.get(i).id();
+      Header newest = contents.headers().get(id);
+      if (newest != null && !replica.reclaimed().contains(id)) {
+        headers.add(newest);
+        bytes += newest.body().size();
+      }
+      if (bytes >= tuning.bytesASlice() || i + 1 == limit) {
+        return new Batch(headers, Optional.of(Keys.of(Kinds.HEADERS, id + 1)));
+      }
+    }
+    return new Batch(headers, Optional.empty());
+  }
+
+  private Batch oldBodies(byte[] from) {
+    OldVersions.Page page =
+        contents.oldVersions().list(from, _ -> true, tuning.bodiesASlice(), tuning.bytesASlice());
+    List<Header> headers = new ArrayList<>();
+    long bytes = 0;
+    for (OldRow row : page.rows()) {
+      Header header = row.header();
+      if (row.replacedAt() > replica.time().oldestSnapshot()
+          && !replica.reclaimed().contains(header.id())) {
+        headers.add(header);
+        bytes += header.body().size();
+      }
+      if (bytes >= tuning.bytesASlice()) {
+        return new Batch(headers, Optional.of(row.nextKey()));
+      }
+    }
+    return new Batch(headers, page.next());
+  }
+
+  /** Lost bodies are asked for too, since a node may have come back with them. */
+  private void retryRepairs() {
+    Optional<byte[]> next = Optional.of(Keys.of(Kinds.DAMAGED, 0, 0));
+    while (next.isPresent() && !damage.isEmpty()) {
+      replica.pace(0);
+      byte[] from = next.get();
+      next = metered(() -> damagedBodies(from), bodies::repair).next();
+    }
+  }
+
+  /** It forgets those that no snapshot can read any longer. */
+  private Batch damagedBodies(byte[] from) {
+    List<Header> wanted = new ArrayList<>();
+    Optional<byte[]> next = Optional.empty();
+    long bytes = 0;
+    for (Damage.Entry entry :
+        damage.list(Keys.number(from, 0), Keys.number(from, 1), tuning.repairsAtOnce())) {
+      next = Optional.of(Keys.of(Kinds.DAMAGED, entry.id(), entry.version() + 1));
+      Optional<Header> header = bodies.readable(entry.id(), entry.version());
+      if (header.isPresent()) {
+        wanted.add(header.get());
+        bytes += header.get().body().size();
+      } else {
+        damage.remove(entry.id(), entry.version());
+      }
+      if (bytes >= tuning.bytesASlice()) {
+        break;
+      }
+    }
+    return new Batch(wanted, next);
+  }
+}

@@ -1,0 +1,2 @@
+/** Finding damaged bodies, and fetching them from other copies. */
+package winnow.store.repair;

@@ -1,0 +1,202 @@
+package winnow.store.segments;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import winnow.model.codec.Codec;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.store.Kinds;
+import winnow.store.objects.Body;
+import winnow.store.segments.SegmentFiles.Span;
+
+/**
+ * The map from addresses to the files: a row for each {@link Region} in which something has died.
+ *
+ * <p>The row of a region that is all dead is empty, and stays until its segment is listed as
+ * deleted. That is what makes it harmless to apply a death again after a crash.
+ */
+public final class RegionMap {
+  private static final long REGIONS_A_SEGMENT = SegmentFiles.SEGMENT_BYTES / Region.BYTES;
+
+  private static final byte[] DELETED_KEY = Keys.of(Kinds.DELETED);
+  private static final Codec<Ranges> DELETED = Codec.of(Ranges.class);
+
+  private final KeyValueReader rows;
+
+  /** Numbers of segments. There is at most one range for each segment that is left. */
+  private Ranges deleted;
+
+  public RegionMap(KeyValueReader rows) {
+    this.rows = rows;
+    byte[] row = rows.get(DELETED_KEY);
+    deleted = row == null ? Ranges.NONE : DELETED.decode(row);
+  }
+
+  public Region region(long number) {
+    return Region.decode(
+        number, isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number)));
+  }
+
+  /** The lowest regions that have a map, from this number on. */
+  public List<Region> mappedFrom(long first, int most) {
+    List<Region> regions = new ArrayList<>();
+    try (KeyValueReader.Scan scan = rows.scan(key(first), Keys.after(Kinds.REGIONS))) {
+      while (regions.size() < most && scan.next()) {
+        regions.add(Region.decode(Keys.number(scan.key(), 0), scan.value()));
+      }
+    }
+    return regions;
+  }
+
+  /** Those that are not deleted, ascending. */
+  public LongStream segmentsBelow(long end) {
+    Ranges left = Ranges.of(0, end).without(deleted);
+    return IntStream.range(0, left.count())
+        .mapToObj(i -> LongStream.range(left.start(i), left.end(i)))
+        .flatMapToLong(range -> range);
+  }
+
+  public long liveBytes(long segment) {
+    return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
+  }
+
+  /** The space that a segment's files need at most. */
+  public long pageBytes(long segment, long written) {
+    return regionsOf(segment)
+        .filter(number -> number * Region.BYTES < written)
+        .map(number -> region(number).pageBytes())
+        .sum();
+  }
+
+  /**
+   * After the files that {@link #unusedWith} named are gone: forgets the maps of a whole segment.
+   */
+  public void deletedWith(long file, Rows out) {
+    long segment = SegmentFiles.segmentOf(file);
+    if (isEmptied(segment)) {
+      regionsOf(segment).forEach(number -> out.delete(key(number)));
+      deleted = new Ranges.Builder().add(deleted).add(segment, segment + 1).build();
+      out.put(DELETED_KEY, DELETED.encode(deleted));
+    }
+  }
+
+  private boolean isDeleted(long segment) {
+    return deleted.overlaps(segment, segment + 1);
+  }
+
+  public static LongStream regionsOf(long segment) {
+    return LongStream.range(segment * REGIONS_A_SEGMENT, (segment + 1) * REGIONS_A_SEGMENT);
+  }
+
+  /** Where each body lies, paired with its bytes in memory. What has died is left out. */
+  public List<Span> locate(List<Body> bodies, List<byte[]> bytes) {
+    List<Span> spans = new ArrayList<>(bodies.size());
+    Region region = null;
+    for (int i = 0; i < bodies.size(); i++) {
+      Body body = bodies.get(i);
+      for (long number = body.address() / Region.BYTES;
+          number * Region.BYTES < body.end();
+          number++) {
+        region = region != null && region.number() == number ? region : region(number);
+        locate(body, bytes.get(i), region, spans);
+      }
+    }
+    return spans;
+  }
+
+  /** The least length of each of a segment's files that holds live bytes below {@code written}. */
+  public Map<Long, Long> lengths(long segment, long written) {
+    long[] files = SegmentFiles.filesOf(segment);
+    long[] ends = new long[files.length];
+    long first = segment * REGIONS_A_SEGMENT;
+    long end = Math.min(first + REGIONS_A_SEGMENT, Math.ceilDiv(written, Region.BYTES));
+    for (long number = first; number < end; number++) {
+      Region region = region(number);
+      region.forEach(
+          0,
+          (int) Math.min(Region.BYTES, written - region.start()),
+          (_, place, length) -> {
+            int file = files.length - 1 - place / Region.BYTES;
+            ends[file] =
+                Math.max(ends[file], region.position(place) % SegmentFiles.SEGMENT_BYTES + length);
+          });
+    }
+    return IntStream.range(0, files.length)
+        .filter(i -> ends[i] > 0)
+        .boxed()
+        .collect(Collectors.toMap(i -> files[i], i -> ends[i], Math::max, TreeMap::new));
+  }
+
+  /** The size of the freed addresses that have a map. It reads them all. */
+  public long freedBytes() {
+    long bytes = 0;
+    try (KeyValueReader.Scan scan = rows.scan(key(0), Keys.after(Kinds.REGIONS))) {
+      while (scan.next()) {
+        bytes += Region.BYTES - Region.decode(0, scan.value()).liveBytes();
+      }
+    }
+    return bytes;
+  }
+
+  /** Whether the segment is full and all of it is dead. */
+  private boolean isEmptied(long segment) {
+    long first = segment * REGIONS_A_SEGMENT;
+    int empty = 0;
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
+      while (scan.next() && scan.value().length == 0) {
+        empty++;
+      }
+    }
+    return empty == REGIONS_A_SEGMENT || isDeleted(segment);
+  }
+
+  /** The positions in a segment's doomed file that are in no region's area. */
+  public Ranges outsideAreas(long segment) {
+    long start = SegmentFiles.doomedStart(segment);
+    long first = segment * REGIONS_A_SEGMENT;
+    Ranges.Builder areas = new Ranges.Builder();
+    try (KeyValueReader.Scan scan = rows.scan(key(first), key(first + REGIONS_A_SEGMENT))) {
+      while (scan.next()) {
+        Region.Area area = Region.Area.of(scan.value());
+        long from = start + (long) area.firstPage() * Region.PAGE;
+        areas.add(from, from + (long) area.pages() * Region.PAGE);
+      }
+    }
+    return Ranges.of(start, start + SegmentFiles.SEGMENT_BYTES).without(areas.build());
+  }
+
+  /** The files to delete, if nothing is live in this one. */
+  public long[] unusedWith(long file) {
+    long segment = SegmentFiles.segmentOf(file);
+    if (isEmptied(segment)) {
+      return SegmentFiles.filesOf(segment);
+    }
+    boolean unused =
+        file == SegmentFiles.doomedFile(segment)
+            && outsideAreas(segment).bytes() == SegmentFiles.SEGMENT_BYTES;
+    return unused ? new long[] {file} : new long[0];
+  }
+
+  private static void locate(Body body, byte[] bytes, Region region, List<Span> spans) {
+    int start = (int) (body.address() - region.start());
+    region.forEach(
+        Math.max(0, start),
+        Math.min(Region.BYTES, start + body.size()),
+        (offset, place, length) ->
+            spans.add(new Span(region.position(place), bytes, offset - start, length)));
+  }
+
+  public static long segmentOf(long region) {
+    return region / REGIONS_A_SEGMENT;
+  }
+
+  public static byte[] key(long region) {
+    return Keys.of(Kinds.REGIONS, region);
+  }
+}

@@ -1,0 +1,81 @@
+package winnow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.model.codec.Encoder;
+import winnow.runtime.DataFile;
+import winnow.runtime.Keys;
+
+class ErasureTest {
+  private final Stores stores = new Stores(1, "a");
+
+  @Test
+  void bodiesThatAreNotWorthAMoveAreGoneWithinAMinute() {
+    stores.fill(2_000, 300);
+    List<byte[]> dead = stores.reclaim(LongStream.range(0, 20).map(i -> 100 * i));
+    assertThat(stores.holdsPartOf(dead)).isTrue();
+    stores.settle();
+
+    assertThat(stores.holdsPartOf(dead)).isFalse();
+    stores.assertReadsAllBelow(2_000);
+  }
+
+  @Test
+  void anExpiredVersionIsGoneWithinAMinute() {
+    stores.fill(100, 300);
+    byte[] old = stores.log.newest(50).body();
+    stores.log.write(50, stores.body(300)).commit();
+    stores.settle();
+
+    assertThat(stores.holdsPartOf(List.of(old))).isFalse();
+    stores.assertReadsAllBelow(100);
+  }
+
+  @Test
+  void aPowerCutAtAnyStepOfAVisitLeavesNoCopyOfABodyThatDiesThenOrLater() {
+    for (int step = 0; step < 40; step++) {
+      Stores cut = new Stores(step, "a");
+      cut.fill(400, 500);
+      List<byte[]> first =
+          cut.reclaim(LongStream.range(0, 400).filter(id -> id < 100 ? id % 2 == 0 : id % 50 == 0));
+      cut.world.runUntil(() -> cut.counter("store_rewritten_bytes") > 0);
+      cut.disk().crashAfter(step);
+      cut.world.runUntil(() -> !cut.world.machine("a").isUp());
+      cut.start("a");
+      cut.settle();
+      List<byte[]> moved = cut.reclaim(LongStream.of(1, 51, 99));
+      cut.settle();
+      cut.world.machine("a").crash();
+      cut.start("a");
+
+      assertThat(cut.holdsPartOf(first) || cut.holdsPartOf(moved)).as("dead bytes").isFalse();
+      cut.assertReadsAllBelow(400);
+    }
+  }
+
+  @Test
+  void whatTheFirstVersionLeftOnLivePagesIsErasedAfterTheUpgrade() {
+    stores.fill(100, 300);
+    List<byte[]> dead = stores.reclaim(LongStream.of(50));
+    stores.settle();
+    try (DataFile file = stores.disk().openFile("files/0.seg")) {
+      file.write(50 * 300, ByteBuffer.wrap(dead.getFirst()));
+      file.sync();
+    }
+    Encoder oldTotals = new Encoder().number(2).number(30_000).number(99).number(29_700);
+    oldTotals.number(30_000).number(0).number(0).number(0);
+    stores.replica().put(Keys.of(Kinds.TOTALS), oldTotals.toArray());
+    stores.world.runFor(1_000);
+    stores.world.machine("a").crash();
+
+    stores.start("a");
+    stores.settle();
+
+    assertThat(stores.holdsPartOf(dead)).isFalse();
+    stores.assertReadsAllBelow(100);
+  }
+}

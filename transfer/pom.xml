@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.winnow</groupId>
+    <artifactId>winnow</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>winnow-transfer</artifactId>
+  <description>How imports, exports and salvage reach the stores.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.winnow</groupId>
+      <artifactId>winnow-ledger</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

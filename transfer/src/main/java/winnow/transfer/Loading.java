@@ -1,0 +1,156 @@
+package winnow.transfer;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import winnow.ledger.ImportCalls;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.Notice;
+import winnow.model.message.Request;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+import winnow.store.BulkCalls;
+
+/**
+ * An import that is under way. Any number of loops and processes may send objects for it. Failures
+ * are {@link TransferFailure} or {@link Unavailable}.
+ *
+ * @param tid where it began in the log, which is also the version of all that it loads
+ */
+public record Loading(long tid) {
+  private static final int RECLAIMED_A_RECORD = 1 << 20;
+
+  /**
+   * Closes the database to commits, if it is new, or takes up an import that was interrupted.
+   *
+   * @param load names the objects: an import is taken up only with the same
+   * @param aboveTid all later TIDs are higher
+   */
+  public static Loading begin(TransferClient transferClient, long load, long aboveTid) {
+    transferClient.partitions();
+    return new Loading(order(transferClient, new ImportCalls.Begin(load, aboveTid)));
+  }
+
+  /** Makes objects of one partition durable on its copies. */
+  public void send(TransferClient transferClient, int partition, List<BulkCalls.Item> items) {
+    send(transferClient, partition, items, new IdSet());
+  }
+
+  /** The same, where some have a body that is lost. They stay so until they are written again. */
+  public void send(
+      TransferClient transferClient, int partition, List<BulkCalls.Item> items, IdSet lost) {
+    for (BulkCalls.Loaded copy :
+        load(transferClient, new BulkCalls.Load(partition, tid, items, lost))) {
+      // Each copy keeps what reached it first.
+      requireNone(
+          copy.differing(),
+          "import into a new cluster, because these ids were added twice, with different content");
+    }
+  }
+
+  /**
+   * Opens the database, with reclaiming paused, once every {@link #send} has returned. If a
+   * reference would dangle, the database stays closed, and the objects that it lacks can be sent.
+   *
+   * @param objects how many were sent, the root included
+   * @param reclaimed ids that must stay dead, so new ones begin above them; the set is used up
+   */
+  public void finish(
+      TransferClient transferClient,
+      long objects,
+      long nextId,
+      IdSet reclaimed,
+      String pauseReason) {
+    List<List<BulkCalls.Loaded>> held =
+        transferClient.forEachPartition(
+            p -> load(transferClient, new BulkCalls.Load(p, tid, List.of(), new IdSet())));
+    long[] counts = new long[held.size()];
+    Arrays.setAll(counts, partition -> agreedCount(transferClient, partition, held.get(partition)));
+    long total = LongStream.of(counts).sum();
+    if (total != objects) {
+      throw new TransferFailure(
+          "%d objects were sent but the stores hold %d: an id came twice, or disks were lost"
+              .formatted(objects, total));
+    }
+    requireWhole(transferClient, counts, nextId, reclaimed);
+    long unused = Math.max(nextId, reclaimed.last() + 1);
+    for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
+      order(transferClient, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
+    }
+    order(
+        transferClient, new ImportCalls.Finish(tid, new Notice.Base(unused, counts), pauseReason));
+  }
+
+  /** Goes by what the stores hold, since no sender need know what the others have sent. */
+  private void requireWhole(
+      TransferClient transferClient, long[] counts, long nextId, IdSet reclaimed) {
+    IdSet objects = new IdSet();
+    IdSet wanted = IdSet.of(Ids.ROOT);
+    transferClient.forEachPartition(
+        partition -> {
+          for (long from = 0; from >= 0; ) {
+            BulkCalls.Links page =
+                transferClient.askAnyCopy(
+                    new BulkCalls.GetLinks(partition, tid, counts[partition], from));
+            objects.addAll(page.objects());
+            wanted.addAll(page.referenced());
+            from = page.next();
+          }
+          return true;
+        });
+    wanted.removeAll(objects);
+    requireNone(wanted, "these ids are referred to, or are the root, and were not added");
+    requireNone(reclaimed.and(objects), "these objects are also given as reclaimed");
+    if (objects.last() >= nextId) {
+      throw new TransferFailure("the next id must be above object " + objects.last());
+    }
+  }
+
+  private static void requireNone(IdSet ids, String problem) {
+    if (!ids.isEmpty()) {
+      throw new TransferFailure(problem + ": " + TransferFailure.some(ids));
+    }
+  }
+
+  /**
+   * A copy with fewer objects than this finds out at the Base, and is copied from one that has all.
+   */
+  private static long agreedCount(
+      TransferClient transferClient, int partition, List<BulkCalls.Loaded> copies) {
+    long most = copies.stream().mapToLong(BulkCalls.Loaded::objects).max().orElse(0);
+    if (copies.stream().filter(copy -> copy.objects() == most).count()
+        < enough(transferClient, partition)) {
+      throw new TransferFailure("too few stores hold all of partition " + partition);
+    }
+    return most;
+  }
+
+  /** In a fiber. Waits for stores that are down, if too few others answer. */
+  private List<BulkCalls.Loaded> load(TransferClient transferClient, BulkCalls.Load request) {
+    int partition = request.partition();
+    Loop loop = transferClient.loop();
+    long deadline = loop.millis() + TransferClient.PATIENCE_MS;
+    while (loop.millis() < deadline) {
+      List<BulkCalls.Loaded> answers =
+          transferClient.askEveryCopy(request, deadline - loop.millis());
+      if (answers.size() >= enough(transferClient, partition)) {
+        return answers;
+      }
+      loop.sleep(TransferClient.RETRY_MS);
+    }
+    throw new Unavailable("too few stores of partition " + partition + " answer");
+  }
+
+  private static int enough(TransferClient transferClient, int partition) {
+    return Math.min(2, transferClient.copies(partition).size());
+  }
+
+  private static long order(TransferClient transferClient, Request<ImportCalls.Answer> request) {
+    ImportCalls.Answer answer = transferClient.askLedger(request);
+    if (!answer.refusal().isEmpty()) {
+      throw new TransferFailure(answer.refusal());
+    }
+    return answer.tid();
+  }
+}
