@@ -11,7 +11,7 @@ package winnow.model.codec;
  */
 public interface Codec<T> {
   /** The schema version that this release writes. It reads every earlier one. */
-  int SCHEMA = 3;
+  int SCHEMA = 4;
 
   @SuppressWarnings("unchecked") // The codec was derived from this very class.
   static <T> Codec<T> of(Class<T> type) {

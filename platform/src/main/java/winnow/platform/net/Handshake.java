@@ -21,7 +21,7 @@ import winnow.platform.security.Secret;
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** Raise it whenever a frame, or a record that nodes exchange, changes its form. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private static final Codec<Step> STEPS = Codec.of(Step.class);
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -16,7 +16,7 @@ public final class NodeFolder implements AutoCloseable {
    * Raise this with every other format of what a folder holds. It is the only one that older
    * programs check before they open a table, and they damage a table that they cannot read.
    */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   private static final String LABEL = "node.json";
   private static final String LOCK = "lock";
