@@ -7,7 +7,8 @@ import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** A record from the collector to its own index. The ledger orders these without reading them. */
-public sealed interface CollectorRecord extends LogRecord {
+public sealed interface CollectorRecord extends LogRecord
+    permits CollectorRecord.Suspect, CollectorRecord.Release, CollectorRecord.Cursor, CollectorRecord.Rerank, CollectorRecord.StartRanks, JudgeRecord {
   /** Queues each id as a possible orphan, due when its last use leaves the window. */
   @Tag(30)
   record Suspect(IdSet ids) implements CollectorRecord {}

@@ -1,0 +1,93 @@
+package winnow.model.log;
+
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.codec.Tag;
+
+/**
+ * The judge's findings: what each commit cut off from the root, and what it linked again.
+ *
+ * <p>A commit's orphans were reachable before it, or created by it, and are unreachable after it.
+ * An object's mark is the last commit that orphaned it, until the root reaches it again.
+ */
+public sealed interface JudgeRecord extends CollectorRecord {
+  /**
+   * Judges the commits through {@code through}. It counts only if {@code after} names the last
+   * verdict that counted, so a deposed judge changes nothing. Everyone who follows the log decides
+   * that alike, with {@link Judged#isFollowedBy}.
+   *
+   * <p>First the pieces of its attempt take effect. Then the revived lose their marks, the lines
+   * are applied, and the orphans get their marks.
+   *
+   * @param result what has been judged once it counts. A long search logs its lines as it goes, in
+   *     verdicts that judge no further commit
+   * @param attempt the pieces that it adopts, or 0
+   * @param sizes every commit in it that orphaned anything, in order
+   * @param orphans those that are still detached after its last commit
+   * @param revived objects that had a mark, and were reachable again at some commit in it
+   * @param lines each is ignored if it would raise a rank, unless its object is among the revived
+   */
+  @Tag(35)
+  record Verdict(
+      long after,
+      Judged result,
+      long attempt,
+      List<Size> sizes,
+      List<Orphans> orphans,
+      IdSet revived,
+      List<Lowered> lines)
+      implements JudgeRecord {}
+
+  /**
+   * A part of the verdict on one large commit. It has no effect until that verdict adopts it, and
+   * is dropped once the commit has been judged. An object in both sets ends without a mark.
+   */
+  @Tag(36)
+  record Piece(long attempt, Orphans orphans, IdSet revived) implements JudgeRecord {}
+
+  /**
+   * How far the judge has come.
+   *
+   * @param name of the last verdict: a random number. Before the first it is 0, or the marker of
+   *     the index's build
+   * @param through every commit up to this TID is judged
+   * @param reachable how many objects had no mark after that commit, the root included
+   * @param pins those that have not ended by then
+   */
+  record Judged(long name, long through, long reachable, List<Pin> pins) {
+    public static final Judged NOTHING = new Judged(0, 0, 0, List.of());
+
+    /** The state of an index that was built at this marker, whose old garbage has no mark yet. */
+    public static Judged builtAt(long marker) {
+      return new Judged(marker, 0, 0, List.of());
+    }
+
+    public boolean isFollowedBy(Verdict verdict) {
+      return verdict.after() == name;
+    }
+  }
+
+  /**
+   * How much one commit orphaned.
+   *
+   * @param reachable how many objects were reachable before it
+   */
+  record Size(long commit, long objects, long reachable) {}
+
+  /**
+   * Some of a commit's orphans, which hang from one of its tops. A top is an orphan that the commit
+   * dropped a reference to, or created outside its other orphans. If a large commit has very many,
+   * one top stands for several.
+   */
+  record Orphans(long commit, long top, IdSet ids) {}
+
+  /**
+   * One commit cut the object off and a later one pasted it, which counts as a move. From the cut
+   * until the paste, the judge takes the root to refer to it.
+   */
+  record Pin(long id, long cut, long paste) {
+    public boolean holdsAt(long tid) {
+      return cut <= tid && tid < paste;
+    }
+  }
+}
