@@ -6,16 +6,14 @@ import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
-import winnow.collector.limit.Causes;
-import winnow.collector.limit.CommitPartitions;
+import winnow.collector.judge.Judge;
+import winnow.collector.judge.JudgeService;
 import winnow.collector.purge.Purger;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.rebuild.HintSetter;
-import winnow.collector.rebuild.RankStarter;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
-import winnow.collector.sweep.PausedCount;
 import winnow.collector.sweep.Sweeper;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -29,7 +27,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final Replica replica;
   private final Witness witness;
   private final Index index;
-  private final CommitPartitions commits;
+
   private final Sweeper sweeper;
   private final Purger purger;
 
@@ -37,20 +35,18 @@ final class IndexPartition implements PartitionState<Share> {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
-    index = new Index(replica, limits, this::beforeUse, history);
+    index = new Index(replica, limits, witness::beforeUse, history);
 
     ReclaimedLookup.serve(replica);
     HintSetter.serve(replica, index);
-    commits = new CommitPartitions(limits.sweeping().commitPartitions());
-    Causes.serve(replica, index, commits);
-    RankStarter.watch(replica, index.era());
+    JudgeService.serve(replica, index);
     SearchService.serve(replica, index);
     ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    PausedCount.start(replica, index, copies);
+    Judge.start(replica, index, copies);
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 
@@ -67,9 +63,6 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void applyInParts(long tid, Share share, Runnable maySave) {
     index.apply(tid, share, maySave);
-    if (share instanceof Share.Uses commit) {
-      commits.add(tid, commit.partitions());
-    }
   }
 
   @Override
@@ -109,11 +102,6 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void close() {
     index.close();
-  }
-
-  private void beforeUse(Row row) {
-    witness.beforeUse(row);
-    sweeper.noteUse(row.id());
   }
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {

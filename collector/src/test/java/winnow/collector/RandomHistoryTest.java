@@ -30,7 +30,11 @@ class RandomHistoryTest {
 
   private static void replay(long seed) {
     try {
-      new Story(seed).run();
+      Story story = new Story(seed);
+      if (Boolean.getBoolean("trace")) {
+        story.scene.ledger.traces = true;
+      }
+      story.run();
     } catch (AssertionError | RuntimeException e) {
       String command = "./winnow test -pl collector -am -Dtest=RandomHistoryTest -Dseeds=1 -Dseed=";
       throw new AssertionError(e.getMessage() + "\nreplay with: " + command + seed, e);
@@ -75,13 +79,14 @@ class RandomHistoryTest {
           upTo(4),
           upTo(4),
           upTo(8),
-          upTo(8),
+          upTo(random.nextBoolean() ? 8 : 200),
           upTo(16),
           upTo(4),
           upTo(8),
           upTo(4),
           1_000,
-          CollectorTuning.STANDARD.paging(),
+          new CollectorTuning.Paging(
+              upTo(4), 4_096, upTo(4), upTo(4), upTo(3), 64, 4_096, 512 << 10, upTo(4)),
           CollectorTuning.STANDARD.searching(),
           CollectorTuning.STANDARD.sweeping(),
           new CollectorTuning.Early(upTo(4), upTo(4), 120_000),

@@ -135,7 +135,6 @@ class SlowShapesTest {
   @ParameterizedTest
   @MethodSource("chains")
   void aRandomChainUnderASweepLimit(Chain shape) {
-    scene.ledger.limitMayBind = true;
     aRandomChain(shape);
   }
 
@@ -143,7 +142,6 @@ class SlowShapesTest {
   @ParameterizedTest
   @MethodSource("histories")
   void theNewerPartOfARandomHistoryUnderASweepLimit(int seed) {
-    scene.ledger.limitMayBind = true;
     assertGoneInRoundTrips(2 * COMMITS, newerPartOfAHistory(seed));
   }
 
@@ -151,7 +149,6 @@ class SlowShapesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOrphanThatRefersDeepIntoALiveListUnderASweepLimit(boolean early) {
-    scene.ledger.limitMayBind = true;
     scene.ledger.early = early;
     long[] older = scene.plant(holder, 2, 1, false);
     long[] links = chain(20_000, 1);
@@ -164,7 +161,6 @@ class SlowShapesTest {
   @ParameterizedTest
   @ValueSource(ints = {60, 200})
   void aRingThatRefersDeepIntoAListThatIsGivenNewRanks(int size) {
-    scene.ledger.limitMayBind = true;
     long moved = scene.plant(holder, 1, 1, false)[0];
     long top = scene.plant(holder, 1, 1, false)[0];
     long[] ring = chain(top, size, 1);
@@ -186,7 +182,6 @@ class SlowShapesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
   void anOrphanThatIsCountedWithLiveCandidates(int documents) {
-    scene.ledger.limitMayBind = true;
     long[] dropped = LongStream.generate(scene::farId).limit(1 + documents).toArray();
     Scene.Edit edit = scene.edit().link(holder, dropped);
     LongStream.of(dropped).forEach(edit::link);
@@ -201,7 +196,6 @@ class SlowShapesTest {
 
   @Test
   void deletionsFromALiveListUnderASweepLimit() {
-    scene.ledger.limitMayBind = true;
     long[] links = chain(20_000, 1);
     scene.settle();
     delayRequests();
@@ -228,7 +222,6 @@ class SlowShapesTest {
   @Test
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void anOrphanThatIsCountedWithALongChainInUse() {
-    scene.ledger.limitMayBind = true;
     long orphan = scene.plant(holder, 1, 1, false)[0];
     long[] links = chain(8_000, 1);
     scene.settle();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
 import winnow.gate.GateLog;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
@@ -20,13 +21,13 @@ import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
-import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Outcome;
@@ -39,6 +40,7 @@ import winnow.replica.stream.StreamSink;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.world.JudgeOracle;
 import winnow.world.World;
 
 /** A ledger of one member that never fails, with the real feed and the real gate. */
@@ -55,8 +57,10 @@ final class SmallLedger implements GateLog {
   /** Whether ticks let sweeps begin inside the window. */
   boolean early;
 
-  /** Whether sweeps count for a sweep limit, which no commit passes. */
-  boolean limitMayBind;
+  /** Whether it prints each record. */
+  boolean traces;
+
+  final JudgeOracle verdicts = new JudgeOracle(Assertions::fail);
 
   private final World world;
   private final Loop loop;
@@ -66,6 +70,7 @@ final class SmallLedger implements GateLog {
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
   private Topology topology;
   private long floor;
+  private long lastCommit;
   private boolean paused;
 
   SmallLedger(World world, Topology first) {
@@ -86,8 +91,8 @@ final class SmallLedger implements GateLog {
               LedgerCalls.Submit.class, call -> new Outcome.Accepted(append(call.record())));
           network.serve(
               LedgerCalls.GetNewest.class,
-              _ -> new LedgerCalls.Newest(0, 0, 0, 0, 0, 0, false, 0, 0, 0));
-          network.serve(InUseCalls.Report.class, _ -> new InUseCalls.Answer(false));
+              _ -> new LedgerCalls.Newest(position(), lastCommit, 0, 0, 0, 0, false, 0, 0, 0));
+
           network.serve(LimitCalls.GetTerms.class, _ -> terms());
           network.serve(
               LedgerCalls.GetWindows.class,
@@ -140,6 +145,28 @@ final class SmallLedger implements GateLog {
     long previous = position();
     Entry entry = new Entry(Math.max(previous + 1, world.millis() * 1_000), record);
     log.add(entry);
+    if (traces && !(record instanceof Notice.Tick)) {
+      System.out.println(
+          entry.tid()
+              + " "
+              + (record instanceof Commit commit
+                  ? commit.writes().stream()
+                      .map(
+                          write ->
+                              write.id()
+                                  + " +"
+                                  + Arrays.toString(write.diff().added())
+                                  + " -"
+                                  + Arrays.toString(write.diff().dropped()))
+                      .toList()
+                  : record));
+    }
+    if (record instanceof Commit commit) {
+      lastCommit = entry.tid();
+      verdicts.committed(lastCommit, commit.writes());
+    } else if (record instanceof JudgeRecord verdict) {
+      verdicts.apply(verdict);
+    }
     if (record instanceof SweepRecord step) {
       Optional<OpenSet> set = sets.apply(entry.tid(), step);
       if (step instanceof SweepRecord.Execute execute) {
@@ -214,7 +241,7 @@ final class SmallLedger implements GateLog {
 
   @Override
   public LimitCalls.Terms terms() {
-    return new LimitCalls.Terms(Long.MAX_VALUE, limitMayBind, new long[0], 0, List.of());
+    return new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0], 0, List.of());
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * @param dropped ascending
  */
 public record ReferenceDiff(long[] added, long[] dropped) {
-  private static final ReferenceDiff NONE = new ReferenceDiff(new long[0], new long[0]);
+  public static final ReferenceDiff NONE = new ReferenceDiff(new long[0], new long[0]);
 
   /** Sorts only the stretch that differs, so one edit of a wide object costs one pass over it. */
   public static ReferenceDiff of(long self, long[] before, long[] after) {

@@ -26,7 +26,7 @@ final class Tunings {
         upTo(dice, 3),
         1 + upTo(dice, 3),
         upTo(dice, 8),
-        dice.below(9),
+        dice.oneOf(dice.below(9), 100),
         upTo(dice, 8),
         upTo(dice, 4),
         upTo(dice, 4),
@@ -43,7 +43,8 @@ final class Tunings {
                 upTo(dice, 3),
                 upTo(dice, 3),
                 upTo(dice, 4),
-                dice.oneOf(64, 4_096))),
+                dice.oneOf(64, 4_096),
+                upTo(dice, 4))),
         either(
             dice,
             standard.searching(),

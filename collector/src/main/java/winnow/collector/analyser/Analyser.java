@@ -1,15 +1,19 @@
 package winnow.collector.analyser;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.replica.ReplicaKind;
 
@@ -28,12 +32,17 @@ public final class Analyser {
       case CollectorRecord.Release release -> splitRelease(release, partitions, shares);
       case CollectorRecord.Cursor cursor ->
           shares.add(cursor.partition(), new Share.Settled(cursor.position(), cursor.after()));
-      case CollectorRecord.Rerank(long position, List<CollectorRecord.Lowered> lines, _) ->
+      case CollectorRecord.Rerank(
+              long position,
+              List<CollectorRecord.Lowered> lines,
+              long horizon) ->
           byPartition(lines, CollectorRecord.Lowered::id, partitions)
-              .forEach((partition, own) -> shares.add(partition, new Share.Reranks(position, own)));
-      case CollectorRecord.StartRanks(long position) ->
-          IntStream.range(0, partitions)
-              .forEach(partition -> shares.add(partition, new Share.RanksStarted(position)));
+              .forEach(
+                  (partition, own) ->
+                      shares.add(partition, new Share.Reranks(position, horizon, own)));
+      case JudgeRecord.Verdict verdict -> splitVerdict(verdict, partitions, shares);
+      case JudgeRecord.Piece piece -> splitPiece(piece, partitions, shares);
+      case CollectorRecord.StartRanks _ -> {}
       default -> throw new IllegalArgumentException("the index has no share of " + record);
     }
   }
@@ -59,5 +68,58 @@ public final class Analyser {
           long[] batches = purged.getOrDefault(partition, new IdSet()).toArray();
           shares.add(partition, new Share.Releases(released, batches, release.due()));
         });
+  }
+
+  /** Every partition hears of every verdict, since each follows their chain. */
+  private static void splitVerdict(
+      JudgeRecord.Verdict verdict, int partitions, ReplicaKind.Shares<Share> shares) {
+    Map<Integer, List<JudgeRecord.Orphans>> orphans = new HashMap<>();
+    for (JudgeRecord.Orphans all : verdict.orphans()) {
+      all.ids()
+          .byPartition(partitions)
+          .forEach(
+              (partition, own) ->
+                  orphans
+                      .computeIfAbsent(partition, _ -> new ArrayList<>())
+                      .add(new JudgeRecord.Orphans(all.commit(), all.top(), own)));
+    }
+    Map<Long, JudgeRecord.Size> sizes = Maps.uniqueIndex(verdict.sizes(), JudgeRecord.Size::commit);
+    Map<Integer, IdSet> revived = verdict.revived().byPartition(partitions);
+    var lines = byPartition(verdict.lines(), CollectorRecord.Lowered::id, partitions);
+    for (int partition = 0; partition < partitions; partition++) {
+      List<JudgeRecord.Orphans> own = orphans.getOrDefault(partition, List.of());
+      List<JudgeRecord.Size> ownSizes =
+          verdict.attempt() != 0
+              ? verdict.sizes()
+              : own.stream().map(JudgeRecord.Orphans::commit).distinct().map(sizes::get).toList();
+      shares.add(
+          partition,
+          new Share.Judgement(
+              new JudgeRecord.Verdict(
+                  verdict.after(),
+                  verdict.result(),
+                  verdict.attempt(),
+                  ownSizes,
+                  own,
+                  revived.getOrDefault(partition, new IdSet()),
+                  lines.getOrDefault(partition, List.of()))));
+    }
+  }
+
+  private static void splitPiece(
+      JudgeRecord.Piece piece, int partitions, ReplicaKind.Shares<Share> shares) {
+    JudgeRecord.Orphans all = piece.orphans();
+    Map<Integer, IdSet> orphans = all.ids().byPartition(partitions);
+    Map<Integer, IdSet> revived = piece.revived().byPartition(partitions);
+    for (int partition : Sets.union(orphans.keySet(), revived.keySet())) {
+      var own =
+          new JudgeRecord.Orphans(
+              all.commit(), all.top(), orphans.getOrDefault(partition, new IdSet()));
+      shares.add(
+          partition,
+          new Share.Judgement(
+              new JudgeRecord.Piece(
+                  piece.attempt(), own, revived.getOrDefault(partition, new IdSet()))));
+    }
   }
 }

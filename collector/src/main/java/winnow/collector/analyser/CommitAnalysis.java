@@ -1,6 +1,5 @@
 package winnow.collector.analyser;
 
-import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,10 +12,7 @@ import winnow.replica.ReplicaKind;
 
 /** Turns one commit's writes into a {@link Use} for each object that it touched. */
 final class CommitAnalysis {
-  /** Listing a commit's partitions in each of its shares costs the square of their number. */
-  private static final int MOST_LISTED = 64;
-
-  private static final int[] NONE = {};
+  ;
 
   private final List<Written> writes;
   private final Long2ObjectOpenHashMap<Written> created = new Long2ObjectOpenHashMap<>();
@@ -34,12 +30,10 @@ final class CommitAnalysis {
   static void split(Commit commit, int partitions, ReplicaKind.Shares<Share> shares) {
     NavigableMap<Integer, PackedUses.Packer> byPartition =
         new CommitAnalysis(commit).pack(partitions);
-    int[] touched = byPartition.size() > MOST_LISTED ? NONE : Ints.toArray(byPartition.keySet());
+
     while (!byPartition.isEmpty()) {
       Map.Entry<Integer, PackedUses.Packer> share = byPartition.pollFirstEntry();
-      PackedUses.Packer uses = share.getValue();
-      shares.add(
-          share.getKey(), new Share.Uses(uses.finish(), uses.hasCandidates() ? touched : NONE));
+      shares.add(share.getKey(), new Share.Uses(share.getValue().finish()));
     }
   }
 

@@ -37,7 +37,6 @@ public record PackedUses(byte[] bytes) implements Iterable<Use> {
     private final Encoder out = new Encoder();
     private final Long2IntOpenHashMap places = new Long2IntOpenHashMap(2);
     private long previous;
-    private boolean candidates;
 
     void add(Use use) {
       long[] gained = use.referrers().added();
@@ -50,11 +49,6 @@ public record PackedUses(byte[] bytes) implements Iterable<Use> {
         addShort(use.id(), use.viaIsNewborn() ? Form.LINKED_BY_NEWBORN : Form.LINKED, gained[0]);
       }
       previous = use.id();
-      candidates |= use.makesCandidate();
-    }
-
-    boolean hasCandidates() {
-      return candidates;
     }
 
     PackedUses finish() {

@@ -4,17 +4,13 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
 
 /** What one record means for one index partition. */
 public sealed interface Share {
-  /**
-   * The objects that a commit used.
-   *
-   * @param partitions all in which it used any. It is empty if they are many, or if it left no
-   *     candidate in this one
-   */
+  /** The objects that a commit used. */
   @Tag(0)
-  record Uses(PackedUses uses, int[] partitions) implements Share {}
+  record Uses(PackedUses uses) implements Share {}
 
   @Tag(1)
   record Suspects(IdSet ids) implements Share {}
@@ -27,8 +23,10 @@ public sealed interface Share {
   record Settled(long position, long after) implements Share {}
 
   @Tag(4)
-  record Reranks(long position, List<CollectorRecord.Lowered> lines) implements Share {}
+  record Reranks(long position, long horizon, List<CollectorRecord.Lowered> lines)
+      implements Share {}
 
+  /** A record of the judge's, with only this partition's objects in it. */
   @Tag(5)
-  record RanksStarted(long position) implements Share {}
+  record Judgement(JudgeRecord record) implements Share {}
 }

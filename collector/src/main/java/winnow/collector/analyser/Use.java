@@ -21,8 +21,6 @@ public record Use(
     boolean viaIsNewborn,
     int depth) {
 
-  private static final ReferenceDiff UNCHANGED = new ReferenceDiff(new long[0], new long[0]);
-
   /** How the commit used the object. The order is part of the stream's format. */
   public enum Kind {
     /** Created, and reached within the commit from an older object or from one that is adrift. */
@@ -35,7 +33,7 @@ public record Use(
   }
 
   static Use referred(long id, ReferenceDiff referrers, long via, boolean viaIsNewborn) {
-    return new Use(id, Kind.REFERRED, 0, UNCHANGED, referrers, via, viaIsNewborn, 0);
+    return new Use(id, Kind.REFERRED, 0, ReferenceDiff.NONE, referrers, via, viaIsNewborn, 0);
   }
 
   /** Whether the commit may have orphaned the object. */

@@ -5,10 +5,10 @@ import java.util.List;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
-import winnow.collector.index.LastDrop;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.collector.index.trash.Mark;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.StoreCalls;
@@ -36,22 +36,17 @@ public final class ExplainService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(ExplainCalls.Explain.class, partition, service::explain);
-    network.serve(
-        ExplainCalls.Preview.class,
-        partition,
-        ask -> Previewer.preview(replica, service.paging, ask));
+
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
-    PendingWork pending = new PendingWork(replica, index);
-    network.serve(Questions.Queued.class, partition, pending::queued);
-    network.serve(Questions.Unreleased.class, partition, pending::unreleased);
+
     network.serve(Questions.Recall.class, partition, service::recall);
   }
 
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
     ExplainCalls.Explanation found =
         Explainer.explain(replica, paging, history, question)
-            .ofAnIndexBuiltAt(index.era().builtAt());
+            .ofAnIndexBuiltAt(index.marks().builtAt());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
         ? found.ofABlankRow()
@@ -79,14 +74,14 @@ public final class ExplainService {
     if (row == null) {
       StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
       return new Questions.Facts(
-          id, state, 0, 0, LastDrop.NONE, Hints.ABSENT, new long[0], new long[0]);
+          id, state, 0, 0, Mark.NONE, Hints.ABSENT, new long[0], new long[0]);
     }
     return new Questions.Facts(
         id,
         StoreCalls.State.PRESENT,
         row.size(),
         row.used(),
-        row.drop(),
+        index.marks().of(row),
         row.lead(),
         index.referrers().list(id, row.referrers(), 0, paging.firstExplainIds()),
         index.referents().list(id, row.referents(), 0, paging.firstExplainIds()));
@@ -114,7 +109,7 @@ public final class ExplainService {
             id -> {
               Row row = index.row(id);
               if (row != null) {
-                links.add(new Questions.Link(id, row.drop().commit(), row.lead()));
+                links.add(new Questions.Link(id, index.marks().of(row).commit(), Hints.ABSENT));
               }
             });
     links.addAll(history.links(question.ids()));

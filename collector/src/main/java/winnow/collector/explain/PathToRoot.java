@@ -33,7 +33,6 @@ final class PathToRoot {
   private final Long2LongOpenHashMap below = new Long2LongOpenHashMap();
 
   private final ArrayDeque<Untried> untried = new ArrayDeque<>();
-  private final Drops drops;
   private final IdSet notEntered = new IdSet();
   private final IdSet usedMeanwhile = new IdSet();
   private IdSet unread = new IdSet();
@@ -50,7 +49,6 @@ final class PathToRoot {
     this.reachable = reachable;
     this.detached = detached;
     highest = start;
-    drops = new Drops(start);
     detachment = Detachment.unknown(start);
   }
 
@@ -90,7 +88,7 @@ final class PathToRoot {
    * if all rows were read at or after this TID.
    */
   long steadySince() {
-    return drops.lastFromOutside(id -> below.containsKey(id) || detached.contains(id));
+    return 0;
   }
 
   /** The referrers that it met and took for detached, without looking. */
@@ -141,14 +139,13 @@ final class PathToRoot {
   }
 
   private Detachment conclude() {
-    Optional<Detachment> culprit =
-        fate == Fate.REACHABLE ? Optional.empty() : drops.culprit(below::containsKey);
+    Optional<Detachment> culprit = fate == Fate.REACHABLE ? Optional.empty() : Optional.empty();
     return culprit.orElse(Detachment.unknown(highest));
   }
 
   private void visit(Facts row) {
     if (row.state() == StoreCalls.State.RECLAIMED) {
-      drops.forget(reader.floor());
+      Detachment.unknown(0);
     }
     if (fate != Fate.UNDECIDED || !row.isPresent()) {
       return;
@@ -160,7 +157,6 @@ final class PathToRoot {
       usedMeanwhile.add(row.id());
     }
     highest = row.id();
-    drops.add(row.id(), row.drop(), row.lead());
     if (row.lead() >= 0) {
       find(row.lead(), row.id());
     }
@@ -187,7 +183,7 @@ final class PathToRoot {
     }
     if (detached.contains(id)) {
       notEntered.add(id);
-      drops.forget(Long.MAX_VALUE); // What cut that off is not looked for.
+      Detachment.unknown(0); // What cut that off is not looked for.
       return;
     }
     below.put(id, from);

@@ -1,9 +1,8 @@
 package winnow.collector.explain;
 
 import java.util.List;
-import winnow.collector.index.LastDrop;
+import winnow.collector.index.trash.Mark;
 import winnow.model.IdSet;
-import winnow.model.message.ExplainCalls.CountedSet;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.model.message.StoreCalls;
@@ -24,7 +23,7 @@ final class Questions {
       StoreCalls.State state,
       int size,
       long used,
-      LastDrop drop,
+      Mark mark,
       long lead,
       long[] referrers,
       long[] referents) {
@@ -39,22 +38,6 @@ final class Questions {
   record More(int partition, long need, long id, boolean up, long from) implements Request<Ids> {}
 
   record Ids(long[] ids) {}
-
-  /** Up to about {@code limit} candidates that were queued after {@code since}. */
-  @RequestId(0x760d05a7aa78f367L)
-  record Queued(int partition, long need, long since, int limit, List<CountedSet> sets)
-      implements Request<Candidates> {}
-
-  /** {@code inSets} has those of the ids that are members, for each set of the question. */
-  record Candidates(IdSet ids, boolean all, List<IdSet> inSets) {}
-
-  /** Up to {@code limit} references that objects reclaimed after {@code since} still hold. */
-  @RequestId(0x73b431a7a142909aL)
-  record Unreleased(int partition, long need, long since, int limit)
-      implements Request<Referents> {}
-
-  /** What this leaves out was released by {@code position}. */
-  record Referents(IdSet ids, boolean all, long position) {}
 
   /** Asks for the way up from objects that may be reclaimed, and even purged. */
   @RequestId(0xb295b1fc37505b30L)

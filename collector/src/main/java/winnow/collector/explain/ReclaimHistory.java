@@ -1,11 +1,11 @@
 package winnow.collector.explain;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.index.trash.Mark;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 
@@ -42,22 +42,13 @@ public final class ReclaimHistory implements Index.Departures {
   }
 
   @Override
-  public void released(Row survivor, long[] referrers) {
-    if (Arrays.binarySearch(referrers, survivor.lead()) >= 0) {
-      noted.add(new Run(survivor.id(), 1, 0, survivor.lead()));
-    }
-  }
-
-  @Override
-  public void purged(Row row) {
-    if (!noted.isEmpty() && continues(noted.getLast(), row)) {
-      Run run = noted.removeLast();
-      noted.add(new Run(run.first(), run.length() + 1, run.lost(), run.parent()));
+  public void purged(Row row, Mark mark) {
+    Run last = noted.isEmpty() ? null : noted.getLast();
+    if (last != null && last.lost() == mark.commit() && row.id() == last.first() + last.length()) {
+      noted.set(
+          noted.size() - 1, new Run(last.first(), last.length() + 1, last.lost(), last.parent()));
     } else {
-      noted.add(new Run(row.id(), 1, row.drop().commit(), row.lead()));
-    }
-    if (row.hints().displaced()) {
-      noted.add(new Run(row.id(), 1, row.drop().commit(), row.hints().second()));
+      noted.add(new Run(row.id(), 1, mark.commit(), -1));
     }
   }
 
@@ -91,13 +82,6 @@ public final class ReclaimHistory implements Index.Departures {
     tops.forEach(search);
     branches.forEach(search);
     return links;
-  }
-
-  private static boolean continues(Run run, Row row) {
-    boolean child =
-        row.lead() >= run.first() && row.lead() < row.id() && row.drop().commit() <= run.lost();
-    boolean sibling = row.lead() == run.parent() && row.drop().commit() == run.lost();
-    return row.id() == run.first() + run.length() && (child || sibling);
   }
 
   private static void save(Ring<Runs> ring, List<Run> runs) {

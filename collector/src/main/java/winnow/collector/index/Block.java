@@ -43,7 +43,7 @@ final class Block {
 
   /** The row at which the packed rows stand, or null if it is removed. */
   static @Nullable Row current(PackedRows rows) {
-    return rows.isRemoved() ? null : Row.decode(rows.id(), rows.used(), rows.body(), rows.length());
+    return rows.isRemoved() ? null : Row.decode(rows.id(), rows.used(), rows.body());
   }
 
   long bound() {

@@ -1,13 +1,11 @@
 package winnow.collector.index;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
@@ -22,10 +20,10 @@ import winnow.runtime.Keys;
 /**
  * The possible orphans of one partition, durably.
  *
- * <p>An entry waits under its due TID. The tick whose floor reaches that TID moves it to the due
- * list, which is in log order; so the cursor is one log position, and only early sweeps, which
- * settle nothing, look at an entry before then. Every copy makes the same moves, because they
- * follow from the log alone.
+ * <p>An entry waits under its due TID. Once that TID is judged and the floor has reached it, a tick
+ * moves it to the due list, which is in log order; so the cursor is one log position, and only
+ * early sweeps, which settle nothing, look at an entry before then. Every copy makes the same
+ * moves, because they follow from the log alone.
  */
 public final class CandidateQueue {
   /**
@@ -44,9 +42,6 @@ public final class CandidateQueue {
     }
   }
 
-  /** From format 4 on, {@link Due#sinceMs} follows. */
-  private record Saved(long position, long clockMs, long queuedAt, IdSet ids) {}
-
   /** The first due list after a position. */
   private record Peek(long after, long position, long clockMs) {}
 
@@ -55,7 +50,7 @@ public final class CandidateQueue {
   private static final byte[] CURSOR = Keys.of('c');
   private static final byte[] BEHIND_SINCE = Keys.of('b');
   private static final Codec<IdSet> IDS = Codec.of(IdSet.class);
-  private static final Codec<Saved> DUES = Codec.of(Saved.class);
+  private static final Codec<Due> DUES = Codec.of(Due.class);
   private static final int MOST_OLDER = 256;
   private static final int MOST_PEEKS = 16;
 
@@ -63,7 +58,8 @@ public final class CandidateQueue {
 
   private final Replica replica;
   private final Rows stored;
-  private final DueGroups groups;
+  private final DueTimes dueTimes;
+  private final LongSupplier horizon;
   private final int tickEntries;
 
   /** All that was due at this position is settled. */
@@ -74,6 +70,9 @@ public final class CandidateQueue {
 
   /** No waiting entry is due before this TID. */
   private long nextDue;
+
+  /** The floor at the last tick. What it had reached, and still waits, has waited for the judge. */
+  private long lastFloor = Long.MAX_VALUE;
 
   /** No due list lies after this position. */
   private long lastDuePosition = Long.MAX_VALUE;
@@ -98,38 +97,16 @@ public final class CandidateQueue {
 
   private final NavigableMap<Long, IdSet> queuedBehindOffer = new TreeMap<>();
 
-  CandidateQueue(Replica replica, CollectorTuning limits) {
+  CandidateQueue(Replica replica, CollectorTuning limits, DueTimes dueTimes, LongSupplier horizon) {
+    this.dueTimes = dueTimes;
+    this.horizon = horizon;
     tickEntries = limits.paging().tickEntries();
     this.replica = replica;
     stored = replica.rows();
-    groups = new DueGroups(stored);
+
     cursor = savedNumber(CURSOR, 0);
     behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
     noteStored(cursor, Keys.after(DUE));
-  }
-
-  /**
-   * Release 0.1.0 did not note which commit each due candidate is owed to. Each is taken to be its
-   * last due TID's, so that one commit's still count together.
-   */
-  void groupOldLists(LongUnaryOperator lostAt) {
-    for (List<Due> dues = dueAfter(cursor, tickEntries);
-        !dues.isEmpty();
-        dues = dueAfter(dues.getLast().position(), tickEntries)) {
-      for (Due due : dues) {
-        if (!due.wasHandedOn() && !groups.has(due.position())) {
-          NavigableMap<Long, IdSet> byCommit = new TreeMap<>();
-          due.ids()
-              .forEach(
-                  id -> byCommit.computeIfAbsent(lostAt.applyAsLong(id), _ -> new IdSet()).add(id));
-          groups.add(
-              due.position(),
-              byCommit.entrySet().stream()
-                  .map(group -> new DueGroups.Group(group.getKey(), group.getValue()))
-                  .toList());
-        }
-      }
-    }
   }
 
   /** Whether a cursor at this position would settle anything. */
@@ -149,26 +126,13 @@ public final class CandidateQueue {
       for (long ids = 0;
           ids < enough && scan.next();
           ids += Math.max(1, found.getLast().ids().size())) {
-        found.add(decode(scan.value()));
+        found.add(DUES.decode(scan.value()));
       }
     }
     if (found.isEmpty()) {
       lastDuePosition = after;
     }
     return found;
-  }
-
-  /** The first candidates that are not yet due and have a later due TID, until {@code enough}. */
-  public IdSet waitingAfter(long due, int enough) {
-    IdSet ids = new IdSet();
-    byte[] from = Keys.of(WAITING, due + 1);
-    from = Arrays.compareUnsigned(from, lowestWaiting) > 0 ? from : lowestWaiting;
-    try (KeyValueReader.Scan scan = stored.scan(from, Keys.after(WAITING))) {
-      for (long found = 0; found < enough && scan.next(); ) {
-        found += Arrays.stream(IDS.decode(scan.value()).toArray()).filter(ids::add).count();
-      }
-    }
-    return ids;
   }
 
   /**
@@ -178,11 +142,11 @@ public final class CandidateQueue {
   public NavigableMap<Long, IdSet> offerEarly(long through, int enough) {
     NavigableMap<Long, IdSet> found = new TreeMap<>(queuedBehindOffer);
     queuedBehindOffer.clear();
-    long after = Math.max(offeredThrough, replica.time().floor());
+    long after = Math.max(offeredThrough, horizon.getAsLong());
     if (through > after) {
       offeredThrough = collectWaiting(after, through, enough, found);
     }
-    return found.tailMap(replica.time().floor(), false);
+    return found.tailMap(horizon.getAsLong(), false);
   }
 
   /** Has {@link #offerEarly} start again, because what was begun on its word has been dropped. */
@@ -214,8 +178,11 @@ public final class CandidateQueue {
   /** When the first window of a candidate after a position ended; the present if there is none. */
   public long oldestDueMs(long position) {
     Map.Entry<Long, Long> handedOn = older.higherEntry(position);
+    long listedMs = firstListedMs(position);
+    boolean awaitsTheJudge = nextDue > horizon.getAsLong() && nextDue <= replica.time().floor();
     return Math.min(
-        firstListedMs(position), handedOn == null ? Long.MAX_VALUE : handedOn.getValue());
+        awaitsTheJudge ? dueTimes.dueMs(nextDue, listedMs) : listedMs,
+        handedOn == null ? Long.MAX_VALUE : handedOn.getValue());
   }
 
   /** When the first due list after a position was made; the present if there is none. */
@@ -225,52 +192,14 @@ public final class CandidateQueue {
   }
 
   /**
-   * The candidates that are due and not behind the cursor, for those of the commits that have any.
-   */
-  public NavigableMap<Long, IdSet> dueFor(IdSet commits) {
-    NavigableMap<Long, IdSet> found = new TreeMap<>();
-    Consumer<DueGroups.Group> note =
-        group -> found.computeIfAbsent(group.commit(), _ -> new IdSet()).addAll(group.ids());
-    groups.forEach(commits, cursor, note);
-    try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
-      while (scan.next() && Keys.number(scan.key(), 0) <= replica.time().floor()) {
-        long commit = Keys.number(scan.key(), 0);
-        if (commits.contains(commit)) {
-          note.accept(new DueGroups.Group(commit, IDS.decode(scan.value())));
-        }
-      }
-    }
-    commits.forEach(
-        commit -> {
-          if (commit > replica.time().floor()) {
-            collectWaiting(commit - 1, commit, Integer.MAX_VALUE, found);
-          }
-        });
-    return found;
-  }
-
-  /** The commits through a TID that have any of the ids in a due list after the cursor. */
-  public IdSet dueCommitsOf(IdSet ids, long through) {
-    return groups.commitsOf(ids, through, cursor);
-  }
-
-  /**
    * Queues one record's candidates, each under its own due TID. None was due before {@code
    * sinceMs}.
    */
   void addAll(long tid, NavigableMap<Long, IdSet> byDue, long sinceMs) {
-    long floor = replica.time().floor();
-    byDue.tailMap(floor, false).forEach((due, ids) -> add(tid, due, ids));
-    List<DueGroups.Group> dueNow = new ArrayList<>();
+    long last = horizon.getAsLong();
+    byDue.tailMap(last, false).forEach((due, ids) -> add(tid, due, ids));
     IdSet all = new IdSet();
-    byDue
-        .headMap(floor, true)
-        .forEach(
-            (due, ids) -> {
-              dueNow.add(new DueGroups.Group(due, ids));
-              all.addAll(ids);
-            });
-    groups.add(tid, dueNow);
+    byDue.headMap(last, true).values().forEach(all::addAll);
     if (!all.isEmpty()) {
       dueAtOnce(tid, all, sinceMs);
     }
@@ -281,7 +210,7 @@ public final class CandidateQueue {
     if (ids.isEmpty()) {
       return;
     }
-    if (due > replica.time().floor()) {
+    if (due > horizon.getAsLong()) {
       stored.put(Keys.of(WAITING, due, tid), IDS.encode(ids));
       nextDue = Math.min(nextDue, due);
       if (due <= offeredThrough) {
@@ -307,36 +236,39 @@ public final class CandidateQueue {
   }
 
   void tick(long tid, Notice.Tick tick) {
-    if (tick.floor() < nextDue) {
+    long floorBefore = lastFloor;
+    lastFloor = tick.floor();
+    long through = horizon.getAsLong();
+    if (through < nextDue) {
       return;
     }
     nextDue = Long.MAX_VALUE;
     List<byte[]> moved = new ArrayList<>();
-    List<DueGroups.Group> byCommit = new ArrayList<>();
+
     IdSet ids = new IdSet();
     long queuedAt = 0;
     try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
       while (scan.next()) {
         byte[] key = scan.key();
-        if (Keys.number(key, 0) > tick.floor() || moved.size() == tickEntries) {
+        if (Keys.number(key, 0) > through || moved.size() == tickEntries) {
           nextDue = Keys.number(key, 0);
           break;
         }
         moved.add(key);
         queuedAt = Math.max(queuedAt, Keys.number(key, 1));
-        IdSet entry = IDS.decode(scan.value());
-        ids.addAll(entry);
-        byCommit.add(new DueGroups.Group(Keys.number(key, 0), entry));
+        ids.addAll(IDS.decode(scan.value()));
       }
     }
-    groups.add(tid, byCommit);
+
     moved.forEach(stored::delete);
     long dueMs = Math.min(behindSinceMs, tick.clockMs());
-    boolean behind = nextDue <= tick.floor();
+    boolean behind = nextDue <= through;
     setBehindSince(behind ? dueMs : NOT_BEHIND);
-    lowestWaiting = behind ? moved.getLast() : Keys.of(WAITING, tick.floor() + 1);
+    lowestWaiting = behind ? moved.getLast() : Keys.of(WAITING, through + 1);
     if (!moved.isEmpty()) {
-      fallDue(new Due(tid, dueMs, queuedAt, ids, dueMs));
+      long first = Keys.number(moved.getFirst(), 0);
+      long sinceMs = first <= floorBefore ? dueTimes.dueMs(first, dueMs) : dueMs;
+      fallDue(new Due(tid, dueMs, queuedAt, ids, sinceMs));
     }
   }
 
@@ -359,7 +291,7 @@ public final class CandidateQueue {
       }
     }
     settled.forEach(stored::delete);
-    settled.forEach(key -> groups.remove(Keys.number(key, 0)));
+
     peeked.values().removeIf(list -> list.position() > after && list.position() <= through);
     forgetOlder(after, through);
   }
@@ -382,7 +314,7 @@ public final class CandidateQueue {
   private void noteStored(long after, byte[] end) {
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(DUE, after + 1), end)) {
       while (scan.next()) {
-        noteIfOlder(decode(scan.value()));
+        noteIfOlder(DUES.decode(scan.value()));
       }
     }
   }
@@ -396,7 +328,7 @@ public final class CandidateQueue {
         ids.addAll(IDS.decode(waiting.value()));
       }
       while (due.next()) {
-        ids.addAll(decode(due.value()).ids());
+        ids.addAll(DUES.decode(due.value()).ids());
       }
     }
     return ids;
@@ -434,16 +366,7 @@ public final class CandidateQueue {
   private void fallDue(Due due) {
     lastDuePosition = due.position();
     noteIfOlder(due);
-    Encoder out = new Encoder();
-    DUES.write(out, new Saved(due.position(), due.clockMs(), due.queuedAt(), due.ids()));
-    stored.put(Keys.of(DUE, due.position()), out.number(due.clockMs() - due.sinceMs()).toArray());
-  }
-
-  private static Due decode(byte[] row) {
-    Decoder in = new Decoder(row);
-    Saved saved = DUES.read(in);
-    long sinceMs = saved.clockMs() - (in.remaining() == 0 ? 0 : in.number());
-    return new Due(saved.position(), saved.clockMs(), saved.queuedAt(), saved.ids(), sinceMs);
+    stored.put(Keys.of(DUE, due.position()), DUES.encode(due));
   }
 
   private void noteIfOlder(Due due) {

@@ -55,9 +55,9 @@ public record CollectorTuning(
         condemnIds,
         purgeIds,
         cacheBytes,
-        new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10),
+        new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10, 256),
         new Searching(48, 128, 131_072, 20_000),
-        new Sweeping(4, 2_048, 40, 2_000, 64, 131_072, 8, 15_000),
+        new Sweeping(4, 2_048, 40, 2_000, 64, 16_384, 8, 15_000),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 16, 131_072, 256, 120_000, 32),
         new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 512)));
@@ -103,6 +103,7 @@ public record CollectorTuning(
    * @param firstExplainIds references each way that an explanation gets with a row
    * @param laterExplainIds references in each further page that it asks for
    * @param historyBytes the size of each ring that remembers reclaimed objects
+   * @param dateChanges changes in one page of {@link Dates}
    */
   public record Paging(
       int linkIds,
@@ -112,7 +113,8 @@ public record CollectorTuning(
       int sliceChecks,
       int firstExplainIds,
       int laterExplainIds,
-      int historyBytes) {}
+      int historyBytes,
+      int dateChanges) {}
 
   /**
    * Where a search gives up on one method, and how much it remembers.
@@ -134,7 +136,7 @@ public record CollectorTuning(
    * @param sealedRepairMs how long commits may at first be kept waiting while a set is repaired
    * @param quickTimeoutMs for a quick sweep's calls to the partitions
    * @param buildCalls calls to index copies that each node makes at once during a build
-   * @param commitPartitions pairs of a commit and a partition that it touched, which a copy keeps
+   * @param judgedEvents objects that the judge looks at first in one batch, in all partitions
    * @param condemnPieces pieces of a due set that are on their way to the log at once
    * @param ageSpanMs a quick sweep takes at least what fell due so close to its middle top
    */
@@ -144,7 +146,7 @@ public record CollectorTuning(
       long sealedRepairMs,
       long quickTimeoutMs,
       int buildCalls,
-      int commitPartitions,
+      int judgedEvents,
       int condemnPieces,
       long ageSpanMs) {}
 

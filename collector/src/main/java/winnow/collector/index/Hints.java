@@ -1,20 +1,22 @@
 package winnow.collector.index;
 
 import java.util.Arrays;
+import winnow.model.ReferenceDiff;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 
 /**
- * The two referrers that a walk tries first. They may differ from one copy of a row to another.
+ * The two referrers that a walk tries first.
  *
- * @param supports whether {@code first} is known to rank lower than the object. While it refers to
- *     the object, losing any other referrer cannot make an orphan that nobody will find
- * @param displaced whether {@code second} was first until a sweep found another support. In a set
- *     that is already detached, it is the one that leads to the top
+ * @param support an object of lower rank, or {@link #ABSENT}. It stays when its reference is
+ *     dropped, because the judge may still be reading the graph as it was before
+ * @param holds whether the support refers to the object. While it does, losing any other referrer
+ *     cannot make an orphan
+ * @param likely another referrer that may well lead to the root, or {@link #ABSENT}
  */
-public record Hints(long first, long second, boolean supports, boolean displaced) {
+public record Hints(long support, boolean holds, long likely) {
   public static final long ABSENT = -1;
-  static final Hints NONE = new Hints(ABSENT, ABSENT, false, false);
+  static final Hints NONE = new Hints(ABSENT, false, ABSENT);
 
   private static final int CODE_ABSENT = 0;
   private static final int CODE_SPILLED = 1;
@@ -22,38 +24,28 @@ public record Hints(long first, long second, boolean supports, boolean displaced
 
   /** A newborn referrer may well be a child with a parent pointer, so it displaces no other. */
   Hints offered(long referrer, boolean newborn) {
-    if (first == ABSENT && !newborn) {
-      return new Hints(referrer, second, false, displaced);
-    }
-    return second == ABSENT || !newborn ? new Hints(first, referrer, supports, false) : this;
+    return referrer != support && (likely == ABSENT || !newborn)
+        ? new Hints(support, holds, referrer)
+        : this;
   }
 
-  Hints supportedBy(long referrer) {
-    return second == referrer
-        ? new Hints(referrer, ABSENT, true, false)
-        : new Hints(referrer, second, true, displaced);
+  Hints supportedBy(long referrer, boolean refers) {
+    return new Hints(referrer, refers, likely == referrer ? ABSENT : likely);
   }
 
-  /** Like {@link #supportedBy}, but the first hint that is displaced is remembered. */
-  Hints turnedTo(long referrer) {
-    return displaced || first == ABSENT || first == referrer
-        ? supportedBy(referrer)
-        : new Hints(referrer, first, true, true);
+  Hints withoutSupport() {
+    return new Hints(ABSENT, false, holds ? support : likely);
   }
 
-  Hints unproven() {
-    return new Hints(first, second, false, displaced);
-  }
-
-  /** The ids must ascend. */
-  Hints without(long[] dropped) {
-    boolean keepsFirst = Arrays.binarySearch(dropped, first) < 0;
-    boolean keepsSecond = Arrays.binarySearch(dropped, second) < 0;
+  Hints after(ReferenceDiff referrers) {
     return new Hints(
-        keepsFirst ? first : ABSENT,
-        keepsSecond ? second : ABSENT,
-        supports && keepsFirst,
-        displaced && keepsSecond);
+        support,
+        holds ? !has(referrers.dropped(), support) : has(referrers.added(), support),
+        has(referrers.dropped(), likely) ? ABSENT : likely);
+  }
+
+  private static boolean has(long[] ascending, long id) {
+    return Arrays.binarySearch(ascending, id) >= 0;
   }
 
   static void write(Encoder out, long hint, long owner, Links referrers) {

@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -10,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
+import winnow.collector.index.trash.Mark;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -25,21 +27,18 @@ import winnow.replica.Rows;
  * references of dead objects that are not yet released. Apart from hints and the removal of dead
  * rows, only the log changes it.
  *
- * <p>Every object that is not reclaimed has a referrer of lower {@link Rank}, which may be a dead
- * one that awaits its release, or else is queued. So the lowest object of a dead set is always
- * found.
+ * <p>The judge keeps the rule of {@link Marks} among the unmarked objects. Every marked one that is
+ * not reclaimed has a referrer of lower {@link Rank}, which may be a dead one that awaits its
+ * release, or else is queued. So the lowest object of a dead set is always found.
  */
 public final class Index {
   /** Hears how objects leave the index. Its calls may not wait. */
   public interface Departures {
     void reclaimed(long tid, IdSet ids);
 
-    /** The row is about to lose these reclaimed referrers, which ascend. */
-    void released(Row survivor, long[] referrers);
+    void purged(Row row, Mark mark);
 
-    void purged(Row row);
-
-    /** Follows the releases of one record, or the purges of one batch of dead rows. */
+    /** Follows the purges of one batch of dead rows. */
     void batchEnded();
   }
 
@@ -47,7 +46,8 @@ public final class Index {
   private final CollectorTuning limits;
   private final Alarm alarm;
   private final IndexHeader census;
-  private final RankEra era;
+  private final Dates dates;
+  private final Marks marks;
   private final RowTable rows;
   private final LinkEditor referents;
   private final LinkEditor referrers;
@@ -73,13 +73,14 @@ public final class Index {
     Rows stored = replica.rows();
     alarm = new Alarm(replica);
     census = new IndexHeader(stored);
-    era = new RankEra(stored);
+
     rows = new RowTable(stored, limits);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
-    queue = new CandidateQueue(replica, limits);
-    queue.groupOldLists(this::lostAt);
+    dates = new Dates(stored, limits.paging().dateChanges());
+    marks = new Marks(stored, rows, referrers.chunks(), dates, limits);
+    queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
     released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
     new RowRemoval(replica, dead, released, census, this::purge, departures::batchEnded).start();
@@ -102,8 +103,17 @@ public final class Index {
     return alarm;
   }
 
-  public RankEra era() {
-    return era;
+  public Dates dates() {
+    return dates;
+  }
+
+  public Marks marks() {
+    return marks;
+  }
+
+  /** The newest TID that is both judged and older than the window. */
+  public long horizon() {
+    return Math.min(replica.time().floor(), marks.judged().through());
   }
 
   public CollectorTuning limits() {
@@ -139,16 +149,15 @@ public final class Index {
       case Share.Releases releases -> {
         release(tid, releases.references(), releases.due());
         Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
-        departures.batchEnded();
       }
       case Share.Settled(long position, long after) when after == 0 -> queue.settle(position);
       case Share.Settled(long position, long after) -> queue.removeDue(after, position);
       case Share.Reranks reranks -> {
-        if (era.includes(reranks.position())) {
-          rerank(tid, reranks.lines());
+        if (reranks.position() >= marks.builtAt()) {
+          rerank(tid, reranks);
         }
       }
-      case Share.RanksStarted started -> era.start(tid, started.position());
+      case Share.Judgement judgement -> marks.apply(tid, judgement.record());
     }
   }
 
@@ -174,21 +183,11 @@ public final class Index {
     departures.reclaimed(tid, ids);
   }
 
-  /**
-   * Notes on this copy that a sweep which began at the position found the referrer below the rank.
-   */
-  public void noteSupport(long id, long referrer, Rank rank, long position) {
-    Row row = era.includes(position) ? rows.get(id) : null;
-    if (row != null && !row.rank().isBelow(rank) && isReferrer(referrer, row)) {
-      rows.put(row.turnedTo(referrer, row.rank()));
-    }
-  }
-
   /** Notes on this copy that its build's flood came to the object this way. */
   public void noteParent(long id, long referrer) {
-    Row row = era.hasStarted() ? null : rows.get(id);
-    if (row != null && isReferrer(referrer, row)) {
-      rows.put(row.with(row.hints().supportedBy(referrer), row.rank()));
+    Row row = marks.awaitsOldGarbage() ? rows.get(id) : null;
+    if (row != null) {
+      rows.put(row.with(row.hints().supportedBy(referrer, isReferrer(referrer, row)), row.rank()));
     }
   }
 
@@ -201,6 +200,8 @@ public final class Index {
     rows.flush();
     census.flush();
     dueTimes.flush();
+    dates.flush();
+    marks.flush();
     if (open != null) {
       open.flush(alarm);
     }
@@ -224,6 +225,7 @@ public final class Index {
         queued.add(use.id());
       }
     }
+    dates.finish(tid);
     queue.add(tid, tid, queued);
     commit.finish();
     open = null;
@@ -239,6 +241,7 @@ public final class Index {
     }
     if (use.creates()) {
       census.rowAdded();
+      dates.countCreated(tid, use.id());
     } else {
       beforeUse.accept(old);
     }
@@ -253,32 +256,18 @@ public final class Index {
               + tid
               + " dropped, or had one that it added");
     }
-    if (isQueued) {
-      row = row.withLost(tid).withDrop(dropAfter(tid, old, row, use));
-    }
-    if (!use.creates() && use.via() != use.id()) {
-      row = row.withDrop(row.drop().linkedAt(tid, use.via(), use.viaIsNewborn()));
-    }
-    rows.put(row);
+    date(tid, old, use);
+    rows.put(isQueued ? row.withLost(tid) : row);
   }
 
-  private static LastDrop dropAfter(long tid, Row old, Row row, Use use) {
-    LastDrop drop = row.drop().replacedBy(tid, use.referrers().dropped());
-    return isLeftOnlyByChildren(old.hints(), use)
-        ? drop.asByChild(old.isSupported() ? LastDrop.Link.NONE : old.drop().standingCut())
-        : drop;
-  }
-
-  /**
-   * A child and its parent let go of each other in one commit. That looks the same from both ends,
-   * so a referrer that the hints take for the way up is no child.
-   */
-  private static boolean isLeftOnlyByChildren(Hints hints, Use use) {
-    long up = hints.first() == Hints.ABSENT ? hints.second() : hints.first();
-    long[] dropped = use.referrers().dropped();
-    return dropped.length > 0
-        && Arrays.stream(dropped)
-            .allMatch(id -> id != up && Arrays.binarySearch(use.referents().dropped(), id) >= 0);
+  /** Nobody reads a row as of a commit before its creation, so that needs no undoing. */
+  private void date(long tid, Row old, Use use) {
+    if (!use.creates()) {
+      long previous = old.used() > marks.judged().through() ? old.used() : 0;
+      dates.add(new Dates.Change(tid, use.id(), previous, false, use.referents(), use.referrers()));
+    } else if (use.makesCandidate() && use.id() != Ids.ROOT) {
+      dates.add(new Dates.Change(tid, use.id(), 0, true, ReferenceDiff.NONE, ReferenceDiff.NONE));
+    }
   }
 
   private static boolean changedBy(Links before, Links after, ReferenceDiff diff) {
@@ -287,32 +276,26 @@ public final class Index {
 
   private Row afterUse(long tid, Row old, Use use) {
     long id = use.id();
-    Row row = withoutReferrers(old, use.referrers().dropped());
-    Links in = referrers.add(id, row.referrers(), use.referrers().added());
-    Links out = referents.remove(id, row.referents(), use.referents().dropped());
-    out = referents.add(id, out, use.referents().added());
-    Hints hints =
-        use.via() == id ? row.hints() : row.hints().offered(use.via(), use.viaIsNewborn());
-    Rank rank = row.rank();
-    if (!era.hasStarted()) {
-      // The build may have taken a ring of garbage for supports, and this may be a link into it.
-      hints =
-          use.referrers().added().length + use.referrers().dropped().length > 0
-              ? hints.unproven()
-              : hints;
-    } else if (use.creates()) {
-      rank = Rank.born(tid, use.depth());
-      hints = use.via() == id ? hints : hints.supportedBy(use.via());
+    Links in = referrers.remove(id, old.referrers(), use.referrers().dropped());
+    Links out = referents.remove(id, old.referents(), use.referents().dropped());
+    Row row =
+        old.usedAt(tid, use.kind() == Use.Kind.REFERRED ? old.size() : use.size())
+            .withLinks(
+                referents.add(id, out, use.referents().added()),
+                referrers.add(id, in, use.referrers().added()));
+    Hints hints = old.hints().after(use.referrers());
+    if (use.creates()) {
+      return row.with(
+          use.via() == id ? hints : hints.supportedBy(use.via(), true),
+          Rank.born(tid, use.depth()));
     }
-    int size = use.kind() == Use.Kind.REFERRED ? row.size() : use.size();
-    boolean mayGetFirstHint =
-        !use.creates() && row.hints().first() == Hints.ABSENT && use.referrers().added().length > 0;
-    LastDrop drop = mayGetFirstHint ? row.drop().withHintAt(tid) : row.drop();
-    return new Row(id, size, tid, row.lost(), out, in, hints, rank, drop);
+    return row.with(
+        use.via() == id ? hints : hints.offered(use.via(), use.viaIsNewborn()), row.rank());
   }
 
   private Row withoutReferrers(Row row, long[] dropped) {
-    return row.withoutReferrers(dropped, referrers.remove(row.id(), row.referrers(), dropped));
+    return row.withLinks(row.referents(), referrers.remove(row.id(), row.referrers(), dropped))
+        .with(row.hints().after(new ReferenceDiff(LongArrays.EMPTY_ARRAY, dropped)), row.rank());
   }
 
   private boolean isReferrer(long referrer, Row row) {
@@ -320,28 +303,33 @@ public final class Index {
   }
 
   /**
-   * A support may have been dropped since the sweep read it. What lies below still needs the rank.
+   * A sweep's lines may come late. What has been linked again meanwhile is the judge's. What has
+   * been used may have lost or gained its support's reference, so it gets only the rank that those
+   * below it need.
    */
-  private void rerank(long tid, List<CollectorRecord.Lowered> lines) {
+  private void rerank(long tid, Share.Reranks reranks) {
     IdSet unsupported = new IdSet();
-    for (CollectorRecord.Lowered line : lines) {
+    for (CollectorRecord.Lowered line : reranks.lines()) {
       Row row = mayBeQueued(line.id()) ? rows.get(line.id()) : null;
-      if (row == null || !line.rank().isBelow(row.rank())) {
+      if (row == null
+          || row.rank().isBelow(line.rank())
+          || !marks.of(row).isSetBy(reranks.horizon())
+          || marks.drafts().revive(line.id())) {
         continue;
       }
-      if (isReferrer(line.support(), row)) {
-        rows.put(row.turnedTo(line.support(), line.rank()));
-      } else {
-        rows.put(row.with(row.hints(), line.rank()));
+      if (row.used() <= reranks.horizon() && isReferrer(line.support(), row)) {
+        rows.put(row.with(row.hints().supportedBy(line.support(), true), line.rank()));
+      } else if (line.rank().isBelow(row.rank())) {
+        rows.put(row.with(row.hints().withoutSupport(), line.rank()));
         unsupported.add(line.id());
       }
     }
     suspect(tid, unsupported);
   }
 
-  /** Whatever was known of their supports is dropped, so that their sweeps look afresh. */
+  /** Those that are marked lose their supports, so that their sweeps look afresh. */
   private void suspect(long tid, IdSet ids) {
-    long floor = replica.time().floor();
+    long horizon = horizon();
     NavigableMap<Long, IdSet> byDue = new TreeMap<>();
     LongSummaryStatistics dues = new LongSummaryStatistics();
     ids.forEach(
@@ -352,8 +340,9 @@ public final class Index {
           }
           long due = row.used();
           dues.accept(row.due());
-          boolean alreadyWaiting = due > floor && due == row.lost();
-          rows.put(row.withLost(due).with(row.hints().unproven(), row.rank()));
+          boolean alreadyWaiting = due > horizon && due == row.lost();
+          Hints hints = marks.of(row).isNone() ? row.hints() : row.hints().withoutSupport();
+          rows.put(row.withLost(due).with(hints, row.rank()));
           if (!alreadyWaiting) {
             byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);
           }
@@ -368,13 +357,11 @@ public final class Index {
     for (CollectorRecord.Released released : references) {
       Row row = rows.get(released.survivor());
       if (row != null) {
-        long[] dropped = released.referrers().toArray();
-        departures.released(row, dropped);
-        Row left =
-            withoutReferrers(row, dropped)
-                .withDrop(row.drop().releasedAt(floor, due == 0 ? floor : due));
+        boolean isMarked = !marks.of(row).isNone();
+        Row left = withoutReferrers(row, released.referrers().toArray());
+        left = isMarked ? left.releasedAt(due == 0 ? floor : due) : left;
         rows.put(left);
-        if (mayBeQueued(row.id()) && !left.isSupported()) {
+        if (isMarked && mayBeQueued(row.id()) && !left.isSupported()) {
           queued.add(row.id());
           dues.accept(left.due());
         }
@@ -394,17 +381,13 @@ public final class Index {
   private void purge(long id) {
     Row row = rows.get(id);
     if (row != null) {
-      departures.purged(row);
+      departures.purged(row, marks.of(row));
+      marks.purged(row);
       referents.clear(id, row.referents());
       referrers.clear(id, row.referrers());
       rows.remove(id);
       census.rowRemoved();
     }
-  }
-
-  private long lostAt(long id) {
-    Row row = rows.get(id);
-    return row == null ? 0 : row.lost();
   }
 
   private boolean mayBeQueued(long id) {

@@ -8,6 +8,7 @@ import java.util.List;
 import winnow.collector.index.block.BlockWriter;
 import winnow.collector.index.sort.EdgeSorter;
 import winnow.collector.index.sort.Spool;
+import winnow.collector.index.trash.Mark;
 import winnow.model.Rank;
 import winnow.model.codec.Codec;
 import winnow.replica.ReplicaKind;
@@ -75,7 +76,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     this.marker = marker;
     this.limits = limits;
     census = new IndexHeader(stored);
-    new RankEra(stored).built(marker);
+    Marks.noteBuild(stored, marker);
     rows = new BlockWriter(stored, limits.storage().blockRows());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
@@ -167,7 +168,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
     }
     long[] in = takeReferrers(id);
     Links all = referrers.add(id, row.referrers(), in);
-    long hint = row.referrers().count() == 0 && in.length > 0 ? in[0] : row.hints().first();
+    long hint = row.referrers().count() == 0 && in.length > 0 ? in[0] : row.lead();
     last =
         new Row(
             id,
@@ -176,9 +177,12 @@ public final class IndexBuilder implements ReplicaKind.Builder {
             0,
             referents.add(id, row.referents(), out),
             all,
-            new Hints(hint, Hints.ABSENT, all.count() == 1, false),
+            all.count() == 1
+                ? new Hints(hint, true, Hints.ABSENT)
+                : new Hints(Hints.ABSENT, false, hint),
             Rank.OLD,
-            LastDrop.NONE);
+            0,
+            Mark.NONE);
     return 1 + in.length + out.length;
   }
 

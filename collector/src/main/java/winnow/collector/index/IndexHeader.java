@@ -9,7 +9,7 @@ import winnow.runtime.Keys;
 
 /** The index's format, and how many rows it has and has lost since it was last compacted. */
 final class IndexHeader {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
   private static final int OLDEST_FORMAT = 2;
   private static final byte[] KEY = Keys.of('f');
 

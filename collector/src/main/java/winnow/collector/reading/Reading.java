@@ -1,13 +1,15 @@
 package winnow.collector.reading;
 
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
+import winnow.collector.index.PastLinks;
 import winnow.collector.index.Row;
+import winnow.model.log.JudgeRecord;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -47,18 +49,15 @@ public final class Reading {
   }
 
   /**
-   * The object's row, or null if it is reclaimed or its row is missing. Nothing waits between
-   * reading and returning.
-   *
-   * <p>A sweep that ignores uses walks on from rows that are newer than its position, to objects
-   * that this copy may not have heard of. Only for the others is a missing row an alarm.
+   * The object's row with its mark, or null if it {@link #isGone is gone} or its row is missing.
+   * Nothing waits between reading and returning.
    */
   public @Nullable Row find(long id) {
     Row row = findIfAnalysed(id);
-    if (row == null && !isReclaimed(id) && view.horizon() <= view.position()) {
+    if (row == null && !isGone(id)) {
       index
           .alarm()
-          .raise("index_rows_missing", "a sweep met object " + id + ", which has no index row");
+          .raise("index_rows_missing", "a search met object " + id + ", which has no index row");
     }
     return row;
   }
@@ -69,36 +68,101 @@ public final class Reading {
    */
   public @Nullable Row findIfAnalysed(long id) {
     spend(1);
-    return isReclaimed(id) ? null : read(id);
+    Row row = !view.judges() && isReclaimed(id) ? null : read(id);
+    return row == null || !view.lens().shows(isMarked(row)) ? null : throughLens(row);
   }
 
   /** Like {@link #find}, but throws {@link Unavailable} if the row is missing. */
   public @Nullable Row living(long id) {
     Row row = find(id);
-    if (row == null && !isReclaimed(id)) {
+    if (row == null && !isGone(id)) {
       throw new Unavailable("object " + id + " has no index row and is not reclaimed");
     }
     return row;
   }
 
-  public boolean isReclaimed(long id) {
+  /**
+   * Whether the object is reclaimed, or is one that the lens leaves out. In the past, a reclaimed
+   * object is there until its row is purged.
+   */
+  public boolean isGone(long id) {
+    Row row = view.judges() ? index.row(id) : null;
+    return row == null ? isReclaimed(id) : !view.lens().shows(isMarked(row));
+  }
+
+  /** Whether the row has a mark, once the pieces of the lens's attempt have taken effect. */
+  public boolean isMarked(Row row) {
+    return index
+        .marks()
+        .drafts()
+        .of(view.lens().attempt())
+        .detaches(row.id(), !index.marks().of(row).isNone());
+  }
+
+  /** One page of the object's references as the lens shows them, which must be of the past. */
+  public PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
+    spend(1 + limit / LINKS_AS_A_ROW);
+    requireDates();
+    rowsRead.increment();
+    return past(id).page(ofReferrers, from, limit);
+  }
+
+  /** Throws {@link Unavailable} if the judge has passed the lens's commit. */
+  public void requireDates() {
+    if (view.judges() && index.marks().judged().through() > view.lens().asOf()) {
+      throw new Unavailable("commit " + view.lens().asOf() + " has been judged meanwhile");
+    }
+  }
+
+  private boolean isReclaimed(long id) {
     return replica.reclaimed().contains(id);
   }
 
-  /** A reclaimed object's row, or null if it is purged. */
+  private Row throughLens(Row stored) {
+    Row row = stored.withMark(index.marks().of(stored));
+    return view.judges() && (row.used() > view.lens().asOf() || isPinned(row.id()))
+        ? past(row.id()).of(row)
+        : row;
+  }
+
+  private PastLinks past(long id) {
+    return new PastLinks(index, id, view.lens().asOf(), isPinned(id));
+  }
+
+  /** Only a search of one commit sees pins. One of a batch applies them itself. */
+  private boolean isPinned(long id) {
+    if (view.lens().side() == Lens.Side.PAST) {
+      return false;
+    }
+    for (JudgeRecord.Pin pin : index.marks().judged().pins()) {
+      if (pin.id() == id && pin.holdsAt(view.lens().asOf())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Like {@link #findIfAnalysed}, but null only if there is no row. */
   public @Nullable Row dead(long id) {
+    spend(1);
+    Row row = read(id);
+    return row == null ? null : throughLens(row);
+  }
+
+  /** The row as it is now, whatever the lens; null if there is none. */
+  public @Nullable Row stored(long id) {
     spend(1);
     return read(id);
   }
 
   /** May wait, if the row is wide. */
   public void referrers(Row row, LongConsumer visitor) {
-    visit(index.referrers(), row.id(), row.referrers(), visitor);
+    visit(true, row.id(), row.referrers(), visitor);
   }
 
   /** May wait, if the row is wide. */
   public void referents(Row row, LongConsumer visitor) {
-    visit(index.referents(), row.id(), row.referents(), visitor);
+    visit(false, row.id(), row.referents(), visitor);
   }
 
   /** Whether it has read as many references of wide rows as one request may. */
@@ -107,23 +171,33 @@ public final class Reading {
   }
 
   private @Nullable Row read(long id) {
+    requireDates();
     rowsRead.increment();
     return index.row(id);
   }
 
-  private void visit(LinkChunks chunks, long owner, Links links, LongConsumer visitor) {
+  private void visit(boolean ofReferrers, long owner, Links links, LongConsumer visitor) {
     if (links.isWhole()) {
       visitAll(links.inline(), visitor);
       return;
     }
-    chunks.forEachPage(
-        owner,
-        links,
+    Consumer<long[]> visitPage =
         page -> {
           visitAll(page, visitor);
           linksRead += page.length;
           spend(page.length / LINKS_AS_A_ROW);
-        });
+        };
+    if (!view.judges()) {
+      (ofReferrers ? index.referrers() : index.referents()).forEachPage(owner, links, visitPage);
+      return;
+    }
+    PastLinks past = past(owner);
+    for (long from = 0; from >= 0; ) {
+      requireDates();
+      PastLinks.Page page = past.page(ofReferrers, from, paging.linkIds());
+      visitPage.accept(page.ids());
+      from = page.next();
+    }
   }
 
   private static void visitAll(long[] ids, LongConsumer visitor) {

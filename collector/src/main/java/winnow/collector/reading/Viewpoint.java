@@ -1,24 +1,37 @@
 package winnow.collector.reading;
 
 /**
- * How a sweep reads the index.
+ * How a search reads the index.
  *
  * @param position only a replica that has applied the log this far may answer
- * @param horizon what was used after it is kept: the floor at the sweep's start, or for an early
- *     sweep the TID at which its candidates fall due
+ * @param horizon a sweep keeps what was used or detached after it. It is judged, and is the floor
+ *     at the sweep's start, or for an early sweep the TID at which its candidates fall due
  * @param background whether the reading is long, and so must share the background budget
  * @param dueMs the log's clock when the work fell due, or will
  */
-public record Viewpoint(long position, long horizon, boolean background, long dueMs) {
+public record Viewpoint(long position, long horizon, boolean background, long dueMs, Lens lens) {
+  public Viewpoint(long position, long horizon, boolean background, long dueMs) {
+    this(position, horizon, background, dueMs, Lens.PRESENT);
+  }
+
+  /** Whether the search is the judge's, to which no use keeps anything. */
+  public boolean judges() {
+    return lens.isPast();
+  }
+
   public Viewpoint at(long laterPosition) {
-    return new Viewpoint(laterPosition, horizon, background, dueMs);
+    return new Viewpoint(laterPosition, horizon, background, dueMs, lens);
   }
 
   public Viewpoint withHorizon(long other) {
-    return new Viewpoint(position, other, background, dueMs);
+    return new Viewpoint(position, other, background, dueMs, lens);
   }
 
   public Viewpoint inBackground(boolean paced) {
-    return new Viewpoint(position, horizon, paced, dueMs);
+    return new Viewpoint(position, horizon, paced, dueMs, lens);
+  }
+
+  public Viewpoint through(Lens other) {
+    return new Viewpoint(position, horizon, background, dueMs, other);
   }
 }

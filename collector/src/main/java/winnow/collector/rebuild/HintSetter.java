@@ -174,7 +174,7 @@ public final class HintSetter {
   }
 
   private void requireBuild(long marker) {
-    if (marker != index.era().builtAt()) {
+    if (marker != index.marks().builtAt()) {
       throw new Unavailable(
           "this copy of partition " + replica.partition() + " is of another build");
     }
@@ -186,7 +186,7 @@ public final class HintSetter {
   }
 
   private void forgetOnceRanked() {
-    if (index.era().hasStarted()) {
+    if (!index.marks().awaitsOldGarbage()) {
       levels.clear();
       memory = 0;
       walkers = List.of();

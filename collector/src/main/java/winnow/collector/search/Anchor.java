@@ -1,12 +1,14 @@
 package winnow.collector.search;
 
-import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Row;
+import winnow.collector.reading.Viewpoint;
 
 /** Why an object keeps all that it reaches from a sweep, whatever refers to it. */
-enum Anchor {
+public enum Anchor {
   /** It does not. */
   NONE,
+  /** The root reached it at the horizon or later. The judge has given it its support. */
+  LIVING,
   /** It is queued with a due TID above the horizon, and gets its own turn. */
   QUEUED,
   /** It was used after the horizon, and may not be queued. */
@@ -14,19 +16,17 @@ enum Anchor {
   /** It is reclaimed. Releasing its references will queue what depends on them. */
   RECLAIMED;
 
-  /** Losing a reference is a use too, and moves inside a detached set may be its only ones. */
-  boolean isAUse() {
-    return this == USED || this == QUEUED;
-  }
-
-  /** The row is null if the object is reclaimed. */
-  static Anchor of(@Nullable Row row, long horizon) {
-    if (row == null) {
-      return RECLAIMED;
+  /** The judge has no anchor but the root. */
+  public static Anchor of(Row row, Viewpoint view) {
+    if (view.judges()) {
+      return NONE;
     }
-    if (row.lost() > horizon) {
+    if (!row.mark().isSetBy(view.horizon())) {
+      return LIVING;
+    }
+    if (row.lost() > view.horizon()) {
       return QUEUED;
     }
-    return row.used() > horizon ? USED : NONE;
+    return row.used() > view.horizon() ? USED : NONE;
   }
 }

@@ -181,7 +181,8 @@ final class Confirm {
     node.due = row.due();
     node.rank = row.rank();
     node.kept =
-        node.isStart && (ofCandidates ? findings.keepsItself(row, context) : node.isInUse());
+        node.isStart
+            && (ofCandidates ? findings.keepsItself(row, context) : node.isInUse() || row.hidden());
     if (node.isStart && !ofCandidates && row.anchor() == Anchor.USED) {
       findings.referentUsedAt = Math.max(findings.referentUsedAt, row.used());
     }
@@ -267,28 +268,22 @@ final class Confirm {
     }
     List<Node> path = new ArrayList<>();
     for (Node at = start.up; at != null; at = at.up) {
-      if (Lowering.Slots.fit(path.size(), at.rank, start.rank)) {
+      if (Slots.fit(path.size(), at.rank, start.rank)) {
         boolean reclaimed = at.rank.equals(Rank.BOTTOM) && at.id != Ids.ROOT;
-        var slots =
-            reclaimed
-                ? Lowering.Slots.below(start.rank)
-                : Lowering.Slots.above(at.rank, start.rank);
+        var slots = reclaimed ? Slots.below(start.rank) : Slots.above(at.rank, start.rank);
         lower(start, path.reversed(), at.id, slots);
         return;
       }
       path.add(at);
     }
     if (orTop) {
-      SearchCalls.Sketch top = Objects.requireNonNull(path.getLast().row);
-      if (top.anchor().isAUse()) {
-        context.keptByUse().accept(top.id());
-      }
-      var slots = Lowering.Slots.below(start.rank);
+
+      var slots = Slots.below(start.rank);
       lower(start, path.reversed(), CollectorRecord.Lowered.NO_SUPPORT, slots);
     }
   }
 
-  private void lower(Node start, List<Node> path, long anchor, Lowering.Slots slots) {
+  private void lower(Node start, List<Node> path, long anchor, Slots slots) {
     long support = anchor;
     long depth = 0;
     for (Node node : path) {
@@ -300,7 +295,7 @@ final class Confirm {
       }
       support = node.id;
     }
-    lowering.support(start.id, start.rank, support);
+    lowering.lower(start.id, start.rank, support);
     start.kept = true;
   }
 
@@ -328,15 +323,14 @@ final class Confirm {
       }
     }
     List<Node> found = upFrom(starts.stream().filter(node -> !node.kept && !node.inDoubt).toList());
+    found.removeIf(node -> Objects.requireNonNull(node.row).hidden());
     noteDue(found);
     for (Node dead : found) {
       SearchCalls.Sketch row = Objects.requireNonNull(dead.row);
       findings.members.add(dead.id);
-      findings.followsARelease |= ofCandidates && dead.isStart && row.wasLastReleased();
+      findings.followsARelease |= ofCandidates && dead.isStart && row.released();
       findings.lowest = findings.lowest.min(dead.rank);
-      if (row.queued()) {
-        findings.queued.add(dead.id);
-      }
+
       Arrays.stream(row.referents()).forEach(findings.edge::add);
       if (!row.allReferents()) {
         findings.wide.add(dead.id);

@@ -6,12 +6,12 @@ import winnow.model.IdSet;
 public final class Descent {
   private final PartitionedWalk flood;
 
-  Descent(SearchContext context) {
+  public Descent(SearchContext context) {
     flood = new PartitionedWalk(context, SearchCalls.Along.REFERENTS);
   }
 
   /** All that these objects refer to. For use before the sweep condemns anything. */
-  IdSet referentsOf(IdSet ids) {
+  public IdSet referentsOf(IdSet ids) {
     IdSet referents = new IdSet();
     flood.run(
         ids,

@@ -44,11 +44,6 @@ final class Extend {
   private long vainlyConfirmed;
   private int vainClimbs;
 
-  /**
-   * Once a climb has found a dead referent, a sift that decides many is worth more than a proof.
-   */
-  private boolean mixed;
-
   /** How often it has gone down and confirmed since it last sifted. */
   private int rounds;
 
@@ -75,15 +70,8 @@ final class Extend {
         return false;
       }
       extend.siftIfSlow();
-      if (extend.mustYield()) {
-        return false;
-      }
     }
     return true;
-  }
-
-  private boolean mustYield() {
-    return findings.yields && findings.metAClaim;
   }
 
   private boolean descend() {
@@ -103,9 +91,7 @@ final class Extend {
       throw new Unavailable("another sweep has reclaimed and released part of this set");
     }
     findings.members.addAll(reply.visited());
-    for (int i = 0; findings.counted && i < reply.pairs().length; i += 2) {
-      findings.notTaken.add(reply.pairs()[i]);
-    }
+
     if (shared.size() < 2 * context.limits().mostShared()) {
       shared.addElements(shared.size(), reply.pairs());
     }
@@ -115,10 +101,7 @@ final class Extend {
     IdSet next = reply.next().without(findings.members);
     next.remove(Ids.ROOT);
     boolean tooWide = mostRows != UNBOUNDED && !reply.left().isEmpty();
-    return reply.halt() == SearchCalls.Halt.CLAIMED
-            || mustYield()
-            || tooWide
-            || isOverBudget(next.size())
+    return reply.halt() == SearchCalls.Halt.CLAIMED || tooWide || isOverBudget(next.size())
         ? null
         : next;
   }
@@ -151,7 +134,7 @@ final class Extend {
       long before = findings.members.size();
       IdSet batch = likelyDead.take(context.limits().sweepCandidates());
       rowsConfirmed += batch.size();
-      if (isOverBudget(0) || mustYield()) {
+      if (isOverBudget(0)) {
         return false;
       }
       context.checkStillWanted();
@@ -177,40 +160,32 @@ final class Extend {
    */
   private boolean isWorthConfirming() {
     long batches = context.isEarly() ? VAIN_BATCHES_WHEN_EARLY : 1;
-    return findings.counted
+    return context.view().judges()
         || findings.followsARelease
         || vainlyConfirmed < batches * context.limits().sweepCandidates();
   }
 
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
-    if (vainClimbs >= PATIENCE
-        || mustYield()
-        || findings.members.contains(id)
-        || findings.anchored.contains(id)) {
+    if (vainClimbs >= PATIENCE || findings.members.contains(id) || findings.anchored.contains(id)) {
+
       return;
     }
     UnboundedConfirm.Verdict verdict =
-        UnboundedConfirm.referent(context, findings, id, !findings.siftedInVain, !mixed);
-    findings.metAClaim |= verdict == UnboundedConfirm.Verdict.PARKED;
-    mixed |= verdict == UnboundedConfirm.Verdict.DEAD;
+        UnboundedConfirm.referent(context, findings, id, !findings.siftedInVain);
+
     if (verdict == UnboundedConfirm.Verdict.TANGLED
         && !SharedReferentSearch.run(context, findings, IdSet.of(id))) {
-      UnboundedConfirm.referent(context, findings, id, false, false);
+      UnboundedConfirm.referent(context, findings, id, false);
     }
-    // The claim may be on a live list, which a sift reaches from below. Its lowering takes minutes.
-    if (mustYield() && findings.doubtsClaims) {
-      findings.metAClaim =
-          UnboundedConfirm.referent(context, findings, id, false, true)
-              == UnboundedConfirm.Verdict.PARKED;
-    }
+
     vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
   }
 
   /** A chain whose links have several referrers would take a round for every link or two. */
   private void siftIfSlow() {
     int patience = Math.ceilDiv(context.limits().spreading().roundTrips(), ROUND_TRIPS_A_ROUND);
-    if (mostRows != UNBOUNDED || findings.siftedInVain || mustYield() || ++rounds < patience) {
+    if (mostRows != UNBOUNDED || findings.siftedInVain || ++rounds < patience) {
       return;
     }
     IdSet edge = findings.edge.without(findings.members);

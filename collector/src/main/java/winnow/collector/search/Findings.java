@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -12,9 +11,6 @@ import winnow.model.Rank;
 /** What a search has found so far. Every referrer of a member is a member. */
 final class Findings {
   final IdSet members = new IdSet();
-
-  /** Includes every member that has ever been a commit's candidate. */
-  final IdSet queued = new IdSet();
 
   /** Candidates that were used after the horizon, and need a later turn. */
   final IdSet suspects = new IdSet();
@@ -28,8 +24,11 @@ final class Findings {
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
 
-  /** While it counts: the members' referents that a descent did not take by itself. */
-  final IdSet notTaken = new IdSet();
+  /** For the judge: includes every referent of a member that it sees, and that is no member. */
+  final IdSet border = new IdSet();
+
+  /** How many objects the flood that is under way has visited. */
+  long walked;
 
   /** Objects that a {@link SharedReferentSearch} has found to hang from an anchor. */
   final IdSet anchored = new IdSet();
@@ -42,30 +41,6 @@ final class Findings {
 
   /** The last use that has kept a referent of the members whose lead is dead, or 0. */
   long referentUsedAt;
-
-  /** Whether the members are counted against the sweep limit, so that none should be missed. */
-  boolean counted;
-
-  /**
-   * While it counts: whether a path from the root to the object can be shown in few round trips. It
-   * waits, and false proves nothing.
-   */
-  LongPredicate isShownReachable = _ -> false;
-
-  /** Whether a candidate that is shown to be reachable is put in {@link #reachable}. */
-  boolean skipsReachable;
-
-  /** Whether it ends at a referent that an older sweep has claimed, and that may be dead. */
-  boolean yields;
-
-  /** Whether it first tries to decide that referent alone, by a climb or by a proof. */
-  boolean doubtsClaims;
-
-  /** Whether it has met such a referent. */
-  boolean metAClaim;
-
-  /** Candidates whose long path from the root has not been lowered, so they are not settled. */
-  final IdSet reachable = new IdSet();
 
   /**
    * Whether a candidate is itself what an earlier set left to its release. This set then leaves
@@ -88,13 +63,16 @@ final class Findings {
   /** Members whose referents are too many to have been put in {@link #edge}. */
   IdSet wide = new IdSet();
 
-  /** Whether a candidate's own row settles it, once the suspects are in the log. */
+  /**
+   * Whether a candidate's own row settles it, once the suspects are in the log. The judge asks only
+   * about objects whose support it doubts.
+   */
   boolean keepsItself(SearchCalls.Sketch row, SearchContext context) {
+    if (context.view().judges()) {
+      return row.hidden();
+    }
     if (!row.supported() && row.anchor() == Anchor.USED) {
       suspects.add(row.id());
-    }
-    if (!row.supported() && row.anchor().isAUse()) {
-      context.keptByUse().accept(row.id());
     }
     return row.supported() || row.anchor() != Anchor.NONE;
   }

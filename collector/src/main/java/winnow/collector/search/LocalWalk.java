@@ -27,7 +27,7 @@ final class LocalWalk {
   private final IdBits next = new IdBits();
   private final IdBits leads = new IdBits();
   private final IdBits aside = new IdBits();
-  private final IdSet queued = new IdSet();
+  private final IdSet spared = new IdSet();
   private final IdSet left = new IdSet();
   private final LongArrayList pairs = new LongArrayList();
 
@@ -55,19 +55,24 @@ final class LocalWalk {
     this.request = request;
     this.trail = trail;
     budget = request.budget();
-    inOrder = request.along().findsTheDead() && request.ids().size() >= orderedIds;
+    inOrder = request.along().maySpread() && request.ids().size() >= orderedIds;
   }
 
   SearchCalls.Followed run(VisitedSets trails) {
     request.leads().forEach(this::walkFrom);
     request.ids().forEach(this::walkFrom);
-    if (halt == Halt.NONE && request.along().isContested()) {
+    if (halt == Halt.NONE && request.along().isContested() && !request.view().judges()) {
       contest(trails);
     }
     for (Row row : shared.values()) {
       pairs.add(row.id());
-      // Another copy may not have a newer row yet. As its own lead, it is never confirmed.
-      pairs.add(row.used() > request.view().position() ? row.id() : row.lead());
+      if (request.view().judges()) {
+        spared.add(row.id());
+        pairs.add(row.lead());
+      } else {
+        // Another copy may not have a newer row yet. As its own lead, it is never confirmed.
+        pairs.add(row.used() > request.view().position() ? row.id() : row.lead());
+      }
     }
     IdBits known = trail.visited();
     IdSet onward = next.without(known);
@@ -77,7 +82,7 @@ final class LocalWalk {
         keeper,
         rank,
         visited.toSet(),
-        queued,
+        spared,
         due,
         onward,
         leads.without(known),
@@ -127,6 +132,7 @@ final class LocalWalk {
       case ORPHANS -> descendIfOrphaned(id);
       case BELOW -> descendIfMayBeDead(id);
       case ABOVE -> climbUnlessAnchor(id);
+      case REACHED -> descendIfShown(id);
       case REFERENTS -> descend(id, next::add);
       case PATHS -> descendWithinFence(id);
       case MEMBERS -> descendIfMember(id);
@@ -137,12 +143,16 @@ final class LocalWalk {
   private void climb(long id) {
     Row row = reading.findIfAnalysed(id);
     if (row == null) {
-      end(reading.isReclaimed(id) ? Halt.RECLAIMED : Halt.ROW_MISSING, id, Rank.BOTTOM);
+      if (!reading.isGone(id)) {
+        end(Halt.ROW_MISSING, id, Rank.BOTTOM);
+      } else if (!request.view().judges()) {
+        end(Halt.RECLAIMED, id, Rank.BOTTOM);
+      }
     } else if (row.rank().isBelow(request.walker().ceiling())) {
       end(Halt.LOWER, id, row.rank());
     } else if (row.lead() == Ids.ROOT) {
       end(Halt.ROOT, id, Rank.BOTTOM);
-    } else if (Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+    } else if (Anchor.of(row, request.view()) != Anchor.NONE) {
       end(Halt.USED, id, row.rank());
     } else {
       pass(row);
@@ -155,7 +165,7 @@ final class LocalWalk {
     if (request.along() == Along.REFERRERS) {
       reading.referents(row, aside::add);
       reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
-      followHint(row.hints().second());
+      followHint(row.hints().likely());
     }
     followHint(row.lead());
   }
@@ -163,7 +173,7 @@ final class LocalWalk {
   private void climbUnlessAnchor(long id) {
     Row row = reading.findIfAnalysed(id);
     if (row == null) {
-      if (!reading.isReclaimed(id)) {
+      if (!reading.isGone(id)) {
         end(Halt.ROW_MISSING, id, Rank.BOTTOM);
       }
       return;
@@ -201,6 +211,14 @@ final class LocalWalk {
     }
   }
 
+  private void descendIfShown(long id) {
+    Row row = reading.living(id);
+    if (row != null) {
+      mark(id);
+      reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+    }
+  }
+
   /** Pushed last, a hint is tried first. */
   private void followHint(long hint) {
     if (hint != Hints.ABSENT) {
@@ -233,11 +251,10 @@ final class LocalWalk {
     if (row == null && id != Ids.ROOT) {
       row = reading.findIfAnalysed(id);
     }
-    // The count for the sweep limit must hear of what may have been linked again.
-    if (row == null || (row.lead() == Ids.ROOT && row.drop().link().commit() == 0)) {
+    if (row == null || Anchor.of(row, request.view()) == Anchor.LIVING) {
       return;
     }
-    if (row.lead() == Ids.ROOT || Anchor.of(row, request.view().horizon()) != Anchor.NONE) {
+    if (row.lead() == Ids.ROOT || Anchor.of(row, request.view()) != Anchor.NONE) {
       shared.put(id, row);
       return;
     }
@@ -317,9 +334,6 @@ final class LocalWalk {
     mark(row.id());
     if (row.mayBeLowest()) {
       due = Math.min(due, row.due());
-    }
-    if (row.lost() != 0) {
-      queued.add(row.id());
     }
   }
 

@@ -112,7 +112,7 @@ final class PartitionedWalk {
 
   private boolean isLong(long rows, long roundTrips) {
     CollectorTuning.Spreading limits = context.limits().spreading();
-    return along.findsTheDead()
+    return along.maySpread()
         && context.view().background()
         && (rows > limits.rows() || roundTrips > limits.roundTrips());
   }
@@ -157,7 +157,7 @@ final class PartitionedWalk {
     DistributedWalk flood = new DistributedWalk(context, along, seeds, findings.members, mayJump);
     findings.spread.add(flood);
     IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
-    SearchCalls.Followed all = flood.run();
+    SearchCalls.Followed all = flood.run(objects -> findings.walked = objects);
     if (all.halt().keeps() && flood.mayHaveJumped()) {
       return spread(seeds, course, false);
     }
@@ -179,8 +179,9 @@ final class PartitionedWalk {
 
   private boolean absorb(SearchCalls.Followed reply, Course course) {
     visited.addAll(reply.visited());
-    findings.queued.addAll(reply.queued());
+    findings.border.addAll(reply.spared());
     rowsVisited += reply.visited().size();
+    findings.walked = rowsVisited;
     IdSet onward = course.onward(reply);
     if (onward == null) {
       return false;

@@ -17,7 +17,7 @@ final class PathReranker {
 
   private final SearchContext context;
   private final Lowering lowering;
-  private final Lowering.Slots slots;
+  private final Slots slots;
   private final IdSet unplaced;
   private final long target;
   private final Long2ObjectLinkedOpenHashMap<Placed> placed = new Long2ObjectLinkedOpenHashMap<>();
@@ -28,7 +28,7 @@ final class PathReranker {
   private @Nullable Placed arrival;
 
   /** The slots must be as many as the visited. */
-  PathReranker(SearchContext context, Lowering.Slots slots, IdSet visited, long target) {
+  PathReranker(SearchContext context, Slots slots, IdSet visited, long target) {
     this.context = context;
     this.slots = slots;
     this.target = target;

@@ -1,7 +1,8 @@
 package winnow.collector.search;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.search.spread.DistributedWalk;
@@ -9,8 +10,9 @@ import winnow.model.IdSet;
 import winnow.runtime.Unavailable;
 
 /**
- * One sweep's search for dead objects. It may be as clever as it likes: nothing is reclaimed on its
- * word alone. Every call waits, and throws {@link Unavailable} where something is unknown.
+ * A search for dead objects: a sweep's in the trash, or the judge's among the living. It may be as
+ * clever as it likes: nothing is reclaimed on its word alone. Every call waits, and throws {@link
+ * Unavailable} where something is unknown.
  */
 public final class Search {
   /** Once so many of its candidates have met claims, the rest are likely to. */
@@ -59,9 +61,12 @@ public final class Search {
     return alike;
   }
 
-  /** The members that have ever been a commit's candidate. */
-  public IdSet queuedMembers() {
-    return findings.queued.and(findings.members);
+  /** The objects, lowest first. */
+  public static List<Long> byRank(SearchContext context, IdSet ids) {
+    return context.sketch(ids).stream()
+        .sorted(Comparator.comparing(SearchCalls.Sketch::rank))
+        .map(SearchCalls.Sketch::id)
+        .toList();
   }
 
   /** The newest use among a sample of the objects, or 0. */
@@ -73,45 +78,23 @@ public final class Search {
   }
 
   /**
-   * From now on it does not leave to a later sweep what it could find with more work.
-   *
-   * @param isShownReachable spares it long climbs. It may wait, and false proves nothing
+   * For the judge: includes every object that it sees, that a member refers to, and that is no
+   * member.
    */
-  public void beginCounting(LongPredicate isShownReachable) {
-    findings.counted = true;
-    findings.isShownReachable = isShownReachable;
+  public IdSet border() {
+    return findings.border.without(findings.members);
   }
 
-  /** From now on it does not lower the long path of a candidate that is shown to be reachable. */
-  public void skipReachable() {
-    findings.skipsReachable = true;
+  /** About how many objects it has found, or is looking at. It may be called at any time. */
+  public long progress() {
+    return Math.max(findings.members.size(), findings.walked);
   }
 
-  /**
-   * From now on it is not decided if it must leave out a referent for an older sweep's claim.
-   *
-   * @param doubtsClaims whether it first spends a walk on deciding that referent alone
-   */
-  public void yieldToOlderSweeps(boolean doubtsClaims) {
-    findings.doubtsClaims = doubtsClaims;
-    findings.yields = true;
-  }
-
-  /** The candidates that it has skipped for that. They are not settled. */
-  public IdSet skipped() {
-    return findings.reachable.without(findings.members);
-  }
-
-  /**
-   * After a count: the members' referents that are not members, less some that the root refers to.
-   * Workers report only so many, so the members of a spread search are read again.
-   */
-  public IdSet survivors() {
-    IdSet referents =
-        findings.spread.isEmpty()
-            ? findings.notTaken
-            : new Descent(context).referentsOf(findings.members);
-    return referents.without(findings.members);
+  /** These objects and all that they reach, as far as the lens shows them. */
+  public IdSet reach(IdSet from) {
+    PartitionedWalk flood = new PartitionedWalk(context, SearchCalls.Along.REACHED, findings);
+    flood.run(from, SearchCalls.Followed::next);
+    return flood.visited();
   }
 
   /** Whether a bounded search has left some of the members' referents undecided. */
@@ -154,8 +137,7 @@ public final class Search {
       if (verdict == UnboundedConfirm.Verdict.PARKED
           || verdict == UnboundedConfirm.Verdict.UNKNOWN) {
         waiting.add(candidate);
-      } else if (verdict == UnboundedConfirm.Verdict.REACHABLE) {
-        findings.reachable.add(candidate);
+
       } else if (!extend(Extend.UNBOUNDED)) {
         throw new Unavailable("an older sweep is extending the same set");
       }
@@ -213,13 +195,13 @@ public final class Search {
   }
 
   /**
-   * The candidate whose long walk the others are waiting for, if there is one. Those that are
-   * counted together for the sweep limit have to wait. It may be called at any time.
+   * The candidate whose long walk the others are waiting for, if there is one. It may be called at
+   * any time.
    */
   public OptionalLong longClimb() {
     long climbedMs = context.replica().loop().millis() - climbBeganMs;
     boolean isLong = climbedMs > context.limits().sweeping().quickTimeoutMs() / 2;
-    return isLong && !findings.counted ? climbing : OptionalLong.empty();
+    return isLong ? climbing : OptionalLong.empty();
   }
 
   /**

@@ -2,7 +2,6 @@ package winnow.collector.search;
 
 import java.util.List;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.index.LastDrop;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -21,13 +20,13 @@ public final class SearchCalls {
   record Sketches(List<Sketch> rows) {}
 
   /**
-   * As much of a row as is cheap to send. An object that is reclaimed has no references. Nor has
-   * one that an older sweep has claimed or whose row is missing, which leaves all below it
-   * undecided.
+   * As much of a row as is cheap to send. An object that is gone has no references. Nor has one
+   * that an older sweep has claimed or whose row is missing, which leaves all below it undecided.
    *
    * @param due if it is an orphan, its window did not end before this TID's
    * @param supported whether a referrer is known to rank lower
-   * @param queued whether it has ever been a commit's candidate
+   * @param released whether a release has taken a referrer from it since its last use
+   * @param hidden whether the lens leaves it out
    * @param referrers the likeliest to lead to the root first
    */
   record Sketch(
@@ -37,25 +36,12 @@ public final class SearchCalls {
       long due,
       Rank rank,
       boolean supported,
-      boolean queued,
-      LastDrop drop,
+      boolean released,
+      boolean hidden,
       long[] referrers,
       boolean allReferrers,
       long[] referents,
-      boolean allReferents) {
-    /** Whether a release has taken a referrer from it since its last use. */
-    boolean wasLastReleased() {
-      return drop.releasedDue() >= used;
-    }
-  }
-
-  /** Saves one copy the next walk from these objects. Losing it costs only time. */
-  @RequestId(0x1548f396ac4869daL)
-  record NoteSupports(int partition, long position, List<Supported> objects)
-      implements Request<Request.Done> {}
-
-  /** The referrer ranks below {@code rank}. */
-  record Supported(long id, Rank rank, long referrer) {}
+      boolean allReferents) {}
 
   /** Which edges a flood follows. */
   public enum Along {
@@ -69,6 +55,8 @@ public final class SearchCalls {
     BELOW,
     /** All referrers that are not reclaimed. It lists the anchors, and goes on elsewhere. */
     ABOVE,
+    /** All referents that the lens shows. */
+    REACHED,
     /** One step, to all referents. */
     REFERENTS,
     /** All referents, each with its parent. A partition follows those inside the flood's fence. */
@@ -78,12 +66,12 @@ public final class SearchCalls {
 
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
-      return this == HINTS || this == BELOW || this == ABOVE || findsTheDead();
+      return this == HINTS || this == BELOW || this == ABOVE || maySpread();
     }
 
-    /** Whether a flood that runs out has visited only dead objects. */
-    boolean findsTheDead() {
-      return this == REFERRERS || this == ORPHANS;
+    /** Whether the flood decides by itself where it goes, and so can be left to workers. */
+    boolean maySpread() {
+      return this == REFERRERS || this == ORPHANS || this == REACHED;
     }
   }
 
@@ -152,7 +140,7 @@ public final class SearchCalls {
    *
    * @param keeper the object at which it ended. If it met a claim: whose it is
    * @param rank the keeper's, or the root's
-   * @param queued those of {@code visited} that have ever been a commit's candidate
+   * @param spared along orphans, for the judge: the referents that it looked at and did not take
    * @param due the least due TID of those of {@code visited} that may be the lowest of a dead set
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
@@ -169,7 +157,7 @@ public final class SearchCalls {
       long keeper,
       Rank rank,
       IdSet visited,
-      IdSet queued,
+      IdSet spared,
       long due,
       IdSet next,
       IdSet leads,
@@ -178,14 +166,14 @@ public final class SearchCalls {
       long[] pairs) {
     /** A reply that names no reason to end early. */
     public static Followed ranOut(
-        IdSet visited, IdSet queued, long due, IdSet aside, long[] shared) {
+        IdSet visited, IdSet spared, long due, IdSet aside, long[] shared) {
       return new Followed(
           0,
           Halt.NONE,
           0,
           Rank.TOP,
           visited,
-          queued,
+          spared,
           due,
           new IdSet(),
           new IdSet(),

@@ -2,7 +2,6 @@ package winnow.collector.search;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import winnow.collector.index.Alarm;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.reading.IndexClient;
@@ -14,14 +13,12 @@ import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
 /**
- * One sweep's view of the index: what all parts of its search share.
+ * One sweep's view of the index, or the judge's: what all parts of its search share.
  *
  * @param startedAt its age at the ledger, which it keeps from one attempt to the next
  * @param ceiling a flood toward the root ends at an object that ranks lower
  * @param wanted turns false once the sweep can find nothing. It may not wait
- * @param keptByUse hears of each object whose use alone keeps a candidate. It may not wait
- * @param onlyCounts whether it condemns and settles nothing, and so may work during a pause or a
- *     hold
+ * @param ranks takes the ranks that it lowers
  */
 public record SearchContext(
     Replica replica,
@@ -33,42 +30,26 @@ public record SearchContext(
     long startedAt,
     Rank ceiling,
     BooleanSupplier wanted,
-    LongConsumer keptByUse,
-    boolean onlyCounts) {
+    RankLog ranks) {
 
   public SearchContext with(Viewpoint other) {
     return new SearchContext(
-        replica,
-        alarm,
-        copies,
-        limits,
-        other,
-        sweep,
-        startedAt,
-        ceiling,
-        wanted,
-        keptByUse,
-        onlyCounts);
+        replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted, ranks);
+  }
+
+  public SearchContext loggingTo(RankLog other) {
+    return new SearchContext(
+        replica, alarm, copies, limits, view, sweep, startedAt, ceiling, wanted, other);
   }
 
   SearchContext below(Rank other) {
     return new SearchContext(
-        replica,
-        alarm,
-        copies,
-        limits,
-        view,
-        sweep,
-        startedAt,
-        other,
-        wanted,
-        keptByUse,
-        onlyCounts);
+        replica, alarm, copies, limits, view, sweep, startedAt, other, wanted, ranks);
   }
 
   /** Whether the sweep's horizon is still inside the grace window. */
   public boolean isEarly() {
-    return view.horizon() > replica.time().floor();
+    return !view.judges() && view.horizon() > replica.time().floor();
   }
 
   /**
@@ -78,12 +59,18 @@ public record SearchContext(
   public SearchCalls.Walker walker(boolean claims) {
     long age = isEarly() ? Long.MAX_VALUE / 2 + view.horizon() : view.position();
     return new SearchCalls.Walker(
-        sweep, replica.partition(), copies.run(), age, view.horizon(), ceiling, claims);
+        sweep,
+        replica.partition(),
+        copies.run(),
+        age,
+        view.horizon(),
+        ceiling,
+        claims && !view.judges());
   }
 
-  /** Ends long work whose result could not be used. */
+  /** Ends long work whose result could not be used. The judge goes on under a pause or a hold. */
   public void checkStillWanted() {
-    boolean stopped = !onlyCounts && (replica.paused() || replica.time().held());
+    boolean stopped = !view.judges() && (replica.paused() || replica.time().held());
     if (!replica.leads() || stopped || !wanted.getAsBoolean()) {
       throw new Unavailable("this copy no longer sweeps, or the sweep has lost its purpose");
     }

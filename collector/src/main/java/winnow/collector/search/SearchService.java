@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
-import winnow.collector.index.LastDrop;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
@@ -46,7 +45,7 @@ public final class SearchService {
     int partition = replica.partition();
     network.serve(SearchCalls.Read.class, partition, service::read);
     network.serve(SearchCalls.Follow.class, partition, service::follow);
-    network.serve(SearchCalls.NoteSupports.class, partition, service::noteSupports);
+
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     Workers.serve(replica, index.limits());
     ChainService.serve(replica, index);
@@ -59,7 +58,9 @@ public final class SearchService {
     List<SearchCalls.Sketch> rows = new ArrayList<>();
 
     IdSet claimed = new IdSet();
-    trails.claimed(request.walker(), IdBits.of(request.ids())).values().forEach(claimed::addAll);
+    if (!request.view().judges()) {
+      trails.claimed(request.walker(), IdBits.of(request.ids())).values().forEach(claimed::addAll);
+    }
     request
         .ids()
         .forEach(id -> rows.add(sketch(id, reading, request.view(), claimed.contains(id))));
@@ -67,16 +68,18 @@ public final class SearchService {
   }
 
   private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view, boolean claimed) {
-    // A search that ignores uses passes objects newer than its position, which this copy may lack.
-    Row row = view.horizon() > view.position() ? reading.findIfAnalysed(id) : reading.find(id);
-    if (row == null) {
-      return reading.isReclaimed(id)
-          ? bare(id, Anchor.RECLAIMED, Rank.BOTTOM, false)
-          : bare(id, Anchor.NONE, Rank.TOP, false);
+    Row row = reading.find(id);
+    if (row == null && !reading.isGone(id)) {
+      return bare(id, Anchor.NONE, Rank.TOP, false, false);
     }
-    Anchor anchor = Anchor.of(row, view.horizon());
-    if (claimed) {
-      return bare(id, anchor, row.rank(), row.isSupported());
+    if (row == null) {
+      return view.judges()
+          ? bare(id, Anchor.NONE, Rank.TOP, false, true)
+          : bare(id, Anchor.RECLAIMED, Rank.BOTTOM, false, false);
+    }
+    Anchor anchor = Anchor.of(row, view);
+    if (claimed || anchor == Anchor.LIVING) {
+      return bare(id, anchor, row.rank(), row.isSupported(), false);
     }
     Links referents = row.referents();
     boolean allReferrers = row.referrers().isWhole();
@@ -87,15 +90,16 @@ public final class SearchService {
         row.due(),
         row.rank(),
         row.isSupported(),
-        row.lost() != 0,
-        row.drop(),
-        likeliestReferrers(row),
+        row.releasedDue() >= row.used(),
+        false,
+        likeliestReferrers(row, reading, view),
         allReferrers,
         referents.inline(),
         referents.isWhole());
   }
 
-  private static SearchCalls.Sketch bare(long id, Anchor anchor, Rank rank, boolean supported) {
+  private static SearchCalls.Sketch bare(
+      long id, Anchor anchor, Rank rank, boolean supported, boolean hidden) {
     return new SearchCalls.Sketch(
         id,
         anchor,
@@ -104,14 +108,14 @@ public final class SearchService {
         rank,
         supported,
         false,
-        LastDrop.NONE,
+        hidden,
         LongArrays.EMPTY_ARRAY,
-        false,
+        hidden,
         LongArrays.EMPTY_ARRAY,
         false);
   }
 
-  private long[] likeliestReferrers(Row row) {
+  private long[] likeliestReferrers(Row row, Reading reading, Viewpoint view) {
     LongArrayList ordered = new LongArrayList();
     LongConsumer offer =
         referrer -> {
@@ -120,10 +124,14 @@ public final class SearchService {
           }
         };
     offer.accept(row.lead());
-    offer.accept(row.hints().second());
+    offer.accept(row.hints().likely());
     Arrays.stream(row.referrers().inline()).forEach(offer);
-    if (row.hints().first() == Hints.ABSENT && !row.referrers().isWhole()) {
-      Arrays.stream(index.referrers().list(row.id(), row.referrers(), 0, SAMPLE)).forEach(offer);
+    if (!row.referrers().isWhole() && (view.judges() || !row.isSupported())) {
+      Arrays.stream(
+              view.judges()
+                  ? reading.page(row.id(), true, 0, SAMPLE).ids()
+                  : index.referrers().list(row.id(), row.referrers(), 0, SAMPLE))
+          .forEach(offer);
     }
     return ordered.toLongArray();
   }
@@ -132,13 +140,6 @@ public final class SearchService {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
     return new LocalWalk(replica, reading, request, trails.open(request), orderedIds).run(trails);
-  }
-
-  private Request.Done noteSupports(SearchCalls.NoteSupports request) {
-    for (SearchCalls.Supported object : request.objects()) {
-      index.noteSupport(object.id(), object.referrer(), object.rank(), request.position());
-    }
-    return new Request.Done();
   }
 
   private Request.Done forget(SearchCalls.Forget request) {

@@ -78,10 +78,7 @@ final class SharedReferentSearch {
   private SharedReferentSearch(SearchContext context, Findings findings) {
     this.context = context;
     this.findings = findings;
-    shortcuts =
-        ShortcutService.shortcutsOver(
-            ShortcutService.partitions(context, context.view(), ShortcutService.Purpose.SIFT),
-            context);
+    shortcuts = ShortcutService.shortcutsFor(context);
   }
 
   /**
@@ -95,7 +92,7 @@ final class SharedReferentSearch {
     if (outcome == Outcome.GIVEN_UP) {
       outcome = new SharedReferentSearch(context.below(findings.lowest), findings).decide(from);
     }
-    findings.metAClaim |= outcome == Outcome.CLAIMED;
+
     findings.siftedInVain = outcome != Outcome.CLAIMED && findings.members.size() == before;
     return outcome != Outcome.GIVEN_UP;
   }
@@ -117,7 +114,7 @@ final class SharedReferentSearch {
   static boolean isAnchor(Row row, Viewpoint view, Rank lowest) {
     return row.lead() == Ids.ROOT
         || row.rank().isBelow(lowest)
-        || Anchor.of(row, view.horizon()) != Anchor.NONE;
+        || Anchor.of(row, view) != Anchor.NONE;
   }
 
   /** Whether the flood downward passes the object. */
@@ -174,8 +171,8 @@ final class SharedReferentSearch {
     if (anchors.isEmpty()) {
       findings.members.addAll(above);
       findings.edge.addAll(referents.without(findings.anchored));
-      if (findings.counted) {
-        findings.notTaken.addAll(referents.and(findings.anchored));
+      if (context.view().judges()) {
+        findings.border.addAll(referents.and(findings.anchored));
       }
       findings.due = Math.min(findings.due, dues.getMin());
       return new IdSet();
@@ -183,9 +180,7 @@ final class SharedReferentSearch {
     IdSet anchored =
         flood(Along.REFERENTS, anchors, shortcuts.against(), ids -> ids.and(above), _ -> {});
     findings.anchored.addAll(anchored);
-    // The rest of what lies above may be other commits' orphans, which only share a live referent.
-    // Taking them along saves their sweeps, but the sweep limit counts each commit alone.
-    return (findings.counted ? from : above).without(anchored).without(findings.members);
+    return undecided(above);
   }
 
   /**

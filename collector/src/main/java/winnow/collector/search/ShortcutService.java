@@ -2,9 +2,7 @@ package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -13,7 +11,6 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchCalls.Walker;
 import winnow.collector.search.chain.ChainService;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -21,12 +18,11 @@ import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Promise;
 
 /**
- * Reads one partition for the {@link Shortcuts} of a {@link SharedReferentSearch} or a {@link
- * RootSurvey}. The walks go up, since a link may have much below it that leads nowhere.
+ * Reads one partition for the {@link Shortcuts} of a {@link SharedReferentSearch}. The walks go up,
+ * since a link may have much below it that leads nowhere.
  *
  * <p>Each sift's walks go over the whole index, and many sweeps may be sifting one dead set. So a
- * younger one gets no samples while an older one walks, whose claims are likely to stop it. Surveys
- * for a proof take turns among themselves, since the older one's result may serve the younger.
+ * younger one gets no samples while an older one walks, whose claims are likely to stop it.
  */
 final class ShortcutService {
   /** A walker that has asked for nothing for so long is done. */
@@ -34,38 +30,25 @@ final class ShortcutService {
 
   private static final long WAIT_MS = 250;
 
-  enum Purpose {
-    /** The walks see only what may be dead. */
-    SIFT,
-    /** They see every row, and follow only its two likeliest ways to the root. */
-    PROOF
-  }
-
   @RequestId(0x98ad77cad3e26659L)
-  record GetSamples(
-      int partition, Viewpoint view, Walker walker, Purpose purpose, long from, int every)
+  record GetSamples(int partition, Viewpoint view, Walker walker, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
   @RequestId(0x6c3ad7aa85c2bc39L)
-  record GetReferrers(int partition, Viewpoint view, Walker walker, Purpose purpose, IdSet ids)
+  record GetReferrers(int partition, Viewpoint view, Walker walker, IdSet ids)
       implements Request<Shortcuts.Links> {}
-
-  /** Losing it costs the next walker a wait. */
-  @RequestId(0xaa7d8d6bfc93f2cdL)
-  record EndTurn(int partition, long sweep, Purpose purpose) implements Request<Request.Done> {}
 
   private record Turn(Walker oldest, long endsMs) {}
 
-  private record Partitions(SearchContext context, Viewpoint view, Purpose purpose)
-      implements Shortcuts.Graph {
+  private record Partitions(SearchContext context, Viewpoint view) implements Shortcuts.Graph {
     @Override
     public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
-      return ask(new GetSamples(partition, view, context.walker(false), purpose, from, every));
+      return ask(new GetSamples(partition, view, context.walker(false), from, every));
     }
 
     @Override
     public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
-      return ask(new GetReferrers(partition, view, context.walker(false), purpose, ids));
+      return ask(new GetReferrers(partition, view, context.walker(false), ids));
     }
 
     private <R> Promise<R> ask(Request<R> request) {
@@ -75,7 +58,7 @@ final class ShortcutService {
 
   private final Replica replica;
   private final Index index;
-  private final Map<Purpose, Turn> turns = new EnumMap<>(Purpose.class);
+  private @Nullable Turn turn;
 
   private ShortcutService(Replica replica, Index index) {
     this.replica = replica;
@@ -86,37 +69,18 @@ final class ShortcutService {
     ShortcutService service = new ShortcutService(replica, index);
     replica.network().serve(GetSamples.class, replica.partition(), service::list);
     replica.network().serve(GetReferrers.class, replica.partition(), service::read);
-    replica.network().serve(EndTurn.class, replica.partition(), service::endTurn);
   }
 
-  /** The view may be later than the scout's, which gives its place in the queue for a turn. */
-  static Shortcuts.Graph partitions(SearchContext context, Viewpoint view, Purpose purpose) {
-    return new Partitions(context, view, purpose);
-  }
-
-  static Shortcuts shortcutsOver(Shortcuts.Graph graph, SearchContext context) {
+  static Shortcuts shortcutsFor(SearchContext context) {
     return new Shortcuts(
-        graph,
+        new Partitions(context, context.view()),
         context.replica().partitions(),
         context.limits().spreading().sampleEvery(),
         context.limits().followRows());
   }
 
-  /** Does not wait: lets the next sweep's walks begin. */
-  static void endTurn(SearchContext context, Purpose purpose) {
-    for (int partition = 0; partition < context.replica().partitions(); partition++) {
-      context.copies().tellAll(new EndTurn(partition, context.sweep(), purpose));
-    }
-  }
-
-  private Request.Done endTurn(EndTurn request) {
-    turns.computeIfPresent(
-        request.purpose(), (_, turn) -> turn.oldest().sweep() == request.sweep() ? null : turn);
-    return new Request.Done();
-  }
-
   private Shortcuts.Samples list(GetSamples request) {
-    if (!takeTurn(request.purpose(), request.walker())) {
+    if (!takeTurn(request.walker())) {
       replica.loop().sleep(WAIT_MS);
       return new Shortcuts.Samples(new IdSet(), request.from());
     }
@@ -125,16 +89,16 @@ final class ShortcutService {
         new Reading(replica, index, request.view(), "survey_rows_read"),
         request.from(),
         request.every(),
-        row -> links(row, request.purpose(), request.view(), request.walker()).length > 0);
+        row -> links(row, request.view(), request.walker()).length > 0);
   }
 
   private Shortcuts.Links read(GetReferrers request) {
-    takeTurn(request.purpose(), request.walker());
+    takeTurn(request.walker());
     Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
     List<Shortcuts.Linked> objects = new ArrayList<>();
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);
-      long[] links = links(row, request.purpose(), request.view(), request.walker());
+      long[] links = links(row, request.view(), request.walker());
       if (links.length > 0) {
         objects.add(Shortcuts.Linked.withSomeOf(id, links));
       }
@@ -143,30 +107,22 @@ final class ShortcutService {
   }
 
   /** Returns false if it is an older sweep's turn. */
-  private boolean takeTurn(Purpose purpose, Walker walker) {
+  private boolean takeTurn(Walker walker) {
     long nowMs = replica.loop().millis();
-    Turn turn = turns.get(purpose);
+
     if (turn != null && nowMs < turn.endsMs() && turn.oldest().goesBefore(walker)) {
       return false;
     }
-    turns.put(purpose, new Turn(walker, nowMs + TURN_MS));
+    turn = new Turn(walker, nowMs + TURN_MS);
     return true;
   }
 
-  /** Walks meet only samples that have links, so for a proof the root has one to itself. */
-  private static long[] links(@Nullable Row row, Purpose purpose, Viewpoint view, Walker walker) {
+  private static long[] links(@Nullable Row row, Viewpoint view, Walker walker) {
     if (row == null || row.referents().count() == 0) {
       return LongArrays.EMPTY_ARRAY;
     }
-    return switch (purpose) {
-      case SIFT ->
-          SharedReferentSearch.mayBeDead(row, view, walker.ceiling())
-              ? row.referrers().inline()
-              : LongArrays.EMPTY_ARRAY;
-      case PROOF ->
-          row.id() == Ids.ROOT
-              ? new long[] {Ids.ROOT}
-              : row.likeliestReferrers().limit(2).toArray();
-    };
+    return SharedReferentSearch.mayBeDead(row, view, walker.ceiling())
+        ? row.referrers().inline()
+        : LongArrays.EMPTY_ARRAY;
   }
 }

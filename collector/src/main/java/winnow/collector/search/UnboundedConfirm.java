@@ -24,9 +24,7 @@ final class UnboundedConfirm {
     /** A row above it is missing. It waits for the index to be rebuilt. */
     UNKNOWN,
     /** It was given up, as the way is long and narrow. */
-    TANGLED,
-    /** The root reaches it by a long way, which has not been lowered. */
-    REACHABLE
+    TANGLED
   }
 
   private static final int MORE_ROOM = 16;
@@ -51,10 +49,6 @@ final class UnboundedConfirm {
   private boolean mayGiveUp;
   private boolean gaveUp;
 
-  /** Whether it has yet to ask for another proof, once its way turns out long. */
-  private boolean mayAsk;
-
-  private boolean shownReachable;
   private long keeper;
   private Rank keeperRank = Rank.TOP;
 
@@ -75,16 +69,12 @@ final class UnboundedConfirm {
       return Verdict.KEPT;
     }
     UnboundedConfirm climb = new UnboundedConfirm(context, findings, id, row.rank());
-    climb.mayAsk = findings.skipsReachable;
-    // Where one candidate hangs from a long list, the next is likely to.
-    if (!findings.reachable.isEmpty() && climb.isShownReachable()) {
-      return Verdict.REACHABLE;
-    }
+
     Verdict verdict = climb.run(row);
     if (climb.wasCut) {
       throw new Unavailable("the way from object " + climb.keeper + " to a candidate has been cut");
     }
-    findings.followsARelease |= verdict == Verdict.DEAD && row.wasLastReleased();
+    findings.followsARelease |= verdict == Verdict.DEAD && row.released();
     return verdict;
   }
 
@@ -93,16 +83,14 @@ final class UnboundedConfirm {
    * cannot be lowered, its release will queue it.
    *
    * @param mayGiveUp whether it may end as {@link Verdict#TANGLED}
-   * @param mayAsk whether it may end as {@link Verdict#REACHABLE}
    */
-  static Verdict referent(
-      SearchContext context, Findings findings, long id, boolean mayGiveUp, boolean mayAsk) {
+  static Verdict referent(SearchContext context, Findings findings, long id, boolean mayGiveUp) {
     SearchCalls.Sketch row = context.sketch(IdSet.of(id)).getFirst();
     UnboundedConfirm climb =
         new UnboundedConfirm(context, findings, id, row.rank().min(findings.lowest));
     climb.mayGiveUp = mayGiveUp;
-    climb.mayAsk = mayAsk;
-    return row.anchor() != Anchor.NONE ? Verdict.KEPT : climb.run(row);
+
+    return row.anchor() != Anchor.NONE || row.hidden() ? Verdict.KEPT : climb.run(row);
   }
 
   private Verdict run(SearchCalls.Sketch row) {
@@ -117,15 +105,15 @@ final class UnboundedConfirm {
         overReferrers();
       }
       if (gaveUp) {
-        return shownReachable ? Verdict.REACHABLE : Verdict.TANGLED;
+        return Verdict.TANGLED;
       }
-    } while (halt == Halt.LOWER && !Lowering.Slots.fit(visited.size(), keeperRank, ceiling));
+    } while (halt == Halt.LOWER && !Slots.fit(visited.size(), keeperRank, ceiling));
     if (halt.keeps()) {
       lowerPath();
     }
     return switch (halt) {
       case NONE -> Verdict.DEAD;
-      case CLAIMED -> isShownReachable() ? Verdict.REACHABLE : Verdict.PARKED;
+      case CLAIMED -> Verdict.PARKED;
       case ROW_MISSING -> Verdict.UNKNOWN;
       case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
@@ -167,18 +155,9 @@ final class UnboundedConfirm {
         reply -> {
           IdSet next = course.onward(reply);
           gaveUp =
-              next != null
-                  && SharedReferentSearch.isOnAChain(flood, context.limits())
-                  && ((!next.isEmpty() && isShownReachable()) || mayGiveUp);
+              next != null && SharedReferentSearch.isOnAChain(flood, context.limits()) && mayGiveUp;
           return gaveUp ? null : next;
         });
-  }
-
-  /** A count needs that proof anyway, and many sweeps share the work of it. */
-  private boolean isShownReachable() {
-    shownReachable = mayAsk && findings.isShownReachable.test(id);
-    mayAsk = false;
-    return shownReachable;
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
@@ -189,18 +168,16 @@ final class UnboundedConfirm {
   }
 
   private void lowerPath() {
-    if (halt == Halt.USED) {
-      context.keptByUse().accept(keeper);
-    }
+
     if (keeper == id && halt != Halt.ROOT) {
       findings.suspects.add(id);
       return;
     }
 
-    Lowering.Slots slots =
+    Slots slots =
         halt == Halt.ROOT || halt == Halt.LOWER
-            ? Lowering.Slots.above(keeperRank, ceiling)
-            : Lowering.Slots.below(ceiling);
+            ? Slots.above(keeperRank, ceiling)
+            : Slots.below(ceiling);
     PathReranker way = new PathReranker(context, slots, visited, id);
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);

@@ -53,7 +53,7 @@ final class EarlyProbe {
     do {
       unseen.headMap(replica.time().floor(), true).clear();
       if (unseen.isEmpty()) {
-        unseen.putAll(queue.offerEarly(replica.time().earlyFloor(), limits.sweepCandidates()));
+        unseen.putAll(queue.offerEarly(earlyHorizon(), limits.sweepCandidates()));
         takeUpPostponed();
       }
       if (unseen.isEmpty()) {
@@ -105,10 +105,10 @@ final class EarlyProbe {
   }
 
   private void takeUpPostponed() {
-    NavigableMap<Long, IdSet> ready = postponed.headMap(replica.time().earlyFloor(), true);
+    NavigableMap<Long, IdSet> ready = postponed.headMap(earlyHorizon(), true);
     ready.values().forEach(allPostponed::removeAll);
     ready
-        .tailMap(Math.min(replica.time().floor(), replica.time().earlyFloor()), false)
+        .tailMap(Math.min(replica.time().floor(), earlyHorizon()), false)
         .forEach((use, ids) -> unseen.computeIfAbsent(use, _ -> new IdSet()).addAll(ids));
     ready.clear();
   }
@@ -126,5 +126,9 @@ final class EarlyProbe {
     } finally {
       contexts.payFor(context, candidates.size(), -Replica.LAZY_MS);
     }
+  }
+
+  private long earlyHorizon() {
+    return Math.min(replica.time().earlyFloor(), index.marks().judged().through());
   }
 }

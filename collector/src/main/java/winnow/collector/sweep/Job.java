@@ -2,7 +2,6 @@ package winnow.collector.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
 import winnow.model.IdSet;
 
 /**
@@ -14,7 +13,6 @@ import winnow.model.IdSet;
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
  * @param tangled whether they are part of a quick job that came to shared objects which it could
  *     not decide
- * @param reachable whether a count has shown them reachable, so that they need only lower ranks
  */
 record Job(
     IdSet candidates,
@@ -22,18 +20,17 @@ record Job(
     int failures,
     long awaited,
     long earlyDue,
-    boolean tangled,
-    boolean reachable) {
+    boolean tangled) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   static Job due(IdSet candidates) {
-    return new Job(candidates, false, 0, 0, 0, false, false);
+    return new Job(candidates, false, 0, 0, 0, false);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, true, 0, 0, due, false, false);
+    return new Job(candidates, true, 0, 0, due, false);
   }
 
   boolean isEarly() {
@@ -41,19 +38,15 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue, false, false);
-  }
-
-  Job asReachable(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue, false, true);
+    return new Job(ids, true, 0, awaited, earlyDue, false);
   }
 
   Job asTangled() {
-    return new Job(candidates, thorough, failures, awaited, earlyDue, true, reachable);
+    return new Job(candidates, thorough, failures, awaited, earlyDue, true);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled, reachable);
+    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -66,25 +59,12 @@ record Job(
     return parts;
   }
 
-  /** The same, for candidates in groups that must stay together. */
-  List<Job> split(List<IdSet> groups) {
-    return groups.stream()
-        .gather(Gatherers.windowFixed(Math.ceilDiv(groups.size(), SPLIT_WAYS)))
-        .map(
-            part -> {
-              IdSet ids = new IdSet();
-              part.forEach(ids::addAll);
-              return only(ids);
-            })
-        .toList();
-  }
-
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, awaited, earlyDue, tangled, reachable);
+    return new Job(ids, thorough, failures, awaited, earlyDue, tangled);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, thorough, 0, commit, earlyDue, tangled, reachable);
+    return new Job(ids, thorough, 0, commit, earlyDue, tangled);
   }
 
   long delayMs() {

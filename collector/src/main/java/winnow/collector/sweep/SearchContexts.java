@@ -1,11 +1,11 @@
 package winnow.collector.sweep;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.RankLog;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -14,17 +14,14 @@ import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
-record SearchContexts(Replica replica, Index index, IndexClient copies, LongConsumer keptByUse) {
-  /** No commit is ever later. */
-  private static final long END_OF_TIME = Long.MAX_VALUE / 4;
+record SearchContexts(Replica replica, Index index, IndexClient copies) {
 
   private static final int CALLS_A_SLICE = 16;
   private static final int CANDIDATES_A_SLICE = 64;
 
-  /** For candidates that are due. The horizon is the floor. */
+  /** For candidates that are due. */
   SearchContext forDue(Job job, Backlog.Ticket ticket) {
-    var view =
-        new Viewpoint(replica.position(), replica.time().floor(), job.thorough(), ticket.dueMs);
+    var view = new Viewpoint(replica.position(), index.horizon(), job.thorough(), ticket.dueMs);
     return make(view, newName(), ticket.after, () -> true);
   }
 
@@ -50,27 +47,8 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, LongCons
     };
   }
 
-  /** For counting due candidates while no sweep may run. */
-  SearchContext forCount(BooleanSupplier wanted) {
-    long floor = replica.time().floor();
-    var view = new Viewpoint(replica.position(), floor, true, replica.time().clockMs());
-    return make(view, newName(), floor, wanted, true);
-  }
-
   SearchContext forProbe(long due) {
     return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
-  }
-
-  /**
-   * Sees the graph as if every window had ended, so that no use keeps anything. It is in no hurry.
-   */
-  SearchContext ignoringUses(boolean paced) {
-    long dueMs = replica.time().clockMs() + Replica.LAZY_MS;
-    return make(
-        new Viewpoint(replica.position(), END_OF_TIME, paced, dueMs),
-        newName(),
-        END_OF_TIME,
-        () -> true);
   }
 
   SearchContext forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
@@ -105,11 +83,7 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, LongCons
   }
 
   private SearchContext make(Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted) {
-    return make(view, sweep, startedAt, wanted, false);
-  }
 
-  private SearchContext make(
-      Viewpoint view, long sweep, long startedAt, BooleanSupplier wanted, boolean onlyCounts) {
     return new SearchContext(
         replica,
         index.alarm(),
@@ -120,7 +94,6 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, LongCons
         startedAt,
         Rank.BOTTOM,
         wanted,
-        keptByUse,
-        onlyCounts);
+        RankLog.OF_SWEEPS);
   }
 }

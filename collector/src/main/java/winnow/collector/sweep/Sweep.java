@@ -2,18 +2,13 @@ package winnow.collector.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.limit.Approvals;
-import winnow.collector.limit.Causes;
-import winnow.collector.limit.LongPaths;
-import winnow.collector.limit.OrphanCount;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
-import winnow.model.log.LedgerRecord.AskApproval;
 import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
@@ -24,21 +19,12 @@ final class Sweep {
   /** So many attempts at a job that keeps having to wait take two to three minutes. */
   private static final int TRY_ALL_EVERY = 64;
 
-  /** Most claims are on the dead, where a walk toward the root is wasted. */
-  private static final int DOUBT_CLAIMS_EVERY = 4;
-
-  /**
-   * A counted job that another sweep blocks is tried again so often before it is split. The other
-   * has usually ended by then, and each part would take nearly as many round trips as the whole.
-   */
-  private static final int TRIES_WHOLE = 3;
-
   private final SearchContext context;
   private final Job job;
   private final IdSet candidates;
   private final Search search;
   private final Approvals approvals;
-  private final LongPaths longPaths;
+
   private final Reclamations reclamations;
   private final LongUnaryOperator ageMs;
   private final long beganMs;
@@ -48,9 +34,6 @@ final class Sweep {
 
   /** The sweep limit as it was when this sweep began. */
   private long limit;
-
-  /** Whether its set has to do with a question or an approval, and is not divided by age. */
-  private boolean staysWhole;
 
   private boolean closed;
   private boolean interrupted;
@@ -71,11 +54,10 @@ final class Sweep {
       SearchContext context,
       Job job,
       Approvals approvals,
-      LongPaths longPaths,
       Reclamations reclamations,
       LongUnaryOperator ageMs) {
     this.ageMs = ageMs;
-    this.longPaths = longPaths;
+
     this.reclamations = reclamations;
     beganMs = context.replica().loop().millis();
     this.approvals = approvals;
@@ -90,7 +72,7 @@ final class Sweep {
     try {
       Terms terms = approvals.terms(context.view().horizon());
       limit = terms.limit();
-      List<Job> leftOver = new ArrayList<>(terms.mayBind() ? withinTheLimit(terms) : uncounted());
+      List<Job> leftOver = new ArrayList<>(decide());
       // A candidate that was spared, or whose set is still open, is swept again.
       IdSet unsettled = condemned.without(context.replica().reclaimed().among(condemned));
       if (!unsettled.isEmpty() && !job.isEarly()) {
@@ -124,127 +106,13 @@ final class Sweep {
     return interrupted;
   }
 
-  private List<Job> uncounted() {
+  private List<Job> decide() {
     if (job.isEarly()) {
       return search.decide(candidates) && settle(new IdSet())
           ? List.of()
           : List.of(job.later(candidates));
     }
     return job.thorough() ? thoroughly() : quickly();
-  }
-
-  /** Commits that are approved, or known to wait, get jobs of their own. */
-  private List<Job> withinTheLimit(Terms terms) {
-    Causes causes = Causes.of(candidates, context);
-    IdSet rest = candidates.copy();
-    List<Job> apart = new ArrayList<>();
-    for (Map.Entry<Long, IdSet> entry : causes.byCommit().entrySet()) {
-      long commit = entry.getKey();
-      IdSet group = entry.getValue().and(rest);
-      boolean approved = terms.approves(commit) && !group.equals(candidates);
-      if (!group.isEmpty() && (approved || approvals.isAwaited(commit))) {
-        apart.add(job.awaiting(commit, group));
-        rest.removeAll(group);
-      }
-    }
-    if (apart.isEmpty()) {
-      return counted(terms, causes);
-    }
-    if (!rest.isEmpty()) {
-      apart.add(job.only(rest));
-    }
-    return apart;
-  }
-
-  /** If all the job's commits together are within the limit, so is each. Otherwise it is split. */
-  private List<Job> counted(Terms terms, Causes causes) {
-    List<IdSet> groups = causes.divide(candidates);
-    if (!job.reachable()) {
-      search.skipReachable();
-    }
-    // The count would walk all that the search left to an older sweep, and far more slowly.
-    if (!triesAll()) {
-      search.yieldToOlderSweeps((job.failures() + 1) % DOUBT_CLAIMS_EVERY == 0);
-    }
-    try {
-      OrphanCount count = new OrphanCount(context, search, terms, longPaths);
-      if (count.run(candidates, causes) > terms.limit() && groups.size() > 1) {
-        return job.split(groups);
-      }
-      List<AskApproval> questions = count.questions();
-      Terms latest = questions.isEmpty() ? terms : ask(questions);
-      IdSet members = search.members();
-      staysWhole = members.size() > limit || causes.concernTheOperator(latest, members);
-      return settleWhatIsFree(count, latest, groups);
-    } catch (OrphanCount.Unfinished e) {
-      if (groups.size() > 1) {
-        return job.split(groups);
-      }
-      return List.of(job.thorough() ? job.later(candidates) : job.thoroughly(candidates));
-    }
-  }
-
-  /** What the tops of a question reach stays, and the candidates among it wait for the answer. */
-  private List<Job> settleWhatIsFree(OrphanCount count, Terms terms, List<IdSet> groups) {
-    IdSet waiting = terms.awaitedAmong(candidates);
-    if (waiting.equals(candidates)) {
-      return awaiting(terms, waiting, waiting);
-    }
-    IdSet tops = terms.awaitedAmong(search.members());
-    IdSet held = count.membersBelow(tops);
-    IdSet free = search.members().without(held);
-    waiting.addAll(candidates.and(held));
-    tops.addAll(waiting);
-    if (free.size() > terms.limit()) {
-      approval = count.commitFor(free);
-      // An early set may hold earlier commits' orphans, which will have gone when it is sealed.
-      if (!terms.approves(approval) && !job.isEarly()) {
-        IdSet starts = search.queuedMembers();
-        starts.addAll(candidates);
-        ask(List.of(new AskApproval(approval, free.size(), starts.and(free))));
-        approvals.require(approval, elapsedMs());
-        return List.of(job.awaiting(approval, candidates));
-      }
-    }
-    IdSet skipped = search.skipped().and(candidates).without(waiting);
-    IdSet unsettled = skipped.copy();
-    unsettled.addAll(waiting);
-    IdSet undecided = count.undecided().without(waiting);
-    unsettled.addAll(undecided);
-    if (!settle(free, unsettled)) {
-      boolean splits = groups.size() > 1 && job.failures() >= TRIES_WHOLE;
-      return splits ? job.split(groups) : List.of(job.later(candidates));
-    }
-    List<Job> leftOver =
-        new ArrayList<>(waiting.isEmpty() ? List.of() : awaiting(terms, tops, waiting));
-    if (!skipped.isEmpty()) {
-      leftOver.add(job.asReachable(skipped));
-    }
-    if (!undecided.isEmpty()) {
-      leftOver.add(job.thoroughly(undecided));
-    }
-    return leftOver;
-  }
-
-  /** The job of candidates that wait for the question which has some of these tops. */
-  private List<Job> awaiting(Terms terms, IdSet tops, IdSet waiting) {
-    long commit =
-        terms.standing().stream()
-            .filter(question -> question.tops().intersects(tops))
-            .findFirst()
-            .orElseThrow()
-            .commit();
-    approvals.require(commit, elapsedMs());
-    return List.of(job.awaiting(commit, waiting));
-  }
-
-  private Terms ask(List<AskApproval> questions) {
-    count("sweeps_past_the_limit", questions.size());
-    Terms terms = approvals.ask(questions, context.limits().condemnIds());
-    if (!questions.stream().allMatch(terms::answersOrHas)) {
-      throw new Unavailable("the terms of the sweep limit changed while a question was put");
-    }
-    return terms;
   }
 
   private List<Job> quickly() {
@@ -293,13 +161,10 @@ final class Sweep {
 
   /** Returns false if another sweep is in the way. */
   private boolean settle(IdSet unsettled) {
-    return settle(search.members(), unsettled);
-  }
-
-  private boolean settle(IdSet members, IdSet unsettled) {
+    IdSet members = search.members();
     context.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? context.limits().early().objects() : 1)) {
-      IdSet alike = staysWhole ? members : search.ofOneAge(members, ageMs);
+      IdSet alike = search.ofOneAge(members, ageMs);
       if (!reclamations.run(search, alike, candidates, limit, approval, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;

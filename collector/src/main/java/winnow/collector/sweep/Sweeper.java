@@ -9,10 +9,8 @@ import java.util.OptionalLong;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
-import winnow.collector.index.RankEra;
+import winnow.collector.index.Marks;
 import winnow.collector.limit.Approvals;
-import winnow.collector.limit.LongPaths;
-import winnow.collector.limit.QuestionReview;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Records;
 import winnow.collector.search.Search;
@@ -44,8 +42,8 @@ public final class Sweeper {
   private final Replica replica;
 
   private final CandidateQueue queue;
+  private final Marks marks;
 
-  private final RankEra era;
   private final CollectorTuning limits;
   private final long gatherMs;
   private final SearchContexts contexts;
@@ -54,8 +52,7 @@ public final class Sweeper {
   private final EarlyProbe probe;
   private final Backlog backlog;
   private final Approvals approvals;
-  private final QuestionReview review;
-  private final LongPaths longPaths = new LongPaths();
+
   private final Lane quick = new Lane();
   private final Lane thorough = new Lane();
   private final Lane early = new Lane();
@@ -77,10 +74,8 @@ public final class Sweeper {
     this.replica = replica;
 
     queue = index.queue();
-    era = index.era();
-    SightedSets sighted = new SightedSets(replica);
-    UseInspector inspector = new UseInspector(replica, index.limits(), sighted);
-    contexts = new SearchContexts(replica, index, copies, inspector::note);
+    marks = index.marks();
+    contexts = new SearchContexts(replica, index, copies);
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, contexts, waste, this::scheduleEarly);
     probe = new EarlyProbe(replica, index, contexts);
@@ -90,16 +85,8 @@ public final class Sweeper {
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::probeEarly);
-    review = new QuestionReview(replica, era, approvals, () -> contexts.ignoringUses(true));
-    review.start();
-    replica.loop().repeat(2 * gatherMs, () -> inspector.run(contexts));
-    replica.loop().repeat(2 * gatherMs, () -> sighted.lookAgain(contexts));
-    replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
-  }
 
-  /** Hears of each older object that a commit uses. It does not wait. */
-  public void noteUse(long id) {
-    review.noteUse(id);
+    replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
   /** The log's clock when the oldest unsettled candidate fell due. */
@@ -112,9 +99,12 @@ public final class Sweeper {
     return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs);
   }
 
-  /** A new index serves during its audit, and has ranks only after that. */
+  /** A new index serves during its audit, and has marks only after that. */
   private boolean maySweep() {
-    return era.hasStarted() && replica.leads() && !replica.paused() && !replica.time().held();
+    return !marks.awaitsOldGarbage()
+        && replica.leads()
+        && !replica.paused()
+        && !replica.time().held();
   }
 
   private void adoptAndGather() {
@@ -216,10 +206,8 @@ public final class Sweeper {
     }
   }
 
-  /** A quick sweep that counts for the limit waits for about twice as many round trips. */
   private int widthOf(Lane lane) {
-    int usual = lane == tangled ? 1 : limits.sweeping().laneSweeps();
-    return lane == quick && approvals.lastSaidItMayBind() ? 2 * usual : usual;
+    return lane == tangled ? 1 : limits.sweeping().laneSweeps();
   }
 
   private void run(Lane lane, Backlog.Task task) {
@@ -256,8 +244,7 @@ public final class Sweeper {
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (!free.isEmpty()) {
       SearchContext context = contexts.forDue(job, task.ticket());
-      Sweep sweep =
-          new Sweep(context, job.only(free), approvals, longPaths, reclamations, contexts::ageMs);
+      Sweep sweep = new Sweep(context, job.only(free), approvals, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
@@ -276,13 +263,14 @@ public final class Sweeper {
     if (free.isEmpty() || job.earlyDue() <= replica.time().floor() || isRepeated(job)) {
       return List.of();
     }
-    if (waste.isSpent() || reclamations.early() >= limits.early().sets()) {
+    if (job.earlyDue() > marks.judged().through()
+        || waste.isSpent()
+        || reclamations.early() >= limits.early().sets()) {
       return List.of(job.later(free));
     }
     try {
       SearchContext context = contexts.forEarly(free, job.earlyDue());
-      Sweep sweep =
-          new Sweep(context, job.only(free), approvals, longPaths, reclamations, contexts::ageMs);
+      Sweep sweep = new Sweep(context, job.only(free), approvals, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
       List<Job> leftOver = context.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && context.wanted().getAsBoolean())) {

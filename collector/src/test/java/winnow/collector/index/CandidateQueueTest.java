@@ -78,6 +78,10 @@ class CandidateQueueTest {
                 Replica.class.getClassLoader(),
                 new Class<?>[] {Replica.class},
                 (_, method, _) -> method.getName().equals("rows") ? rows : time);
-    return new CandidateQueue(replica, CollectorTuning.STANDARD);
+    return new CandidateQueue(
+        replica,
+        CollectorTuning.STANDARD,
+        new DueTimes(replica.rows()),
+        () -> replica.time().floor());
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.collector.index.trash.Mark;
 import winnow.model.Rank;
 import winnow.model.codec.Encoder;
 import winnow.runtime.KeyValues;
@@ -141,6 +142,6 @@ class RowTableTest {
 
   private static Row row(long id, long used, int links) {
     Links out = new Links(LongStream.range(0, links).map(i -> i * 1_000).toArray(), 0);
-    return new Row(id, 1, used, 0, out, Links.NONE, Hints.NONE, Rank.OLD, LastDrop.NONE);
+    return new Row(id, 1, used, 0, out, Links.NONE, Hints.NONE, Rank.OLD, 0, Mark.NONE);
   }
 }

@@ -8,6 +8,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.SweepRecord;
@@ -192,6 +193,8 @@ public final class Sequencer {
           case Commit commit -> commit.bytes();
           case SweepRecord.Condemn condemn -> condemn.ids().bytes();
           case SweepRecord.Spare spare -> spare.ids().bytes();
+          case JudgeRecord.Verdict verdict -> 32 * verdict.entries();
+          case JudgeRecord.Piece piece -> piece.setBytes();
           case CollectorRecord _ -> 16 << 10;
           default -> 0;
         };

@@ -43,6 +43,7 @@ public record Batch(long previous, List<Entry> entries) {
             case SweepRecord.Condemn condemn -> condemn.ids().bytes();
             case SweepRecord.Spare spare -> spare.ids().bytes();
             case CollectorRecord.Suspect suspect -> suspect.ids().bytes();
+            case JudgeRecord.Piece piece -> piece.setBytes();
             default -> 0;
           };
     }

@@ -8,7 +8,12 @@ import winnow.model.codec.Tag;
 
 /** A record from the collector to its own index. The ledger orders these without reading them. */
 public sealed interface CollectorRecord extends LogRecord
-    permits CollectorRecord.Suspect, CollectorRecord.Release, CollectorRecord.Cursor, CollectorRecord.Rerank, CollectorRecord.StartRanks, JudgeRecord {
+    permits CollectorRecord.Suspect,
+        CollectorRecord.Release,
+        CollectorRecord.Cursor,
+        CollectorRecord.Rerank,
+        CollectorRecord.StartRanks,
+        JudgeRecord {
   /** Queues each id as a possible orphan, due when its last use leaves the window. */
   @Tag(30)
   record Suspect(IdSet ids) implements CollectorRecord {}
@@ -45,9 +50,10 @@ public sealed interface CollectorRecord extends LogRecord
   }
 
   /**
-   * Lowers ranks, each after that of its support.
+   * Lowers ranks in the trash, each after that of its support. A line counts only for an object
+   * that has been detached since the horizon.
    *
-   * @param position where its sweep began. An index whose ranks are younger ignores the record
+   * @param position where its sweep began. An index that was built later ignores the record
    * @param horizon its sweep's. An object that is lowered with no support was used after it
    */
   @Tag(33)
@@ -59,17 +65,14 @@ public sealed interface CollectorRecord extends LogRecord
   }
 
   /**
-   * One object's new rank, which is ignored unless it is lower. The object is queued unless {@code
-   * support}, which ranks lower still, refers to it.
+   * One object's new rank, and its support, which ranks lower still. It is ignored if the rank is
+   * higher.
    */
   record Lowered(long id, Rank rank, long support) {
     public static final long NO_SUPPORT = -1;
   }
 
-  /**
-   * From here on, new objects are ranked and sweeps may run. An index ignores the record if it has
-   * ranks already, or was built after {@code position}.
-   */
+  /** Earlier releases began their ranks with it. Their logs may hold it, and it does nothing. */
   @Tag(34)
   record StartRanks(long position) implements CollectorRecord {}
 }

@@ -21,7 +21,8 @@ public sealed interface JudgeRecord extends CollectorRecord {
    *
    * @param result what has been judged once it counts. A long search logs its lines as it goes, in
    *     verdicts that judge no further commit
-   * @param attempt the pieces that it adopts, or 0
+   * @param attempt whose pieces it adopts, or keeps if it judges no further commit. It drops all
+   *     others
    * @param sizes every commit in it that orphaned anything, in order
    * @param orphans those that are still detached after its last commit
    * @param revived objects that had a mark, and were reachable again at some commit in it
@@ -36,14 +37,27 @@ public sealed interface JudgeRecord extends CollectorRecord {
       List<Orphans> orphans,
       IdSet revived,
       List<Lowered> lines)
-      implements JudgeRecord {}
+      implements JudgeRecord {
+    /** About how many objects and commits it names. */
+    public long entries() {
+      return sizes.size()
+          + orphans.size()
+          + revived.size()
+          + lines.size()
+          + orphans.stream().mapToLong(each -> each.ids().size()).sum();
+    }
+  }
 
   /**
    * A part of the verdict on one large commit. It has no effect until that verdict adopts it, and
-   * is dropped once the commit has been judged. An object in both sets ends without a mark.
+   * is ignored once the commit has been judged. An object in both sets ends without a mark.
    */
   @Tag(36)
-  record Piece(long attempt, Orphans orphans, IdSet revived) implements JudgeRecord {}
+  record Piece(long attempt, Orphans orphans, IdSet revived) implements JudgeRecord {
+    public long setBytes() {
+      return orphans.ids().bytes() + revived.bytes();
+    }
+  }
 
   /**
    * How far the judge has come.
@@ -60,6 +74,12 @@ public sealed interface JudgeRecord extends CollectorRecord {
     /** The state of an index that was built at this marker, whose old garbage has no mark yet. */
     public static Judged builtAt(long marker) {
       return new Judged(marker, 0, 0, List.of());
+    }
+
+    /** The state after a verdict with this name. */
+    public Judged advanced(long verdict, long tid, long reachableThen) {
+      return new Judged(
+          verdict, tid, reachableThen, pins.stream().filter(pin -> pin.paste() > tid).toList());
     }
 
     public boolean isFollowedBy(Verdict verdict) {

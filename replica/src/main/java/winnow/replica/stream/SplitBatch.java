@@ -10,6 +10,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -122,6 +123,8 @@ final class SplitBatch {
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
       case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();
+      case JudgeRecord.Verdict verdict -> weight += 100L * verdict.entries();
+      case JudgeRecord.Piece piece -> weight += piece.setBytes();
       default -> {}
     }
     return weight;

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
+import winnow.world.JudgeOracle;
 
 /**
  * The queue of candidates that the log implies, and the rule that it must lead to every orphan:
@@ -22,6 +23,7 @@ final class Coverage {
 
   private final Graph graph;
   private final Ranks ranks;
+  private final JudgeOracle verdicts;
   private final int tickEntries;
   private final List<Candidate> queue = new ArrayList<>();
   private final List<Life> unreleased = new ArrayList<>();
@@ -31,14 +33,15 @@ final class Coverage {
 
   private long floor;
 
-  Coverage(Graph graph, Ranks ranks, int tickEntries) {
+  Coverage(Graph graph, Ranks ranks, JudgeOracle verdicts, int tickEntries) {
+    this.verdicts = verdicts;
     this.ranks = ranks;
     this.tickEntries = tickEntries;
     this.graph = graph;
   }
 
   void queue(long id, long due, long tid) {
-    boolean waits = due > floor;
+    boolean waits = due > horizon();
     if (id != Ids.ROOT
         && !graph.get(id).isReclaimed()
         && !(waits
@@ -55,7 +58,7 @@ final class Coverage {
       Predicate<Candidate> ready =
           candidate ->
               candidate.fellDueAt() == NOT_DUE
-                  && candidate.entry().due() <= floor
+                  && candidate.entry().due() <= horizon()
                   && Ids.partition(candidate.id(), partitions) == own;
       List<Entry> moved =
           queue.stream()
@@ -143,5 +146,9 @@ final class Coverage {
         .forEach(candidate -> starts.add(candidate.id()));
     unreleased.forEach(dead -> starts.addAll(dead.unreleased));
     return starts;
+  }
+
+  private long horizon() {
+    return Math.min(floor, verdicts.judged().through());
   }
 }

@@ -19,23 +19,30 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
+import winnow.world.JudgeOracle;
 import winnow.world.World;
 
 /**
- * The judge of the log. It sees each record at the instant when it commits, and shares no code and
- * no state with the ledger, the stores or the collector.
+ * The referee of the log. It sees each record at the instant when it commits, and shares no code
+ * and no state with the ledger, the stores or the collector.
  */
 public final class Oracle {
   /** What has been reclaimed over the database's life. */
   public record Total(long objects, long bytes) {}
 
   private final Graph graph = new Graph();
-  private final Ranks ranks = new Ranks(graph);
+  private final JudgeOracle verdicts =
+      new JudgeOracle(
+          wrong -> {
+            throw new Violation(Violation.Kind.WRONG_VERDICT, wrong);
+          });
+  private final Ranks ranks = new Ranks(graph, verdicts);
   private final LargeDetaches detaches = new LargeDetaches(graph);
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
@@ -55,7 +62,7 @@ public final class Oracle {
 
   /** {@code tickEntries} is how many of a partition's queue entries may fall due in one tick. */
   public Oracle(World world, int tickEntries) {
-    coverage = new Coverage(graph, ranks, tickEntries);
+    coverage = new Coverage(graph, ranks, verdicts, tickEntries);
     window = new Window(world);
     lag = new Lag(graph, window);
   }
@@ -88,6 +95,10 @@ public final class Oracle {
 
   public Graph graph() {
     return graph;
+  }
+
+  public JudgeOracle verdicts() {
+    return verdicts;
   }
 
   public Window window() {
@@ -176,6 +187,7 @@ public final class Oracle {
       requests.committed(position, commit);
     }
     changes.committed(position, commit);
+    verdicts.committed(position, commit.writes());
     window.commit(position);
     Set<Long> candidates = graph.commit(position, commit.writes());
     candidates.forEach(id -> coverage.queue(id, position, position));
@@ -197,6 +209,7 @@ public final class Oracle {
       case Notice.Loading _ -> {
         importing = true;
         ranks.rebuild(position);
+        verdicts.committed(position, imported);
         graph.commit(position, imported).forEach(id -> coverage.queue(id, position, position));
       }
       case Notice.Base _ -> {
@@ -207,6 +220,7 @@ public final class Oracle {
       case Notice.Rebuild _ -> {
         openSweeps.clear();
         coverage.rebuild(position);
+        verdicts.rebuild(position);
         detaches.rebuild();
       }
       default -> {}
@@ -235,6 +249,7 @@ public final class Oracle {
     detaches.checkExecute(members);
     graph.reclaim(position, members, window.time().floor());
     coverage.reclaimed(members);
+    members.forEach(verdicts::reclaimed);
     long bytes = members.stream().mapToLong(id -> graph.get(id).newest().body().length).sum();
     if (execute.objects() != members.size() || execute.bytes() != bytes) {
       throw new Violation(
@@ -263,12 +278,12 @@ public final class Oracle {
         List<Long> unsupported = ranks.rerank(rerank);
         unsupported.forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
       }
-      case CollectorRecord.StartRanks start -> {
-        if (ranks.start(position, start) && coverage.isRebuilding()) {
-          throw new Violation(
-              Violation.Kind.COVERAGE, "ranks start before the old garbage is queued");
+      case JudgeRecord record -> {
+        if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
+          ranks.follow(verdict);
         }
       }
+      case CollectorRecord.StartRanks _ -> {}
     }
     coverage.check(position);
   }

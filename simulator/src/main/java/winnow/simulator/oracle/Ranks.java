@@ -10,6 +10,8 @@ import java.util.Set;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
+import winnow.world.JudgeOracle;
 
 /**
  * The ranks that the log implies, and the rule that keeps orphans from hiding behind them: each
@@ -17,29 +19,24 @@ import winnow.model.log.CollectorRecord;
  */
 final class Ranks {
   private final Graph graph;
+  private final JudgeOracle verdicts;
   private final Map<Long, Rank> ranks = new HashMap<>();
   private long builtAt;
-  private long startedAt = Long.MAX_VALUE;
 
-  Ranks(Graph graph) {
+  Ranks(Graph graph, JudgeOracle verdicts) {
+    this.verdicts = verdicts;
     this.graph = graph;
   }
 
   void rebuild(long marker) {
     builtAt = marker;
-    startedAt = Long.MAX_VALUE;
-    ranks.clear();
-  }
 
-  /** Returns whether ranks start with this record. */
-  boolean start(long tid, CollectorRecord.StartRanks record) {
-    startedAt = record.position() >= builtAt ? Math.min(startedAt, tid) : startedAt;
-    return startedAt == tid;
+    ranks.clear();
   }
 
   /** Ranks what a commit has created, a level at a time. */
   void commit(long tid, List<Long> written) {
-    if (tid < startedAt) {
+    if (tid <= builtAt) {
       return;
     }
     Set<Long> created = new HashSet<>(written);
@@ -57,9 +54,15 @@ final class Ranks {
   List<Long> rerank(CollectorRecord.Rerank record) {
     List<Long> unsupported = new ArrayList<>();
     for (CollectorRecord.Lowered line : record.lines()) {
-      if (record.position() >= startedAt && line.rank().isBelow(rankOf(line.id()))) {
+      long mark = verdicts.markOf(line.id());
+      if (record.position() >= builtAt
+          && mark != 0
+          && mark <= record.horizon()
+          && !verdicts.isBeingRevived(line.id())
+          && line.rank().isBelow(rankOf(line.id()))) {
         ranks.put(line.id(), line.rank());
         if (line.support() == CollectorRecord.Lowered.NO_SUPPORT
+            || graph.get(line.id()).usedAt > record.horizon()
             || !referentsInIndex(graph.get(line.support())).contains(line.id())) {
           unsupported.add(line.id());
         }
@@ -68,10 +71,19 @@ final class Ranks {
     return unsupported;
   }
 
+  void follow(JudgeRecord.Verdict verdict) {
+    for (CollectorRecord.Lowered line : verdict.lines()) {
+      if (verdict.revived().contains(line.id()) || line.rank().isBelow(rankOf(line.id()))) {
+        ranks.put(line.id(), line.rank());
+      }
+    }
+  }
+
   /** {@code pending} has what is queued or awaits a release. */
   void check(long tid, Collection<Long> pending) {
     Set<Long> unsupported = new HashSet<>(ranks.keySet());
     pending.forEach(unsupported::remove);
+    verdicts.judged().pins().forEach(pin -> unsupported.remove(pin.id()));
     for (Life life : graph.present()) {
       Rank rank = rankOf(life.id());
       life.newest().refs().stream()

@@ -12,6 +12,7 @@ public final class Violation extends AssertionError {
     CONFLICTING_COMMIT,
     SHORT_WINDOW,
     COVERAGE,
+    WRONG_VERDICT,
     PAST_THE_LIMIT,
     BROKEN_LOG,
     WRONG_ANSWER,

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.collector.limit.Causes;
+import winnow.collector.search.SearchCalls;
 import winnow.model.Ids;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -177,7 +177,7 @@ class SweepLimitStoriesTest extends SweepLimitStories {
         .wires()
         .watch(
             message -> {
-              if (message.request().getClass().getEnclosingClass() == Causes.class) {
+              if (message.request().getClass().getEnclosingClass() == SearchCalls.class) {
                 asked.add(message.request().partition());
               }
             });
@@ -185,9 +185,7 @@ class SweepLimitStoriesTest extends SweepLimitStories {
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.present(orphan)).isEmpty();
-    assertThat(asked)
-        .containsOnly(
-            Ids.partition(ROOT, Story.PARTITIONS), Ids.partition(orphan, Story.PARTITIONS));
+    assertThat(asked).containsOnly(Ids.partition(orphan, Story.PARTITIONS));
   }
 
   @Test

@@ -9,6 +9,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Anchor;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -130,7 +131,7 @@ public final class ChainService {
   }
 
   private static boolean isPassed(Row row, Viewpoint view) {
-    return row.used() <= view.horizon() && row.lead() != Ids.ROOT;
+    return Anchor.of(row, view) == Anchor.NONE && row.lead() != Ids.ROOT;
   }
 
   /** A list that is linked both ways may be entered from either end, whatever its leads say. */
@@ -139,7 +140,7 @@ public final class ChainService {
       return new long[0];
     }
     long[] referrers = row.referrers().inline();
-    if (along == Along.ORPHANS) {
+    if (along == Along.ORPHANS || (along == Along.REACHED && row.referrers().count() == 1)) {
       return row.referrers().count() == 1 ? referrers : new long[0];
     }
     long[] referents = row.referents().inline();

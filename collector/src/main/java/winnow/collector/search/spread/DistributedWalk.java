@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
@@ -73,7 +74,9 @@ public final class DistributedWalk {
     joiner = new Joiner(context.limits().mostShared());
     loop = context.replica().loop();
     roster = new Roster(context);
-    var name = new Plan.Name(context.replica().partition(), along, from.next(0), from.size());
+    var name =
+        new Plan.Name(
+            context.replica().partition(), along, context.view().lens(), from.next(0), from.size());
     // An early sweep would only lose by the lower horizon that older marks call for.
     Optional<Plan> left =
         (mayJump ? roster.find(name) : Optional.<Plan>empty())
@@ -115,8 +118,11 @@ public final class DistributedWalk {
     return surveys;
   }
 
-  /** In a fiber: the whole flood, as if one partition had answered for it. */
-  public Followed run() {
+  /**
+   * In a fiber: the whole flood, as if one partition had answered for it. It tells how much has
+   * been visited as it goes.
+   */
+  public Followed run(LongConsumer progress) {
     long beganMs = loop.millis();
     List<OptionalLong> before = List.of();
     while (true) {
@@ -124,6 +130,7 @@ public final class DistributedWalk {
       seeds.flush(0);
       boolean seeded = seeds.isIdle();
       List<Report> reports = poll();
+      progress.accept(reports.stream().mapToLong(Report::visited).sum());
       Optional<Followed> halted = reports.stream().flatMap(r -> r.halted().stream()).findFirst();
       if (halted.isPresent()) {
         return halt(halted.get());
@@ -253,7 +260,7 @@ public final class DistributedWalk {
       throw new Unavailable("part of this set hangs from objects that are not known to be dead");
     }
     noteCopies();
-    return Followed.ranOut(all.visited, all.queued, all.due, all.aside, all.shared.toLongArray());
+    return Followed.ranOut(all.visited, all.spared, all.due, all.aside, all.shared.toLongArray());
   }
 
   private void noteCopies() {

@@ -12,7 +12,7 @@ import winnow.runtime.Unavailable;
 /** What the workers of a flood have ended with, fetched a page at a time and put together. */
 final class Gathering {
   final IdSet visited = new IdSet();
-  final IdSet queued = new IdSet();
+  final IdSet spared = new IdSet();
   final IdSet aside = new IdSet();
   final IdSet presumed = new IdSet();
   final LongArrayList shared = new LongArrayList();
@@ -37,7 +37,7 @@ final class Gathering {
           roster.fork(
               () -> {
                 fetch(worker, expected, SpreadCalls.Part.VISITED, visited);
-                fetch(worker, expected, SpreadCalls.Part.QUEUED, queued);
+                fetch(worker, expected, SpreadCalls.Part.SPARED, spared);
                 fetch(worker, expected, SpreadCalls.Part.ASIDE, aside);
                 fetch(worker, expected, SpreadCalls.Part.PRESUMED, presumed);
                 return true;

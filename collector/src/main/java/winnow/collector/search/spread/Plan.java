@@ -1,6 +1,7 @@
 package winnow.collector.search.spread;
 
 import java.util.List;
+import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Walker;
@@ -15,8 +16,8 @@ import winnow.collector.search.SearchCalls.Walker;
 record Plan(
     Name name, long since, long version, Viewpoint view, Walker walker, List<Contact> workers) {
 
-  /** What the next sweep of the same candidates will call the flood too. */
-  record Name(int owner, Along along, long firstSeed, long seeds) {}
+  /** What the next search from the same objects will call the flood too. */
+  record Name(int owner, Along along, Lens lens, long firstSeed, long seeds) {}
 
   /** How to reach a worker. It draws its own id, so one that has lost its marks never has it. */
   record Contact(long id, String address, int[] partitions) {

@@ -65,7 +65,7 @@ final class SpreadCalls {
   /** The sets that a worker ends with. */
   enum Part {
     VISITED,
-    QUEUED,
+    SPARED,
     ASIDE,
     /** What it took to be dead without visiting it. */
     PRESUMED

@@ -54,7 +54,7 @@ final class Worker {
   private final IdSet seen = new IdSet();
 
   private final IdSet visited = new IdSet();
-  private final IdSet queued = new IdSet();
+  private final IdSet spared = new IdSet();
   private final IdSet aside = new IdSet();
   private final IdSet presumed = new IdSet();
   private final LongArrayList shared = new LongArrayList();
@@ -154,7 +154,7 @@ final class Worker {
     IdSet whole =
         switch (request.part()) {
           case VISITED -> visited;
-          case QUEUED -> queued;
+          case SPARED -> spared;
           case ASIDE -> aside;
           case PRESUMED -> presumed;
         };
@@ -291,7 +291,7 @@ final class Worker {
   private void absorb(Followed reply, Plan current) {
     visited.addAll(reply.visited());
     seen.addAll(reply.visited());
-    queued.addAll(reply.queued());
+    spared.addAll(reply.spared());
     due = Math.min(due, reply.due());
     if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
       shared.addElements(shared.size(), reply.pairs());

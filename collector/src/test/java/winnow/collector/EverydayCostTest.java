@@ -3,9 +3,9 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
@@ -13,7 +13,7 @@ import winnow.model.log.Notice;
 /**
  * Counting for the sweep limit reads the everyday orphans of many commits in shared round trips.
  */
-class CountCostTest {
+class EverydayCostTest {
   private static final int DOCUMENTS = 400;
 
   private final Scene scene = new Scene();
@@ -30,7 +30,7 @@ class CountCostTest {
       share.link(documents[i], attachments[i]);
     }
     share.commit();
-    beginCounting("GetAbove");
+    beginCounting("GetRows", "GetLinks", "Read", "Follow");
 
     for (int i = 0; i < DOCUMENTS; i++) {
       scene.edit().unlink(folder(i, 0), documents[i]).commit();
@@ -54,7 +54,7 @@ class CountCostTest {
     for (long document : documents) {
       scene.edit().link(folder, document).link(document, folder).commit();
     }
-    beginCounting("GetAbove");
+    beginCounting("GetRows", "GetLinks", "Read", "Follow");
 
     for (long document : documents) {
       scene.edit().unlink(folder, document).commit();
@@ -74,7 +74,7 @@ class CountCostTest {
       scene.edit().link(ROOT, document).link(document).commit();
       scene.world.runFor(2_000);
     }
-    beginCounting("Classify");
+    beginCounting("Read");
 
     scene.ledger.append(new Notice.Pause("so that they are all taken at once"));
     for (long document : documents) {
@@ -98,7 +98,7 @@ class CountCostTest {
       edit.link(i == 0 ? document : parts[i - 1], parts[i]).link(parts[i], branch[15]);
     }
     edit.link(ROOT, document).commit();
-    beginCounting("GetAbove");
+    beginCounting("GetRows", "GetLinks", "Read", "Follow");
 
     scene.edit().unlink(ROOT, document).commit();
     scene.world.runFor(SmallLedger.GRACE_MS - 500);
@@ -116,7 +116,7 @@ class CountCostTest {
       scene.edit().link(folders[0], document).link(document).commit();
     }
     long[] branch = scene.plant(ROOT, 60, 1, false);
-    beginCounting("Classify");
+    beginCounting("Read");
 
     scene.edit().unlink(folders[0], documents[0]).link(branch[59], documents[0]).commit();
     for (int i = 1; i < DOCUMENTS; i++) {
@@ -130,16 +130,13 @@ class CountCostTest {
 
   /** Each deletion has a sweep of its own, and refers to one detached list that saves keep. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/count-slowed-everyday-sweeps.md",
-      withExceptions = AssertionError.class)
   void sweepsThatFollowOneAnotherShareTheirWayThroughGarbageInUse() {
     long[] list = scene.plant(ROOT, 40, 1, false);
     long[] documents = LongStream.generate(scene::nearId).limit(20).toArray();
     for (long document : documents) {
       scene.edit().link(ROOT, document).link(document, list[0]).commit();
     }
-    beginCounting("GetAbove");
+    beginCounting("GetRows", "GetLinks", "Read", "Follow");
 
     scene.edit().unlink(ROOT, list[0]).commit();
     for (int step = 0; step < 2 * documents.length; step++) {
@@ -168,16 +165,15 @@ class CountCostTest {
     return folders[folders.length - 1 - (document + offset) % (folders.length / 2)];
   }
 
-  private void beginCounting(String request) {
+  private void beginCounting(String... names) {
     scene.settle();
-    scene.ledger.limitMayBind = true;
     scene
         .world
         .wires()
         .watch(
             message -> {
               if (message.reply() == null
-                  && message.request().getClass().getSimpleName().equals(request)) {
+                  && List.of(names).contains(message.request().getClass().getSimpleName())) {
                 requests++;
               }
             });

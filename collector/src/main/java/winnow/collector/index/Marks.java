@@ -1,0 +1,227 @@
+package winnow.collector.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import winnow.collector.index.trash.Detach;
+import winnow.collector.index.trash.Drafts;
+import winnow.collector.index.trash.Mark;
+import winnow.collector.index.trash.Trash;
+import winnow.model.IdSet;
+import winnow.model.codec.Codec;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * What the judge's verdicts have left in one partition.
+ *
+ * <p>As of the last judged commit, an object has a mark exactly if neither the root nor a pinned
+ * object reaches it. Every other object has an unmarked referrer of lower rank, which is its
+ * support if it has one.
+ */
+public final class Marks {
+  private static final byte[] KEY = Keys.of('k');
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  /** {@code builtAt} is the marker of the build that made this index, or 0. */
+  private record Saved(long builtAt, Judged judged) {}
+
+  /** One commit's new orphans in this partition. */
+  private record Found(Trash.Entry entry, IdSet ids, List<Detach.Group> groups, boolean isLarge) {}
+
+  private final Rows stored;
+  private final RowTable rows;
+  private final LinkChunks referrers;
+  private final Dates dates;
+  private final Trash trash;
+  private final Drafts drafts;
+  private final int mostInRows;
+  private final long builtAt;
+  private Judged judged;
+
+  Marks(Rows stored, RowTable rows, LinkChunks referrers, Dates dates, CollectorTuning limits) {
+    this.stored = stored;
+    this.rows = rows;
+    this.referrers = referrers;
+    this.dates = dates;
+    trash = new Trash(stored);
+    drafts = new Drafts(stored);
+    mostInRows = limits.sweepCandidates();
+    Saved saved = savedIn(stored);
+    builtAt = saved.builtAt();
+    judged = saved.judged();
+  }
+
+  /** For a new index, whose old garbage has yet to be marked. */
+  static void noteBuild(Rows stored, long marker) {
+    stored.put(KEY, CODEC.encode(new Saved(marker, Judged.builtAt(marker))));
+  }
+
+  static Judged judgedIn(KeyValueReader stored) {
+    return savedIn(stored).judged();
+  }
+
+  private static Saved savedIn(KeyValueReader stored) {
+    byte[] saved = stored.get(KEY);
+    return saved == null ? new Saved(0, Judged.NOTHING) : CODEC.decode(saved);
+  }
+
+  public Judged judged() {
+    return judged;
+  }
+
+  /** The marker of the build that made this index, or 0. */
+  public long builtAt() {
+    return builtAt;
+  }
+
+  /** Whether this index was built, and the garbage that it was built with has no mark yet. */
+  public boolean awaitsOldGarbage() {
+    return builtAt != 0 && judged.through() == 0;
+  }
+
+  public Trash trash() {
+    return trash;
+  }
+
+  public Drafts drafts() {
+    return drafts;
+  }
+
+  public Mark of(Row row) {
+    return row.mark().isNone() ? trash.largeMarkOf(row.id()) : row.mark();
+  }
+
+  void apply(long tid, JudgeRecord record) {
+    switch (record) {
+      case JudgeRecord.Piece piece when piece.orphans().commit() > judged.through() ->
+          drafts.add(tid, piece);
+      case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> apply(verdict);
+      default -> {}
+    }
+  }
+
+  void purged(Row row) {
+    Mark mark = of(row);
+    if (!mark.isNone()) {
+      trash.remove(row.id(), mark, false, stored);
+    }
+  }
+
+  void flush() {
+    trash.flush(stored);
+  }
+
+  private void apply(JudgeRecord.Verdict verdict) {
+    long through = verdict.result().through();
+    boolean advances = through > judged.through();
+    Drafts.Draft draft = drafts.of(advances ? verdict.attempt() : 0);
+    drafts.keepOnly(advances ? 0 : verdict.attempt());
+    revive(draft.revived());
+    revive(verdict.revived());
+    verdict.lines().forEach(line -> seat(line, verdict.revived().contains(line.id())));
+
+    Map<Long, List<Detach.Group>> groups = new HashMap<>();
+    for (JudgeRecord.Orphans orphans : verdict.orphans()) {
+      groups
+          .computeIfAbsent(orphans.commit(), _ -> new ArrayList<>())
+          .add(new Detach.Group(orphans.top(), orphans.ids()));
+    }
+    Map<Long, Found> found = new HashMap<>();
+    for (JudgeRecord.Size size : verdict.sizes()) {
+      List<Detach.Group> listed = groups.get(size.commit());
+      List<Detach.Group> own = listed == null ? draft.groups() : listed;
+      if (!own.isEmpty()) {
+        found.put(size.commit(), mark(size, own, listed == null));
+      }
+    }
+    dates.forEachPage(
+        judged.through(),
+        through,
+        page -> {
+          Found orphans = found.get(page.tid());
+          if (orphans != null) {
+            page.changes().forEach(change -> noteIfTop(change, orphans));
+          }
+          dates.remove(page);
+        });
+    found.values().forEach(this::list);
+    judged = verdict.result();
+    stored.put(KEY, CODEC.encode(new Saved(builtAt, judged)));
+  }
+
+  private void revive(IdSet ids) {
+    trash
+        .reviveLarge(ids)
+        .forEach(
+            id -> {
+              Row row = rows.get(id);
+              if (row != null && !row.mark().isNone()) {
+                trash.remove(id, row.mark(), true, stored);
+                rows.put(row.withMark(Mark.NONE));
+              }
+            });
+  }
+
+  /** A sweep may have lowered a revived object after the judge read it. That is undone. */
+  private void seat(CollectorRecord.Lowered line, boolean revived) {
+    Row row = rows.get(line.id());
+    if (row != null && (revived || !row.rank().isBelow(line.rank()))) {
+      boolean holds =
+          line.support() >= 0 && referrers.contains(row.id(), row.referrers(), line.support());
+      rows.put(row.with(row.hints().supportedBy(line.support(), holds), line.rank()));
+    }
+  }
+
+  private Found mark(JudgeRecord.Size size, List<Detach.Group> groups, boolean mayBeLarge) {
+    IdSet ids = new IdSet();
+    groups.forEach(group -> ids.addAll(group.ids()));
+    boolean isLarge = mayBeLarge && ids.size() > mostInRows;
+    for (Detach.Group group : isLarge ? List.<Detach.Group>of() : groups) {
+      Mark mark = new Mark(size, group.top());
+      group
+          .ids()
+          .forEach(
+              id -> {
+                Row row = rows.get(id);
+                if (row != null) {
+                  rows.put(row.withMark(mark));
+                }
+              });
+    }
+    return new Found(new Trash.Entry(size, groups), ids, groups, isLarge);
+  }
+
+  private void noteIfTop(Dates.Change change, Found orphans) {
+    long[] dropped = change.referrers().dropped();
+    if ((change.adrift() || dropped.length > 0) && orphans.ids().contains(change.id())) {
+      Row row = dropped.length > 1 ? rows.get(change.id()) : null;
+      long support = row == null ? Hints.ABSENT : row.hints().support();
+      orphans
+          .entry()
+          .addTop(
+              change.id(),
+              Arrays.binarySearch(dropped, support) < 0
+                  ? dropped
+                  : LongStream.concat(LongStream.of(support), Arrays.stream(dropped))
+                      .distinct()
+                      .toArray());
+    }
+  }
+
+  private void list(Found orphans) {
+    for (Detach.Group group : orphans.groups()) {
+      if (orphans.ids().contains(group.top())) {
+        orphans.entry().addTop(group.top(), new long[0]);
+      }
+    }
+    trash.add(orphans.entry(), orphans.isLarge(), stored);
+  }
+}

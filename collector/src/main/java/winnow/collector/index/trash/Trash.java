@@ -1,0 +1,217 @@
+package winnow.collector.index.trash;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import winnow.model.IdSet;
+import winnow.model.codec.Codec;
+import winnow.model.log.JudgeRecord;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * Lists one partition's marked objects, by the commit that orphaned them.
+ *
+ * <p>A small detach is read when it is asked for, and its objects carry their marks in their rows.
+ * A large one stays in memory, and is the only record of its objects' marks, so marking it or
+ * linking it again rewrites no row.
+ */
+public final class Trash {
+  private static final char SMALL = 'q';
+  private static final char LARGE = 's';
+  private static final int PART_BYTES = 1 << 20;
+  private static final int MOST_EDITED = 1_024;
+  private static final Codec<Detach> CODEC = Codec.of(Detach.class);
+
+  private final KeyValueReader stored;
+  private final NavigableMap<Long, Detach> large = new TreeMap<>();
+
+  /** The objects of all the large detaches. */
+  private final IdSet inLarge = new IdSet();
+
+  /** By commit, the detaches that have changed since they were stored. */
+  private final Map<Long, Detach> edited = new TreeMap<>();
+
+  /** Where the last look-up in the large detaches ended, as the next one is likely to. */
+  private Mark lastMark = Mark.NONE;
+
+  private IdSet lastGroup = new IdSet();
+
+  public Trash(KeyValueReader stored) {
+    this.stored = stored;
+    Map<Long, ByteArrayOutputStream> parts = new TreeMap<>();
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(LARGE), Keys.after(LARGE))) {
+      while (scan.next()) {
+        parts
+            .computeIfAbsent(Keys.number(scan.key(), 0), _ -> new ByteArrayOutputStream())
+            .writeBytes(scan.value());
+      }
+    }
+    parts.values().forEach(bytes -> hold(CODEC.decode(bytes.toByteArray()).editable()));
+  }
+
+  /** The mark of an object whose row has none. */
+  public Mark largeMarkOf(long id) {
+    if (large.isEmpty() || !inLarge.contains(id)) {
+      return Mark.NONE;
+    }
+    if (!lastGroup.contains(id)) {
+      for (Detach detach : large.values()) {
+        Optional<Detach.Group> group = detach.groupOf(id);
+        if (group.isPresent()) {
+          lastGroup = group.get().ids();
+          lastMark = new Mark(detach.size(), group.get().top());
+          break;
+        }
+      }
+    }
+    return lastMark;
+  }
+
+  public Optional<Detach> find(long commit) {
+    return Optional.ofNullable(load(commit)).filter(detach -> !detach.isEmpty());
+  }
+
+  /** The detaches that stay in memory, oldest first. */
+  public Collection<Detach> large() {
+    return List.copyOf(large.values());
+  }
+
+  /**
+   * The detaches of the first commits after one, oldest first. Only an empty list is the end.
+   *
+   * @param most how many small ones it reads at a time
+   */
+  public List<Detach> after(long commit, int most) {
+    List<Detach> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(SMALL, commit + 1), Keys.after(SMALL))) {
+      while (found.size() < most && scan.next()) {
+        Detach newer = edited.get(Keys.number(scan.key(), 0));
+        if (newer == null || !newer.isEmpty()) {
+          found.add(newer == null ? CODEC.decode(scan.value()) : newer);
+        }
+      }
+    }
+    long last = found.size() < most ? Long.MAX_VALUE : found.getLast().commit();
+    found.addAll(large.subMap(commit, false, last, true).values());
+    found.removeIf(Detach::isEmpty);
+    found.sort(Comparator.comparingLong(Detach::commit));
+    return found;
+  }
+
+  /** Builds one commit's entry. */
+  public static final class Entry {
+    private final Detach detach;
+
+    public Entry(JudgeRecord.Size size, List<Detach.Group> groups) {
+      detach = Detach.empty(size);
+      detach.groups().addAll(groups);
+    }
+
+    public void addTop(long id, long[] formerParents) {
+      detach.addTop(id, formerParents);
+    }
+  }
+
+  /** The caller puts the marks in the rows, unless the entry is large. */
+  public void add(Entry entry, boolean isLarge, Rows rows) {
+    if (isLarge) {
+      hold(entry.detach);
+      edited.put(entry.detach.commit(), entry.detach);
+    } else {
+      rows.put(Keys.of(SMALL, entry.detach.commit()), CODEC.encode(entry.detach));
+    }
+  }
+
+  /** Takes the ids out of the large detaches, and returns those that were in none. */
+  public IdSet reviveLarge(IdSet ids) {
+    IdSet own = inLarge.and(ids);
+    if (own.isEmpty()) {
+      return ids;
+    }
+    inLarge.removeAll(own);
+    for (Detach detach : large.values()) {
+      for (Detach.Group group : detach.groups()) {
+        if (group.ids().intersects(own)) {
+          group.ids().removeAll(own);
+          detach.removeTops(own);
+          edited.put(detach.commit(), detach);
+        }
+      }
+    }
+    return ids.without(own);
+  }
+
+  /** Takes out an object with this mark, because it is reachable again or its row is purged. */
+  public void remove(long id, Mark mark, boolean revived, Rows rows) {
+    Detach detach = load(mark.commit());
+    if (detach == null) {
+      return;
+    }
+    if (inLarge.remove(id) && lastGroup.remove(id)) {
+      edited.put(detach.commit(), detach);
+      return;
+    }
+    detach.groupOf(id).ifPresent(group -> group.ids().remove(id));
+    if (revived) {
+      detach.removeTops(IdSet.of(id));
+    }
+    edited.put(detach.commit(), detach);
+    if (edited.size() > MOST_EDITED + large.size()) {
+      flush(rows);
+    }
+  }
+
+  public void flush(Rows rows) {
+    for (Detach detach : edited.values()) {
+      detach.groups().removeIf(group -> group.ids().isEmpty());
+      if (large.containsKey(detach.commit())) {
+        storeLarge(detach, rows);
+      } else if (detach.isEmpty()) {
+        rows.delete(Keys.of(SMALL, detach.commit()));
+      } else {
+        rows.put(Keys.of(SMALL, detach.commit()), CODEC.encode(detach));
+      }
+    }
+    edited.clear();
+  }
+
+  private void storeLarge(Detach detach, Rows rows) {
+    byte[] bytes = detach.isEmpty() ? new byte[0] : CODEC.encode(detach);
+    int part = 0;
+    for (int from = 0; from < bytes.length; from += PART_BYTES) {
+      rows.put(
+          Keys.of(LARGE, detach.commit(), part++),
+          Arrays.copyOfRange(bytes, from, Math.min(from + PART_BYTES, bytes.length)));
+    }
+    for (; stored.get(Keys.of(LARGE, detach.commit(), part)) != null; part++) {
+      rows.delete(Keys.of(LARGE, detach.commit(), part));
+    }
+    if (detach.isEmpty()) {
+      large.remove(detach.commit());
+    }
+  }
+
+  private void hold(Detach detach) {
+    large.put(detach.commit(), detach);
+    detach.groups().forEach(group -> inLarge.addAll(group.ids()));
+  }
+
+  private @Nullable Detach load(long commit) {
+    Detach held = edited.getOrDefault(commit, large.get(commit));
+    if (held != null) {
+      return held;
+    }
+    byte[] saved = stored.get(Keys.of(SMALL, commit));
+    return saved == null ? null : CODEC.decode(saved).editable();
+  }
+}

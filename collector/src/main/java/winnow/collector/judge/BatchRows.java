@@ -1,0 +1,126 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import winnow.collector.index.PastLinks;
+import winnow.collector.judge.JudgeCalls.DatedRow;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Lens;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The rows that have been read for one batch of commits. Many fibers ask at once, and all that they
+ * lack is fetched in one round of calls, so a batch takes as many rounds as its deepest search.
+ */
+final class BatchRows {
+  private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
+
+  private final Replica replica;
+  private final IndexClient copies;
+  private final Viewpoint view;
+  private final Long2ObjectOpenHashMap<Optional<DatedRow>> rows = new Long2ObjectOpenHashMap<>();
+  private final Map<PageName, Promise<PastLinks.Page>> pages = new HashMap<>();
+  private IdSet wanted = new IdSet();
+  private Promise<Boolean> nextRound = new Promise<>();
+  private boolean fetching;
+  private long weight;
+
+  /** The view's lens is at the batch's last commit. */
+  BatchRows(Replica replica, IndexClient copies, Viewpoint view) {
+    this.replica = replica;
+    this.copies = copies;
+    this.view = view;
+  }
+
+  /** How many rows it holds. Many references count as one more. */
+  long weight() {
+    return weight;
+  }
+
+  void hold(List<DatedRow> arrived) {
+    for (DatedRow row : arrived) {
+      rows.put(row.id(), Optional.of(row));
+      weight += 1 + row.changes().size() + (row.referents().length + row.referrers().length) / 16;
+    }
+  }
+
+  boolean has(long id) {
+    return id == Ids.ROOT || rows.containsKey(id);
+  }
+
+  /** The row must have been fetched. It is empty if it has been purged. */
+  Optional<DatedRow> get(long id) {
+    return rows.get(id);
+  }
+
+  /** In a fiber. Returns whether it had to wait. */
+  boolean fetch(LongCollection ids) {
+    boolean lacking = false;
+    for (var each = ids.iterator(); each.hasNext(); ) {
+      long id = each.nextLong();
+      if (!has(id)) {
+        wanted.add(id);
+        lacking = true;
+      }
+    }
+    if (lacking) {
+      Promise<Boolean> round = nextRound;
+      if (!fetching) {
+        fetching = true;
+        replica.loop().spawn(this::fetchRounds);
+      }
+      round.await();
+    }
+    return lacking;
+  }
+
+  /** Some of a wide row's references at a commit. */
+  Promise<PastLinks.Page> page(long id, boolean ofReferrers, long tid, long from, int limit) {
+    return pages.computeIfAbsent(
+        new PageName(id, ofReferrers, tid, from, limit),
+        _ -> {
+          weight += 1 + limit / 16;
+          Viewpoint then = view.through(new Lens(Lens.Side.PAST, tid, 0));
+          int partition = Ids.partition(id, replica.partitions());
+          return copies.ask(
+              new JudgeCalls.GetLinks(partition, then, id, ofReferrers, from, limit), view);
+        });
+  }
+
+  private void fetchRounds() {
+    while (!wanted.isEmpty()) {
+      IdSet ids = new IdSet();
+      wanted.forEach(
+          id -> {
+            if (!has(id)) {
+              ids.add(id);
+            }
+          });
+      Promise<Boolean> round = nextRound;
+      wanted = new IdSet();
+      nextRound = new Promise<>();
+      try {
+        copies
+            .askEach(ids, view, (to, share) -> new JudgeCalls.GetRows(to, view, share))
+            .forEach(reply -> hold(reply.rows()));
+        ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
+        replica.counters().get("judge_rounds").increment();
+        round.complete(true);
+      } catch (Unavailable e) {
+        round.fail(e);
+      }
+      // The fibers that it has woken say what they need next.
+      replica.loop().giveWay();
+    }
+    fetching = false;
+  }
+}

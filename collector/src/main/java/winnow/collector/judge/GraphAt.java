@@ -1,0 +1,267 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.index.Dates;
+import winnow.collector.index.Hints;
+import winnow.collector.index.PastLinks;
+import winnow.collector.judge.JudgeCalls.DatedRow;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.ReferenceDiff;
+import winnow.model.log.JudgeRecord;
+import winnow.runtime.Promise;
+
+/**
+ * The graph as it was after one commit of a batch, with what the judge has decided so far. Its
+ * changes are its own until the commit is decided. A call that needs rows waits for them, and
+ * throws {@link TooLarge} once the commit has had its share.
+ */
+final class GraphAt {
+  private static final Standing ROOT =
+      new Standing(Rank.BOTTOM, Ids.ROOT, true, 0, Standing.NO_TOP, false);
+
+  private static final Standing PURGED =
+      new Standing(Rank.TOP, Hints.ABSENT, false, Standing.EARLIER, Standing.NO_TOP, false);
+
+  private final long tid;
+  private final BatchRows rows;
+  private final Long2ObjectMap<Standing> before;
+  private final List<JudgeRecord.Pin> pins;
+  private final CollectorTuning limits;
+  private Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
+  private long rowsLeft;
+  private int waitsLeft;
+
+  /**
+   * @param before the objects that earlier commits of the batch have changed
+   */
+  GraphAt(
+      long tid,
+      BatchRows rows,
+      Long2ObjectMap<Standing> before,
+      List<JudgeRecord.Pin> pins,
+      CollectorTuning limits) {
+    this.tid = tid;
+    this.rows = rows;
+    this.before = before;
+    this.pins = pins;
+    this.limits = limits;
+    // Most rows are asked for two or three times: going up, going down, and to find their tops.
+    rowsLeft = 3L * limits.confirmRows();
+    waitsLeft = limits.spreading().roundTrips();
+  }
+
+  /** The same graph with its own share of round trips, for reading ahead. */
+  GraphAt beside() {
+    GraphAt other = new GraphAt(tid, rows, before, pins, limits);
+    other.changed = changed;
+    other.waitsLeft = waitsLeft;
+    other.rowsLeft = rowsLeft;
+    return other;
+  }
+
+  long tid() {
+    return tid;
+  }
+
+  Long2ObjectMap<Standing> changed() {
+    return changed;
+  }
+
+  void fetch(LongCollection ids) {
+    rowsLeft -= ids.size();
+    requireShare();
+    if (rows.fetch(ids)) {
+      waitsLeft--;
+    }
+  }
+
+  /** Like {@link #fetch}, for rows that have mostly been counted already. */
+  void fetchMissing(LongList ids) {
+    ids.removeIf(rows::has);
+    fetch(ids);
+  }
+
+  long rowsLeft() {
+    return rowsLeft;
+  }
+
+  /**
+   * Whether a climb from the object may have to wait. One from a row with only marked referrers
+   * does not.
+   */
+  boolean lacksReferrersOf(long id) {
+    DatedRow row = row(id);
+    return !row.allReferrers()
+        || Arrays.stream(referrers(row)).anyMatch(above -> !rows.has(above) || !isMarked(above));
+  }
+
+  /** Whether this commit has orphaned the object, whose row need not have been fetched. */
+  boolean wasOrphanedNow(long id) {
+    Standing standing = changed.get(id);
+    return standing != null && standing.mark() == tid;
+  }
+
+  /** Its row must have been fetched. */
+  Standing of(long id) {
+    Standing standing = changed.get(id);
+    standing = standing == null ? before.get(id) : standing;
+    if (standing != null) {
+      return standing;
+    }
+    return id == Ids.ROOT ? ROOT : rows.get(id).map(Standing::of).orElse(PURGED);
+  }
+
+  boolean isMarked(long id) {
+    return of(id).isMarked();
+  }
+
+  void set(long id, Standing standing) {
+    requireChanges(id);
+    changed.put(id, standing);
+  }
+
+  void seat(long id, Rank rank, long support) {
+    set(id, of(id).seated(rank, support, support != Ids.ROOT || !isPinned(id)));
+  }
+
+  boolean isPinned(long id) {
+    for (JudgeRecord.Pin pin : pins) {
+      if (pin.id() == id && pin.holdsAt(tid)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  DatedRow row(long id) {
+    return rows.get(id).orElseThrow();
+  }
+
+  /** Whether it has a support, and that refers to it. */
+  boolean isHeld(long id) {
+    Standing standing = of(id);
+    long support = standing.support();
+    DatedRow row = row(id);
+    if (support == Hints.ABSENT || (support == Ids.ROOT && isPinned(id))) {
+      return support != Hints.ABSENT;
+    }
+    if (row.allReferrers()) {
+      return Arrays.binarySearch(referrers(row), support) >= 0;
+    }
+    if (!row.allChanges() || support == Ids.ROOT) {
+      return Arrays.binarySearch(page(id, true, support, 1).ids(), support) >= 0;
+    }
+    boolean held = standing.holds();
+    for (Dates.Change change : row.changes()) {
+      boolean added = Arrays.binarySearch(change.referrers().added(), support) >= 0;
+      if (added || Arrays.binarySearch(change.referrers().dropped(), support) >= 0) {
+        if (change.tid() > tid) {
+          return !added;
+        }
+        held = added;
+      }
+    }
+    return held;
+  }
+
+  /** What this commit did to the object's referrers. */
+  ReferenceDiff referrerChange(long id) {
+    requireChanges(id);
+    return changeOf(row(id)).map(Dates.Change::referrers).orElse(ReferenceDiff.NONE);
+  }
+
+  /** The same, or nothing if the row has too many changes. */
+  long[] newReferrers(DatedRow row) {
+    return changeOf(row).map(Dates.Change::referrers).orElse(ReferenceDiff.NONE).added();
+  }
+
+  /** The row must list them all. */
+  long[] referrers(DatedRow row) {
+    return undone(row.referrers(), row, Dates.Change::referrers);
+  }
+
+  /** Pairs of one of the objects and a referent of it, whose row has been fetched. */
+  LongList referencesFrom(LongList ids) {
+    int limit = limits.paging().linkIds();
+    for (long id : ids.toLongArray()) {
+      if (!row(id).allReferents()) {
+        rowsLeft -= limits.inlineLinks();
+        requireShare();
+        rows.page(id, false, tid, 0, limit);
+      }
+    }
+    LongList pairs = new LongArrayList();
+    LongList referents = new LongArrayList();
+    for (long id : ids.toLongArray()) {
+      DatedRow row = row(id);
+      int known = referents.size();
+      if (row.allReferents()) {
+        referents.addElements(known, undone(row.referents(), row, Dates.Change::referents));
+      }
+      for (long from = 0; from >= 0 && !row.allReferents(); ) {
+        PastLinks.Page page = page(id, false, from, limit);
+        referents.addElements(referents.size(), page.ids());
+        from = page.next();
+        if (referents.size() > rowsLeft) {
+          throw new TooLarge();
+        }
+      }
+      for (int i = known; i < referents.size(); i++) {
+        pairs.add(id);
+        pairs.add(referents.getLong(i));
+      }
+    }
+    fetch(referents);
+    return pairs;
+  }
+
+  PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
+    requireShare();
+    Promise<PastLinks.Page> page = rows.page(id, ofReferrers, tid, from, limit);
+    waitsLeft -= page.isDone() ? 0 : 1;
+    return page.await();
+  }
+
+  private Optional<Dates.Change> changeOf(DatedRow row) {
+    for (Dates.Change change : row.changes()) {
+      if (change.tid() == tid) {
+        return Optional.of(change);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long[] undone(long[] last, DatedRow row, Function<Dates.Change, ReferenceDiff> side) {
+    long[] ids = last;
+    for (Dates.Change change : row.changes()) {
+      if (change.tid() > tid) {
+        ReferenceDiff diff = side.apply(change);
+        ids = PastLinks.inOne(PastLinks.inOne(ids, diff.added()), diff.dropped());
+      }
+    }
+    return ids;
+  }
+
+  /** What happens to the object later in the batch could not be followed. */
+  private void requireChanges(long id) {
+    if (!row(id).allChanges()) {
+      throw new TooLarge();
+    }
+  }
+
+  private void requireShare() {
+    if (rowsLeft < 0 || waitsLeft < 0) {
+      throw new TooLarge();
+    }
+  }
+}

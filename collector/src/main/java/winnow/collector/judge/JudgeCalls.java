@@ -1,0 +1,106 @@
+package winnow.collector.judge;
+
+import java.util.List;
+import winnow.collector.index.Dates;
+import winnow.collector.index.Hints;
+import winnow.collector.index.PastLinks;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.Rank;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+
+/** What the judge asks the index partitions. Each is about the commit of its view's lens. */
+final class JudgeCalls {
+  private JudgeCalls() {}
+
+  /**
+   * Asks which objects the unjudged commits through the lens's may have detached or linked again.
+   * An addition below a living object needs no look, and most commits are only that.
+   *
+   * @param enough it stops after the commit at which it has so many
+   */
+  @RequestId(0xa22bcf92c95ce843L)
+  record GetEvents(int partition, Viewpoint view, int enough) implements Request<Events> {}
+
+  /**
+   * Each pair of arrays is in the order of the commits.
+   *
+   * @param through it has looked at every commit through this TID
+   * @param large the next commit, if that has too many objects for a batch; otherwise 0
+   * @param ids an object to look at, for each of {@code tids}
+   * @param created how many objects were created here, for each of {@code creators}
+   * @param rows of those of the objects that are in this partition
+   */
+  record Events(
+      long through,
+      long large,
+      long[] tids,
+      long[] ids,
+      long[] creators,
+      int[] created,
+      List<DatedRow> rows) {}
+
+  /** Rows of reclaimed objects that have been purged are left out. */
+  @RequestId(0xf59177105642b875L)
+  record GetRows(int partition, Viewpoint view, IdSet ids) implements Request<DatedRows> {}
+
+  record DatedRows(List<DatedRow> rows) {}
+
+  /**
+   * A row from which the object's references at any commit of a batch can be told.
+   *
+   * @param hints as of the batch's last commit, and so are the references
+   * @param marked as of the last verdict
+   * @param allReferrers false if they must be read in pages. The same goes for the referents
+   * @param changes those in the batch that concern references, oldest first
+   * @param allChanges false if those are too many, and none is listed
+   */
+  record DatedRow(
+      long id,
+      Rank rank,
+      Hints hints,
+      boolean marked,
+      long[] referrers,
+      boolean allReferrers,
+      long[] referents,
+      boolean allReferents,
+      List<Dates.Change> changes,
+      boolean allChanges) {}
+
+  @RequestId(0x4fa8ff8a0e98d806L)
+  record GetLinks(int partition, Viewpoint view, long id, boolean ofReferrers, long from, int limit)
+      implements Request<PastLinks.Page> {}
+
+  /** Asks what one large commit did. */
+  @RequestId(0x5f3edd61a542fe21L)
+  record GetTouched(int partition, Viewpoint view) implements Request<Touched> {}
+
+  /**
+   * Marks are as the lens shows them.
+   *
+   * @param doubtful unmarked objects that lost a reference or were created without one, and all
+   *     that marked ones gained as referents
+   * @param linkers the referrers that marked objects gained
+   */
+  record Touched(long created, IdSet doubtful, IdSet linkers) {}
+
+  /** Asks about the supports of those of the objects that the lens shows. */
+  @RequestId(0x6255e4c182f7169aL)
+  record GetSupports(int partition, Viewpoint view, IdSet ids, IdSet fallen)
+      implements Request<Supports> {}
+
+  /**
+   * What the objects rest on.
+   *
+   * @param lacking those with no support, or with one of the fallen
+   * @param supports those of the others
+   */
+  record Supports(IdSet lacking, IdSet supports) {}
+
+  /** Asks which of the objects the lens does not show. */
+  @RequestId(0xb797cf5b465b01a3L)
+  record FindGone(int partition, Viewpoint view, IdSet ids) implements Request<Gone> {}
+
+  record Gone(IdSet ids) {}
+}

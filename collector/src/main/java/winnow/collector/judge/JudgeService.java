@@ -1,0 +1,253 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import winnow.collector.index.Dates;
+import winnow.collector.index.Hints;
+import winnow.collector.index.Index;
+import winnow.collector.index.PastLinks;
+import winnow.collector.index.Row;
+import winnow.collector.reading.Lens;
+import winnow.collector.reading.Reading;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdBits;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.replica.Replica;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** Answers the judge from one partition's rows and dates. It changes nothing. */
+public final class JudgeService {
+  private final Replica replica;
+  private final Index index;
+
+  private JudgeService(Replica replica, Index index) {
+    this.replica = replica;
+    this.index = index;
+  }
+
+  public static void serve(Replica replica, Index index) {
+    JudgeService service = new JudgeService(replica, index);
+    Network network = replica.network();
+    int partition = replica.partition();
+    network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
+    network.serve(JudgeCalls.GetRows.class, partition, ask -> service.rows(ask.ids(), ask.view()));
+    network.serve(JudgeCalls.GetLinks.class, partition, service::links);
+    network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
+    network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
+    network.serve(JudgeCalls.FindGone.class, partition, service::gone);
+  }
+
+  /** One pass over the unjudged commits' dates. */
+  private final class EventScan {
+    private final JudgeCalls.GetEvents request;
+    private final Reading reading;
+    private final LongArrayList tids = new LongArrayList();
+    private final LongArrayList ids = new LongArrayList();
+    private final LongArrayList creators = new LongArrayList();
+    private final IntArrayList created = new IntArrayList();
+
+    EventScan(JudgeCalls.GetEvents request) {
+      this.request = request;
+      reading = new Reading(replica, index, request.view());
+    }
+
+    JudgeCalls.Events run() {
+      long through = request.view().lens().asOf();
+      int most = request.enough();
+      long tid = 0;
+      int earlier = 0;
+      for (List<Dates.Page> pages = index.dates().first(judged(), through, most);
+          !pages.isEmpty();
+          pages = index.dates().next(pages.getLast(), through, most)) {
+        for (Dates.Page page : pages) {
+          if (page.tid() != tid && Math.max(ids.size(), creators.size()) >= most) {
+            return reply(page.tid() - 1, 0);
+          }
+          earlier = page.tid() == tid ? earlier : ids.size();
+          tid = page.tid();
+          note(page);
+          if (ids.size() - earlier > index.limits().confirmRows()) {
+            tids.size(earlier);
+            ids.size(earlier);
+            return reply(tid - 1, tid);
+          }
+        }
+      }
+      return reply(through, 0);
+    }
+
+    private void note(Dates.Page page) {
+      if (page.created() > 0) {
+        creators.add(page.tid());
+        created.add(page.created());
+      }
+      for (Dates.Change change : page.changes()) {
+        if (change.adrift()) {
+          add(change.tid(), change.id());
+        } else if (change.references() > 0 && change.id() != Ids.ROOT) {
+          note(change, stored(change.id(), reading));
+        }
+      }
+    }
+
+    private void note(Dates.Change change, Row row) {
+      if (reading.isMarked(row)) {
+        Triggers.ofMarked(change, id -> add(change.tid(), id));
+      } else if (Triggers.losesSupport(change, row.hints().support())) {
+        add(change.tid(), change.id());
+      }
+    }
+
+    private void add(long tid, long id) {
+      tids.add(tid);
+      ids.add(id);
+    }
+
+    private JudgeCalls.Events reply(long through, long large) {
+      IdSet own = new IdSet();
+      for (long id : ids.toLongArray()) {
+        if (id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition()) {
+          own.add(id);
+        }
+      }
+      return new JudgeCalls.Events(
+          through,
+          large,
+          tids.toLongArray(),
+          ids.toLongArray(),
+          creators.toLongArray(),
+          created.toIntArray(),
+          rows(own, request.view()).rows());
+    }
+  }
+
+  private JudgeCalls.DatedRows rows(IdSet ids, Viewpoint view) {
+    Reading reading = new Reading(replica, index, view);
+    List<JudgeCalls.DatedRow> rows = new ArrayList<>();
+    ids.forEach(
+        id -> {
+          Row row = reading.living(id);
+          if (row != null) {
+            rows.add(dated(row, view.lens().asOf()));
+          }
+        });
+    return new JudgeCalls.DatedRows(rows);
+  }
+
+  private JudgeCalls.DatedRow dated(Row row, long through) {
+    List<Dates.Change> changes = new ArrayList<>();
+    long most = index.limits().paging().linkIds();
+    long[] references = {0};
+    index
+        .dates()
+        .forEachOf(
+            row,
+            judged(),
+            change -> {
+              if (change.tid() <= through && change.references() > 0 && references[0] <= most) {
+                references[0] += change.references();
+                changes.add(change);
+              }
+            });
+    boolean all = references[0] <= most;
+    boolean allReferrers = all && row.referrers().isWhole();
+    boolean allReferents = all && row.referents().isWhole();
+    return new JudgeCalls.DatedRow(
+        row.id(),
+        row.rank(),
+        row.hints(),
+        !row.mark().isNone(),
+        allReferrers ? row.referrers().inline() : LongArrays.EMPTY_ARRAY,
+        allReferrers,
+        allReferents ? row.referents().inline() : LongArrays.EMPTY_ARRAY,
+        allReferents,
+        all ? changes.reversed() : List.of(),
+        all);
+  }
+
+  private PastLinks.Page links(JudgeCalls.GetLinks request) {
+    return new Reading(replica, index, request.view())
+        .page(request.id(), request.ofReferrers(), request.from(), request.limit());
+  }
+
+  private JudgeCalls.Touched touched(JudgeCalls.GetTouched request) {
+    Lens lens = request.view().lens();
+    Reading reading = new Reading(replica, index, request.view());
+    IdSet doubtful = new IdSet();
+    IdSet linkers = new IdSet();
+    long[] created = {0};
+    index
+        .dates()
+        .forEachPage(
+            lens.asOf() - 1,
+            lens.asOf(),
+            page -> {
+              created[0] += page.created();
+              for (Dates.Change change : page.changes()) {
+                Row row = stored(change.id(), reading);
+                if (reading.isMarked(row)) {
+                  Arrays.stream(change.referents().added()).forEach(doubtful::add);
+                  Arrays.stream(change.referrers().added()).forEach(linkers::add);
+                } else if (change.adrift()
+                    || Triggers.losesSupport(change, row.hints().support())) {
+                  doubtful.add(change.id());
+                }
+              }
+            });
+    return new JudgeCalls.Touched(created[0], doubtful, linkers);
+  }
+
+  private JudgeCalls.Supports supports(JudgeCalls.GetSupports request) {
+    Reading reading = new Reading(replica, index, request.view());
+    IdSet lacking = new IdSet();
+    IdBits supports = new IdBits();
+    request
+        .ids()
+        .forEach(
+            id -> {
+              Row row = id == Ids.ROOT ? null : reading.living(id);
+              if (row != null) {
+                Hints hints = row.hints();
+                if (hints.holds() && !request.fallen().contains(hints.support())) {
+                  supports.add(hints.support());
+                } else {
+                  lacking.add(id);
+                }
+              }
+            });
+    return new JudgeCalls.Supports(lacking, supports.toSet());
+  }
+
+  private JudgeCalls.Gone gone(JudgeCalls.FindGone request) {
+    Reading reading = new Reading(replica, index, request.view());
+    IdSet gone = new IdSet();
+    request
+        .ids()
+        .forEach(
+            id -> {
+              if (reading.living(id) == null) {
+                gone.add(id);
+              }
+            });
+    return new JudgeCalls.Gone(gone);
+  }
+
+  /** The row of an object that an unjudged commit used, which cannot have been purged. */
+  private static Row stored(long id, Reading reading) {
+    Row row = reading.stored(id);
+    if (row == null) {
+      throw new Unavailable("object " + id + " has no index row");
+    }
+    return row;
+  }
+
+  private long judged() {
+    return index.marks().judged().through();
+  }
+}

@@ -1,0 +1,240 @@
+package winnow.collector.judge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.reading.Lens;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Descent;
+import winnow.collector.search.Search;
+import winnow.collector.search.SearchContext;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Judges the next commit by itself, however much it detaches or links again. It holds only bitmaps,
+ * and long walks are spread over the collectors.
+ *
+ * <p>A {@link Search} finds only true orphans, but may miss some, or keep an object by one that it
+ * later finds. So what it finds is logged as pieces, which hides it from later searches, and every
+ * object that it referred to is checked for an unmarked support. That repeats until all have one.
+ */
+final class LargeCommit {
+  /** With more objects in doubt, several are searched from together, and one stands for them. */
+  private static final int MOST_TOPS = 256;
+
+  private static final int PIECES_AT_ONCE = 8;
+
+  private final SearchContext base;
+  private final Replica replica;
+  private final Verdicts verdicts;
+  private final long tid;
+  private final long attempt;
+  private final IdSet lost = new IdSet();
+  private boolean hasPieces;
+  private @Nullable Search searching;
+
+  /** The context's lens is at the commit, and every commit before it has been judged. */
+  LargeCommit(SearchContext context, Verdicts verdicts) {
+    this.verdicts = verdicts;
+    replica = context.replica();
+    tid = context.view().lens().asOf();
+    attempt = verdicts.newName();
+    base = context.loggingTo((_, lines) -> verdicts.addLines(attempt, lines));
+  }
+
+  long tid() {
+    return tid;
+  }
+
+  /** About how many orphans it has found so far. It may be called at any time. */
+  long progress() {
+    return lost.size() + (searching == null ? 0 : searching.progress());
+  }
+
+  /** In a fiber. */
+  JudgeRecord.Verdict judge() {
+    verdicts.addLines(attempt, List.of());
+    Judged before = verdicts.last();
+    JudgeCalls.Touched touched = touched();
+    IdSet doubtful = touched.doubtful();
+    before.pins().stream().filter(pin -> pin.paste() == tid).forEach(pin -> doubtful.add(pin.id()));
+    for (IdSet group : lowestFirst(unseated(doubtful))) {
+      settle(group);
+    }
+    long everLost = lost.size();
+    IdSet revived = revive(lost.isEmpty() ? touched.linkers() : touched().linkers());
+    settle(revived);
+    if (lost.size() > everLost) {
+      throw Judge.inconsistent(base, tid);
+    }
+    long orphans = everLost - lost.and(revived).size();
+    long reachable = before.reachable() + touched.created() - everLost + revived.size();
+    return new JudgeRecord.Verdict(
+        verdicts.last().name(),
+        before.advanced(verdicts.newName(), tid, reachable),
+        attempt,
+        orphans == 0 ? List.of() : List.of(new JudgeRecord.Size(tid, orphans, before.reachable())),
+        List.of(),
+        new IdSet(),
+        List.of());
+  }
+
+  /** With parent pointers, a climb from inside a set takes all of it. Its top ranks lowest. */
+  private List<IdSet> lowestFirst(IdSet ids) {
+    if (ids.size() <= MOST_TOPS) {
+      return Search.byRank(living(), ids).stream().map(IdSet::of).toList();
+    }
+    List<IdSet> groups = new ArrayList<>();
+    for (int each = (int) Math.ceilDiv(ids.size(), MOST_TOPS); !ids.isEmpty(); ) {
+      groups.add(ids.take(each));
+    }
+    return groups;
+  }
+
+  /** Marks those of the objects that are orphans, with all that falls with them. */
+  private void settle(IdSet ids) {
+    long top = -1;
+    for (IdSet doubtful = unseated(ids); !doubtful.isEmpty(); doubtful = unseated(doubtful)) {
+      Search search = new Search(living());
+      searching = search;
+      IdSet from = doubtful;
+      if (!run(search, () -> search.decide(from))) {
+        throw new Unavailable("the search of commit " + tid + " met an object with no index row");
+      }
+      IdSet found = search.members();
+      top = top < 0 ? found.and(doubtful).next(0) : top;
+      searching = null;
+      lost.addAll(found);
+      doubtful.addAll(search.border());
+      doubtful.removeAll(found);
+      long named = top;
+      log(found, piece -> piece(named, piece, new IdSet()));
+    }
+  }
+
+  /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */
+  private IdSet revive(IdSet linkers) {
+    IdSet sources = linkers.without(gone(linkers));
+    if (sources.isEmpty()) {
+      return new IdSet();
+    }
+    IdSet entries = new Descent(living()).referentsOf(sources);
+    Search search = new Search(context(Lens.Side.TRASH));
+    IdSet revived = run(search, () -> search.reach(entries));
+    log(revived.copy(), piece -> piece(0, new IdSet(), piece));
+    return revived;
+  }
+
+  /** After a failure, the workers keep what they have walked for the next attempt. */
+  private static <T> T run(Search search, Supplier<T> work) {
+    boolean finished = false;
+    try {
+      T result = work.get();
+      finished = true;
+      return result;
+    } finally {
+      search.end(!finished);
+    }
+  }
+
+  /** Those of the unmarked objects whose support does not refer to them, or is marked. */
+  private IdSet unseated(IdSet ids) {
+    IdSet lacking = new IdSet();
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
+      IdSet some = rest.take(base.limits().condemnIds());
+      IdSet fallen = gone(supportsOf(some, new IdSet(), lacking));
+      if (!fallen.isEmpty()) {
+        supportsOf(some, fallen, lacking);
+      }
+    }
+    return lacking;
+  }
+
+  private IdSet supportsOf(IdSet ids, IdSet fallen, IdSet lacking) {
+    Viewpoint view = living().view();
+    IdSet supports = new IdSet();
+    askInSlices(
+        ids,
+        (to, share) -> new JudgeCalls.GetSupports(to, view, share, fallen),
+        reply -> {
+          lacking.addAll(reply.lacking());
+          supports.addAll(reply.supports());
+        });
+    return supports;
+  }
+
+  private IdSet gone(IdSet ids) {
+    Viewpoint view = living().view();
+    IdSet gone = new IdSet();
+    askInSlices(
+        ids,
+        (to, share) -> new JudgeCalls.FindGone(to, view, share),
+        reply -> gone.addAll(reply.ids()));
+    return gone;
+  }
+
+  private <R> void askInSlices(
+      IdSet ids, BiFunction<Integer, IdSet, Request<R>> request, Consumer<R> onReply) {
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
+      base.checkStillWanted();
+      base.copies()
+          .askEach(rest.take(base.limits().condemnIds()), base.view(), request)
+          .forEach(onReply);
+    }
+  }
+
+  private JudgeCalls.Touched touched() {
+    Viewpoint view = living().view();
+    List<Promise<JudgeCalls.Touched>> replies = new ArrayList<>();
+    for (int partition = 0; partition < replica.partitions(); partition++) {
+      replies.add(base.copies().ask(new JudgeCalls.GetTouched(partition, view), view));
+    }
+    long created = 0;
+    IdSet doubtful = new IdSet();
+    IdSet linkers = new IdSet();
+    for (JudgeCalls.Touched reply : Promise.awaitAll(replies)) {
+      created += reply.created();
+      doubtful.addAll(reply.doubtful());
+      linkers.addAll(reply.linkers());
+    }
+    return new JudgeCalls.Touched(created, doubtful, linkers);
+  }
+
+  private JudgeRecord.Piece piece(long top, IdSet orphans, IdSet revived) {
+    return new JudgeRecord.Piece(attempt, new JudgeRecord.Orphans(tid, top, orphans), revived);
+  }
+
+  /** Empties the set, and returns once this copy has applied its pieces. */
+  private void log(IdSet ids, Function<IdSet, JudgeRecord.Piece> toPiece) {
+    while (!ids.isEmpty()) {
+      base.checkStillWanted();
+      hasPieces = true;
+      List<Promise<Long>> logged = new ArrayList<>();
+      while (!ids.isEmpty() && logged.size() < PIECES_AT_ONCE) {
+        JudgeRecord.Piece piece = toPiece.apply(ids.take(base.limits().condemnIds()));
+        logged.add(replica.loop().fork(() -> replica.cluster().submit(piece)));
+      }
+      Promise.awaitAll(logged).forEach(replica::awaitPosition);
+    }
+  }
+
+  private SearchContext living() {
+    return context(Lens.Side.LIVING);
+  }
+
+  /** Until it has pieces, every attempt has the same lens, and can take over another's walk. */
+  private SearchContext context(Lens.Side side) {
+    Lens lens = new Lens(side, tid, hasPieces ? attempt : 0);
+    return base.with(base.view().at(replica.position()).through(lens));
+  }
+}

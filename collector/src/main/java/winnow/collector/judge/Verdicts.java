@@ -1,0 +1,52 @@
+package winnow.collector.judge;
+
+import java.util.List;
+import winnow.collector.index.Marks;
+import winnow.model.IdSet;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
+
+/** One judge's unbroken run of verdicts. Once another's has come between, it can add none. */
+final class Verdicts {
+  private final Replica replica;
+  private final Marks marks;
+  private Judged last;
+
+  Verdicts(Replica replica, Marks marks) {
+    this.replica = replica;
+    this.marks = marks;
+    last = marks.judged();
+  }
+
+  Judged last() {
+    return last;
+  }
+
+  boolean isUnbroken() {
+    return marks.judged().name() == last.name();
+  }
+
+  long newName() {
+    return replica.loop().random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** In a fiber: returns once this copy has applied it, and throws unless it has counted. */
+  void add(JudgeRecord.Verdict verdict) {
+    replica.awaitPosition(replica.cluster().submit(verdict));
+    last = verdict.result();
+    if (!isUnbroken()) {
+      throw new Unavailable("another judge has given a verdict");
+    }
+  }
+
+  /** In a fiber: logs lines, and judges no further commit. It drops other attempts' pieces. */
+  void addLines(long attempt, List<CollectorRecord.Lowered> lines) {
+    Judged same = last.advanced(newName(), last.through(), last.reachable());
+    add(
+        new JudgeRecord.Verdict(
+            last.name(), same, attempt, List.of(), List.of(), new IdSet(), lines));
+  }
+}

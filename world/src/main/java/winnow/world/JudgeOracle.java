@@ -1,0 +1,215 @@
+package winnow.world;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.log.JudgeRecord.Pin;
+import winnow.model.log.JudgeRecord.Size;
+import winnow.model.log.Write;
+
+/**
+ * Checks every verdict by brute force: it walks the whole graph after each commit. It reads only
+ * the log, and shares nothing but the record types with the collector.
+ */
+public final class JudgeOracle {
+  private final Consumer<String> onWrong;
+  private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
+  private final List<JudgeRecord.Piece> pieces = new ArrayList<>();
+  private final Set<Pin> pins = new HashSet<>();
+  private final IdSet reclaimed = new IdSet();
+
+  // These are as of the last judged commit.
+  private final Long2ObjectOpenHashMap<long[]> graph = new Long2ObjectOpenHashMap<>();
+  private final Long2LongOpenHashMap trueMarks = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap loggedMarks = new Long2LongOpenHashMap();
+  private final Map<Long, Size> sizes = new TreeMap<>();
+  private LongSet reachable = LongSet.of();
+
+  private Judged judged = Judged.NOTHING;
+  private IdSet goneAtBuild = new IdSet();
+  private boolean awaitsOldGarbage;
+
+  /**
+   * @param onWrong is told what is wrong, and must throw
+   */
+  public JudgeOracle(Consumer<String> onWrong) {
+    this.onWrong = onWrong;
+  }
+
+  public Judged judged() {
+    return judged;
+  }
+
+  /** The last judged commit that orphaned the object, or 0 if it is reachable as of then. */
+  public long markOf(long id) {
+    return trueMarks.get(id);
+  }
+
+  /** By commit: every one that has orphaned anything since the index was built. */
+  public Map<Long, Size> sizes() {
+    return sizes;
+  }
+
+  /** Whether a piece that still counts takes the object's mark away. */
+  public boolean isBeingRevived(long id) {
+    return pieces.stream().anyMatch(piece -> piece.revived().contains(id));
+  }
+
+  public void committed(long tid, List<Write> writes) {
+    commits.put(tid, writes);
+  }
+
+  public void reclaimed(long id) {
+    reclaimed.add(id);
+  }
+
+  /** A new index is built at this marker. Its first verdict marks all the garbage of some TID. */
+  public void rebuild(long marker) {
+    judged = Judged.builtAt(marker);
+    awaitsOldGarbage = true;
+    goneAtBuild = reclaimed.copy();
+    List.of(graph, trueMarks, loggedMarks, sizes).forEach(Map::clear);
+    pieces.clear();
+    pins.clear();
+  }
+
+  /** Returns whether the record counts. */
+  public boolean apply(JudgeRecord record) {
+    switch (record) {
+      case JudgeRecord.Piece piece when piece.orphans().commit() > judged.through() ->
+          pieces.add(piece);
+      case JudgeRecord.Verdict verdict when verdict.after() == judged.name() -> check(verdict);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void check(JudgeRecord.Verdict verdict) {
+    long through = verdict.result().through();
+    require(through >= judged.through(), "a verdict goes back to " + through);
+    pieces.removeIf(piece -> piece.attempt() != verdict.attempt());
+    if (through > judged.through()) {
+      pins.addAll(verdict.result().pins());
+
+      follow(verdict);
+      List<Size> expected = awaitsOldGarbage ? markOldGarbage(through) : replayThrough(through);
+      expected.forEach(size -> sizes.put(size.commit(), size));
+      require(
+          verdict.sizes().equals(expected),
+          "the sizes are " + expected + ", not " + verdict.sizes());
+      for (long id : graph.keySet().toLongArray()) {
+        if (trueMarks.get(id) != loggedMarks.get(id)) {
+          onWrong.accept(
+              "as of %d, the mark of %d is %d, not %d"
+                  .formatted(through, id, trueMarks.get(id), loggedMarks.get(id)));
+        }
+      }
+      require(
+          verdict.result().reachable() == reachable.size(),
+          "%d are reachable at %d, not %s".formatted(reachable.size(), through, verdict.result()));
+    }
+    judged = verdict.result();
+  }
+
+  private void follow(JudgeRecord.Verdict verdict) {
+    verdict.revived().forEach(loggedMarks::remove);
+    verdict.orphans().forEach(this::mark);
+    pieces.forEach(piece -> mark(piece.orphans()));
+    pieces.forEach(piece -> piece.revived().forEach(loggedMarks::remove));
+    pieces.clear();
+  }
+
+  private void mark(JudgeRecord.Orphans orphans) {
+    orphans.ids().forEach(id -> loggedMarks.put(id, orphans.commit()));
+  }
+
+  private List<Size> markOldGarbage(long tid) {
+    awaitsOldGarbage = false;
+    commits.headMap(tid, true).values().forEach(this::write);
+    reachable = reach(tid, List.of());
+    graph
+        .keySet()
+        .longStream()
+        .filter(id -> !reachable.contains(id))
+        .forEach(id -> trueMarks.put(id, tid));
+    return trueMarks.isEmpty()
+        ? List.of()
+        : List.of(new Size(tid, trueMarks.size(), reachable.size()));
+  }
+
+  private List<Size> replayThrough(long through) {
+    List<Size> found = new ArrayList<>();
+    commits
+        .subMap(judged.through(), false, through, true)
+        .forEach(
+            (tid, writes) -> {
+              LongSet orphans = new LongOpenHashSet(reachable);
+              long before = reachable.size();
+              writes.stream().filter(Write::creates).forEach(write -> orphans.add(write.id()));
+              write(writes);
+              reachable = reach(tid, pins);
+              orphans.removeAll(reachable);
+              trueMarks.keySet().removeIf((long id) -> reachable.contains(id));
+              orphans.forEach((long id) -> trueMarks.put(id, tid.longValue()));
+              if (!orphans.isEmpty()) {
+                found.add(new Size(tid, orphans.size(), before));
+              }
+              checkPins(tid, orphans.isEmpty());
+            });
+    return found;
+  }
+
+  /** A cut counts as a move only if it orphans nothing else, and the root reaches the paste. */
+  private void checkPins(long tid, boolean orphanedNothing) {
+    for (Pin pin : pins) {
+      require(pin.cut() != tid || orphanedNothing, pin + " is only a part of what was cut");
+      require(pin.paste() != tid || reach(tid, List.of()).contains(pin.id()), pin + " is no paste");
+    }
+  }
+
+  private void write(List<Write> writes) {
+    writes.stream()
+        .filter(write -> !goneAtBuild.contains(write.id()))
+        .forEach(write -> graph.put(write.id(), write.refs()));
+  }
+
+  private LongSet reach(long tid, Iterable<Pin> holding) {
+    LongArrayList front = LongArrayList.of(Ids.ROOT);
+    for (Pin pin : holding) {
+      if (pin.holdsAt(tid)) {
+        front.add(pin.id());
+      }
+    }
+    LongSet seen = new LongOpenHashSet(front);
+    while (!front.isEmpty()) {
+      for (long referent : graph.getOrDefault(front.popLong(), new long[0])) {
+        if (graph.containsKey(referent) && seen.add(referent)) {
+          front.add(referent);
+        }
+      }
+    }
+    return seen;
+  }
+
+  private void require(boolean holds, String otherwise) {
+    if (!holds) {
+      onWrong.accept(otherwise);
+    }
+  }
+}
