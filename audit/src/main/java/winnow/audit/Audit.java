@@ -1,6 +1,7 @@
 package winnow.audit;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -10,8 +11,10 @@ import winnow.model.log.CollectorRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.BuildCalls;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
+import winnow.replica.rebuild.BuildAudit;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -37,52 +40,106 @@ final class Audit {
 
   /** In a fiber. Throws Unavailable if a copy that it relies on goes away. */
   AuditCalls.Findings check(long marker) {
-    return run(marker, false);
-  }
-
-  /** Like {@link #check}, for an index that has just been built, and so misses the old orphans. */
-  AuditCalls.Findings seed() {
-    return run(cluster.submit(new Notice.Marker()), true);
-  }
-
-  private AuditCalls.Findings run(long marker, boolean newIndex) {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
-      Panel panel = new Panel(loop, network, topology, marker, tuning);
-      Comparison comparison = new Comparison(loop, panel);
-      Mark mark = new Mark(loop, panel.marker(), comparison.soundStores(), tuning);
+      Comparison comparison =
+          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true));
+      Verdicts verdicts = comparison.verdicts();
+      Mark mark = new Mark(loop, marker, marker, comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
-      long pending = mark.from(comparison.covered());
-      IdSet missed = reachable + pending == comparison.objects() ? new IdSet() : mark.unmarked();
-      IdSet tops = mark.cover(missed); // Their references may dangle too.
+      IdSet unjudged = mark.listFrom(verdicts.mayBeCutOff());
+      IdSet unreachable = mark.listFrom(comparison.covered());
+      boolean allFound = reachable + unjudged.size() + unreachable.size() == comparison.objects();
+      IdSet missed = allFound ? new IdSet() : mark.unmarked();
+      mark.from(missed); // Their references may dangle too.
+      unreachable.addAll(missed);
 
-      IdSet unsupported = comparison.unsupported().without(missed);
-      List<String> examples =
-          Stream.of(
-                  describe("references lead to objects that do not exist: ", mark.missing()),
-                  describe(
-                      "orphans that the collector would never have found: ",
-                      newIndex ? new IdSet() : missed),
-                  describe("objects that no referrer of lower rank supports: ", unsupported),
-                  comparison.replicaMismatches(),
-                  comparison.indexMismatches())
-              .flatMap(List::stream)
-              .limit(MAX_EXAMPLES)
-              .toList();
+      IdSet unsupported = new IdSet();
+      // Marks mean nothing on a graph that is wrong.
+      if (comparison.isClean() && mark.missing().isEmpty()) {
+        RankCheck.Unsupported ranks = comparison.unsupported();
+        unsupported = ranks.detached().without(comparison.covered()).without(missed);
+        IdSet unmarked = unreachable.without(verdicts.detached());
+        unreachable.addAll(unjudged);
+        Stream.of(
+                describe("orphans that the index takes for reachable: ", unmarked),
+                describe(
+                    "reachable objects that the index takes for orphans: ",
+                    verdicts.wronglyDetached(unreachable, mark)),
+                describe(
+                    "objects without a reachable support of lower rank: ",
+                    ranks.living().without(unmarked)))
+            .forEach(comparison.indexMismatches()::addAll);
+      }
       AuditCalls.Findings findings =
-          new AuditCalls.Findings(
-              panel.marker(),
-              reachable,
-              comparison.objects(),
-              missed.size(),
-              mark.missing().size(),
-              comparison.indexMismatches().size(),
-              comparison.replicaMismatches().size(),
-              examples);
-      // Only its lowest object is sure to find a dead set. In a new index all rank the same.
-      actOn(findings, newIndex ? tops : missed, unsupported, newIndex);
+          findings(marker, comparison, reachable, mark.missing(), missed, unsupported);
+      actOn(findings, missed, unsupported, false);
       return findings;
     }
+  }
+
+  BuildAudit ofBuild(BuildCalls.Build build, BooleanSupplier wanted) {
+    return new NewIndexAudit(loop, cluster, tuning, this, build, wanted);
+  }
+
+  /**
+   * In a fiber: like {@link #check}, for an index that has just been built, and has no marks yet.
+   */
+  AuditCalls.Findings checkNew(OldGarbage garbage) {
+    long marker = cluster.submit(new Notice.Marker());
+    Topology topology = cluster.topology();
+    try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
+      var comparison =
+          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true));
+      AuditCalls.Findings findings =
+          findings(
+              marker,
+              comparison,
+              garbage.reachable(),
+              garbage.dangling(),
+              new IdSet(),
+              new IdSet());
+      actOn(findings, new IdSet(), new IdSet(), true);
+      return findings;
+    }
+  }
+
+  /** In a fiber: a mark that has yet to start, over one store of each partition. */
+  Mark markOfStores(long marker, long asOf) {
+    var panel = new Panel(loop, network, cluster.topology(), marker, tuning, false);
+    List<Witness> stores =
+        panel.copies(Role.STORE).stream()
+            .map(copies -> copies.get(copies.getFirst().partition() % copies.size()))
+            .toList();
+    return new Mark(loop, marker, asOf, stores, tuning);
+  }
+
+  private static AuditCalls.Findings findings(
+      long marker,
+      Comparison comparison,
+      long reachable,
+      IdSet dangling,
+      IdSet missed,
+      IdSet unsupported) {
+    List<String> examples =
+        Stream.of(
+                describe("references lead to objects that do not exist: ", dangling),
+                describe("orphans that the collector would never have found: ", missed),
+                describe("orphans that no referrer of lower rank supports: ", unsupported),
+                comparison.replicaMismatches(),
+                comparison.indexMismatches())
+            .flatMap(List::stream)
+            .limit(MAX_EXAMPLES)
+            .toList();
+    return new AuditCalls.Findings(
+        marker,
+        reachable,
+        comparison.objects(),
+        missed.size(),
+        dangling.size(),
+        comparison.indexMismatches().size(),
+        comparison.replicaMismatches().size(),
+        examples);
   }
 
   private void actOn(

@@ -2,13 +2,16 @@ package winnow.audit;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.Member;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.BuildCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Outcome;
 import winnow.replica.Cluster;
+import winnow.replica.rebuild.BuildAudit;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -47,14 +50,9 @@ public final class Auditor {
     this.audit = audit;
   }
 
-  /**
-   * In a fiber: checks an index that has just been built, and queues the garbage that it holds.
-   * Returns false if it is wrong, and another build may do better.
-   */
-  public boolean seed() {
-    AuditCalls.Findings findings = audit.seed();
-    LOG.info("audit of the new index: {}", findings);
-    return findings.indexMismatches() == 0 || findings.storesAreWrong();
+  /** See {@link BuildAudit.Starter}. */
+  public BuildAudit accompany(BuildCalls.Build build, BooleanSupplier wanted) {
+    return audit.ofBuild(build, wanted);
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {

@@ -31,18 +31,40 @@ final class Calls {
   @RequestId(0x325f7880c22a38b0L)
   record SumIndex(int partition, long marker, long from) implements Request<IndexSums> {}
 
-  /** {@code edges} covers every referrer of every living row, reclaimed referrers included. */
+  /**
+   * Of the living rows in one slice.
+   *
+   * @param edges covers every referrer, reclaimed ones included
+   * @param marks a sum over the marks that are in rows
+   * @param detached the objects that have those marks
+   * @param unjudged the objects that were used after the last judged commit
+   */
   record IndexSums(
-      long next, long rows, long edges, List<Unreleased> unreleased, List<Sampled> sample) {}
+      long next,
+      long rows,
+      long edges,
+      long marks,
+      IdSet detached,
+      IdSet unjudged,
+      List<Unreleased> unreleased,
+      List<Sampled> sample) {}
 
-  /** An object whose rank is to be checked, with all its referrers. */
-  record Sampled(long id, Rank rank, long[] referrers) {}
+  /** An object whose rank and support are to be checked, with all its referrers. */
+  record Sampled(long id, Rank rank, boolean marked, long support, long[] referrers) {}
+
+  @RequestId(0xb3e4917a05c8d26fL)
+  record GetVerdicts(int partition, long marker) implements Request<Verdicts> {}
+
+  /** What the judge has left in the partition, apart from the marks in its rows. */
+  record Verdicts(IdSet pinned, IdSet largeDetaches) {}
 
   @RequestId(0xb0110bae6c9ef6eaL)
   record GetRanks(int partition, long marker, long[] ids) implements Request<Ranks> {}
 
-  /** In the order of the ids. */
-  record Ranks(List<Rank> ranks) {}
+  /**
+   * In the order of the ids. {@code gone} are those that are reclaimed, or marked in their rows.
+   */
+  record Ranks(List<Rank> ranks, IdSet gone) {}
 
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}
@@ -60,35 +82,45 @@ final class Calls {
   record Queued(IdSet ids) {}
 
   /**
+   * One mark over the checkpoints at {@code marker}. A later one takes its place in each copy.
+   *
+   * @param asOf it reads the objects as they were at this TID
+   * @param name a random number
+   */
+  record Run(long marker, long asOf, long name) {}
+
+  /**
    * Marks from these ids and from any left over, as far as one slice goes.
    *
    * @param step counts from 0; a repeated step gets the same reply
    * @param referenced ids that something refers to, which must exist
    * @param seeds ids to start from, if they exist
+   * @param listed whether the reply is to name the objects that it has marked
    */
   @RequestId(0x68247db6db70eb49L)
-  record Mark(int partition, long marker, long step, IdSet referenced, IdSet seeds)
+  record Mark(int partition, Run run, long step, IdSet referenced, IdSet seeds, boolean listed)
       implements Request<Marked> {}
 
-  record Marked(long objects, IdSet missing, List<Frontier> elsewhere, boolean more) {}
+  record Marked(long objects, IdSet ids, IdSet missing, List<Frontier> elsewhere, boolean more) {}
 
   record Frontier(int partition, IdSet ids) {}
 
   @RequestId(0x4977763f0fc2cf40L)
-  record GetUnmarked(int partition, long marker, long from) implements Request<Unmarked> {}
-
-  /** Asks which of these ids are still not marked. */
-  @RequestId(0x70c02734191910bbL)
-  record SiftUnmarked(int partition, long marker, IdSet ids) implements Request<Unmarked> {}
+  record GetUnmarked(int partition, Run run, long from) implements Request<Unmarked> {}
 
   record Unmarked(long next, IdSet ids) {}
 
+  @RequestId(0x2f9d60c4e81ab573L)
+  record GetReferents(int partition, Run run, IdSet ids) implements Request<Referents> {}
+
+  record Referents(IdSet ids) {}
+
   /** Lists one in {@code every} of the unmarked objects that have references. */
   @RequestId(0x916f38c668b75218L)
-  record GetSamples(int partition, long marker, long from, int every)
+  record GetSamples(int partition, Run run, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
   /** Leaves out the objects that are marked. */
   @RequestId(0xf7532267b7a8e4d5L)
-  record GetRefs(int partition, long marker, IdSet ids) implements Request<Shortcuts.Links> {}
+  record GetRefs(int partition, Run run, IdSet ids) implements Request<Shortcuts.Links> {}
 }

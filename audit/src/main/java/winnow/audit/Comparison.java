@@ -21,7 +21,7 @@ import winnow.runtime.Promise;
 final class Comparison {
   private record StoreTotals(long objects, long contents, long rows) {}
 
-  private record IndexTotals(long rows, long edges) {}
+  private record IndexTotals(long rows, long edges, long marks) {}
 
   private final Panel panel;
   private final long[] objects;
@@ -31,13 +31,14 @@ final class Comparison {
   private final List<String> replicaMismatches = new ArrayList<>();
   private final List<String> indexMismatches = new ArrayList<>();
   private final IdSet covered = new IdSet();
+  private final Verdicts verdicts = new Verdicts();
   private final RankCheck ranks;
   private final List<Witness> soundStores = new ArrayList<>();
 
   /** In a fiber. */
   Comparison(Loop loop, Panel panel) {
     this.panel = panel;
-    ranks = new RankCheck(panel);
+    ranks = new RankCheck(panel, verdicts);
     objects = new long[panel.partitions()];
     expectedRows = new long[panel.partitions()];
     expectedEdges = new long[panel.partitions()];
@@ -46,6 +47,7 @@ final class Comparison {
             .mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()))
             .toList();
 
+    List<List<Long>> largeDetaches = panel.askAll(Role.COLLECTOR, this::takeVerdicts);
     Promise<List<List<IndexTotals>>> summing =
         loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
     List<List<StoreTotals>> stores =
@@ -67,6 +69,15 @@ final class Comparison {
                 indexes
                     .get(copy.partition())
                     .get(panel.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
+    for (int partition = 0;
+        partition < panel.partitions() && indexMismatches.isEmpty();
+        partition++) {
+      if (largeDetaches.get(partition).stream().distinct().count() > 1
+          || indexes.get(partition).stream().map(IndexTotals::marks).distinct().count() > 1) {
+        indexMismatches.add(
+            "the copies of index partition " + partition + " differ in their marks");
+      }
+    }
   }
 
   long objects() {
@@ -83,9 +94,17 @@ final class Comparison {
     return covered;
   }
 
-  /** In a fiber: sampled objects that are not covered, and have no referrer of lower rank. */
-  IdSet unsupported() {
-    return ranks.finish().without(covered);
+  Verdicts verdicts() {
+    return verdicts;
+  }
+
+  /** In a fiber. */
+  RankCheck.Unsupported unsupported() {
+    return ranks.finish();
+  }
+
+  boolean isClean() {
+    return replicaMismatches.isEmpty() && indexMismatches.isEmpty();
   }
 
   List<String> replicaMismatches() {
@@ -123,13 +142,27 @@ final class Comparison {
     return total;
   }
 
+  /** Returns a hash of the copy's large detaches. */
+  private long takeVerdicts(Witness copy) {
+    Calls.Verdicts own = copy.ask(new Calls.GetVerdicts(copy.partition(), panel.marker()));
+    verdicts.unjudged().addAll(own.pinned());
+    verdicts.detached().addAll(own.largeDetaches());
+    long[] hash = {0};
+    own.largeDetaches().forEachWord((word, mask) -> hash[0] += Hashes.edge(word, mask));
+    return hash[0];
+  }
+
   private IndexTotals sumIndex(Witness copy) {
+    long marks = 0;
     long rows = 0;
     long edges = 0;
     for (long from = 0; from != Slices.END; ) {
       Calls.IndexSums slice = copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from));
       rows += slice.rows();
       edges += slice.edges();
+      marks += slice.marks();
+      verdicts.detached().addAll(slice.detached());
+      verdicts.unjudged().addAll(slice.unjudged());
       ranks.add(slice.sample());
       for (Calls.Unreleased share : slice.unreleased()) {
         unreleased.get(share.partition()).referrers().addAll(share.referrers());
@@ -137,7 +170,7 @@ final class Comparison {
       }
       from = slice.next();
     }
-    return new IndexTotals(rows, edges);
+    return new IndexTotals(rows, edges, marks);
   }
 
   private void compareStores(int partition, List<StoreTotals> sums) {

@@ -2,7 +2,6 @@ package winnow.audit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +30,7 @@ public final class IndexWitness {
   public static void attach(Replica replica, Function<Replica.Checkpoint, IndexView> view) {
     IndexWitness witness = new IndexWitness(replica, new Slices<>(replica, view));
     replica.network().serve(Calls.SumIndex.class, replica.partition(), witness::sum);
+    replica.network().serve(Calls.GetVerdicts.class, replica.partition(), witness::verdicts);
     replica.network().serve(Calls.GetRanks.class, replica.partition(), witness::ranks);
     replica
         .network()
@@ -53,7 +53,11 @@ public final class IndexWitness {
         new Object() {
           long rows;
           long edges;
+          long marks;
         };
+    long judged = slices.glance(request.marker(), IndexView::judged).through();
+    IdSet detached = new IdSet();
+    IdSet unjudged = new IdSet();
     List<Calls.Sampled> sample = new ArrayList<>();
     Map<Integer, Calls.Unreleased> unreleased = new TreeMap<>();
     long next =
@@ -64,7 +68,13 @@ public final class IndexWitness {
               if (!row.reclaimed()) {
                 sums.rows += Hashes.row(row.id(), row.size(), row.referents());
                 row.referrers().forEach(referrer -> sums.edges += Hashes.edge(referrer, row.id()));
-                if ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
+                if (row.mark() != 0) {
+                  sums.marks += Hashes.edge(row.mark(), row.id());
+                  detached.add(row.id());
+                }
+                if (row.used() > judged) {
+                  unjudged.add(row.id());
+                } else if ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
                     || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0) {
                   addToSample(row, sample);
                 }
@@ -80,10 +90,26 @@ public final class IndexWitness {
               }
             });
     return new Calls.IndexSums(
-        next, sums.rows, sums.edges, List.copyOf(unreleased.values()), sample);
+        next,
+        sums.rows,
+        sums.edges,
+        sums.marks,
+        detached,
+        unjudged,
+        List.copyOf(unreleased.values()),
+        sample);
   }
 
-  /** Objects that are older than the ranks have no order that could be checked. */
+  private Calls.Verdicts verdicts(Calls.GetVerdicts request) {
+    return slices.step(
+        request.marker(),
+        view -> {
+          IdSet pinned = new IdSet();
+          view.judged().pins().forEach(pin -> pinned.add(pin.id()));
+          return new Calls.Verdicts(pinned, view.largeDetaches());
+        });
+  }
+
   private static void addToSample(IndexView.Row row, List<Calls.Sampled> sample) {
     LongArrayList referrers = new LongArrayList();
     row.referrers()
@@ -93,10 +119,10 @@ public final class IndexWitness {
                 referrers.add(referrer);
               }
             });
-    if (referrers.size() <= MOST_SAMPLED_REFERRERS
-        && row.id() != Ids.ROOT
-        && !row.rank().equals(Rank.OLD)) {
-      sample.add(new Calls.Sampled(row.id(), row.rank(), referrers.toLongArray()));
+    if (referrers.size() <= MOST_SAMPLED_REFERRERS && row.id() != Ids.ROOT) {
+      sample.add(
+          new Calls.Sampled(
+              row.id(), row.rank(), row.mark() != 0, row.support(), referrers.toLongArray()));
     }
   }
 
@@ -104,17 +130,17 @@ public final class IndexWitness {
   private Calls.Ranks ranks(Calls.GetRanks request) {
     return slices.step(
         request.marker(),
-        view ->
-            new Calls.Ranks(
-                Arrays.stream(request.ids()).mapToObj(id -> rankOf(id, view)).toList()));
-  }
-
-  private static Rank rankOf(long id, IndexView view) {
-    return view.scan(id, 1).stream()
-        .filter(row -> row.id() == id)
-        .map(IndexView.Row::rank)
-        .findFirst()
-        .orElse(Rank.BOTTOM);
+        view -> {
+          var found = new Calls.Ranks(new ArrayList<>(), new IdSet());
+          for (long id : request.ids()) {
+            var row = view.scan(id, 1).stream().filter(first -> first.id() == id).findFirst();
+            found.ranks().add(row.map(IndexView.Row::rank).orElse(Rank.BOTTOM));
+            if (row.isEmpty() || row.get().reclaimed() || row.get().mark() != 0) {
+              found.gone().add(id);
+            }
+          }
+          return found;
+        });
   }
 
   private Calls.FoundUnreleased findUnreleased(Calls.FindUnreleased request) {

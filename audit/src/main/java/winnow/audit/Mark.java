@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Slices;
 import winnow.replica.chain.Shortcuts;
@@ -44,19 +45,19 @@ final class Mark {
   private final class Stores implements Shortcuts.Graph {
     @Override
     public Promise<Shortcuts.Samples> samples(int partition, long from, int every) {
-      var request = new Calls.GetSamples(partition, marker, from, every);
+      var request = new Calls.GetSamples(partition, run, from, every);
       return loop.fork(() -> partitions.get(partition).store.ask(request));
     }
 
     @Override
     public Promise<Shortcuts.Links> links(int partition, IdSet ids) {
-      var request = new Calls.GetRefs(partition, marker, ids);
+      var request = new Calls.GetRefs(partition, run, ids);
       return loop.fork(() -> partitions.get(partition).store.ask(request));
     }
   }
 
   private final Loop loop;
-  private final long marker;
+  private final Calls.Run run;
   private final AuditTuning tuning;
   private final List<Partition> partitions;
   private final ArrayDeque<Promise<Boolean>> workers = new ArrayDeque<>();
@@ -65,16 +66,18 @@ final class Mark {
   private final Shortcuts.Route route;
   private boolean onAChain;
   private long marked;
+  private @Nullable IdSet listed;
 
   /** The hops, and the objects marked, when it last checked whether it is on a chain. */
   private long hopsAtCheck;
 
   private long markedAtCheck;
 
-  Mark(Loop loop, long marker, List<Witness> stores, AuditTuning tuning) {
+  /** It reads the checkpoints at {@code marker}, and their objects as of a TID. */
+  Mark(Loop loop, long marker, long asOf, List<Witness> stores, AuditTuning tuning) {
     this.tuning = tuning;
     this.loop = loop;
-    this.marker = marker;
+    run = new Calls.Run(marker, asOf, loop.random().nextLong());
     partitions = stores.stream().map(Partition::new).toList();
     shortcuts =
         new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
@@ -102,6 +105,15 @@ final class Mark {
     return marked - before;
   }
 
+  /** In a fiber: like {@link #from}, but returns the objects that it newly marked. */
+  IdSet listFrom(IdSet seeds) {
+    IdSet ids = new IdSet();
+    listed = ids;
+    from(seeds);
+    listed = null;
+    return ids;
+  }
+
   /** Ids that a marked object refers to, and that name no object. */
   IdSet missing() {
     return missing;
@@ -113,8 +125,7 @@ final class Mark {
         store -> {
           IdSet ids = new IdSet();
           for (long from = 0; from != Slices.END; ) {
-            Calls.Unmarked slice =
-                store.ask(new Calls.GetUnmarked(store.partition(), marker, from));
+            Calls.Unmarked slice = store.ask(new Calls.GetUnmarked(store.partition(), run, from));
             ids.addAll(slice.ids());
             from = slice.next();
           }
@@ -122,37 +133,24 @@ final class Mark {
         });
   }
 
-  /**
-   * In a fiber: marks all of these unmarked ids, and returns some from which the others are
-   * reached. It tries the lowest first, twice as many each time, since ids rise with time and so
-   * parents tend to come before their children.
-   */
-  IdSet cover(IdSet unmarked) {
-    IdSet tops = new IdSet();
-    for (IdSet left = unmarked.copy(); !left.isEmpty(); left = stillUnmarked(left)) {
-      IdSet seeds = left.take(Math.clamp(tops.size(), 1, Integer.MAX_VALUE));
-      tops.addAll(seeds);
-      from(seeds);
-    }
-    return tops;
-  }
-
-  private IdSet stillUnmarked(IdSet ids) {
+  /** In a fiber: the other objects that any of these refers to. It marks nothing. */
+  IdSet referentsOf(IdSet ids) {
     Map<Integer, IdSet> shares = ids.byPartition(partitions.size());
     return gather(
         store -> {
-          IdSet unmarked = new IdSet();
+          IdSet referents = new IdSet();
           for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet());
               !rest.isEmpty(); ) {
-            IdSet piece = takePiece(rest, Integer.MAX_VALUE);
-            unmarked.addAll(
-                store.ask(new Calls.SiftUnmarked(store.partition(), marker, piece)).ids());
+            IdSet piece = takePiece(rest, tuning.requestIds());
+            referents.addAll(
+                store.ask(new Calls.GetReferents(store.partition(), run, piece)).ids());
           }
-          return unmarked;
+          return referents;
         });
   }
 
-  private static IdSet takePiece(IdSet ids, int most) {
+  /** Removes as many of the ids as one request or record may carry. */
+  static IdSet takePiece(IdSet ids, int most) {
     long pieces = Math.max(1, Math.ceilDiv(ids.bytes(), PIECE_BYTES));
     return ids.take(Math.clamp(Math.ceilDiv(ids.size(), pieces), 1, most));
   }
@@ -203,11 +201,15 @@ final class Mark {
           partition.store.ask(
               new Calls.Mark(
                   partition.store.partition(),
-                  marker,
+                  run,
                   partition.step++,
                   takePiece(partition.referenced, Integer.MAX_VALUE),
-                  takePiece(partition.seeds, tuning.requestIds())));
+                  takePiece(partition.seeds, tuning.requestIds()),
+                  listed != null));
       marked += reply.objects();
+      if (listed != null) {
+        listed.addAll(reply.ids());
+      }
       missing.addAll(reply.missing());
       for (Calls.Frontier frontier : reply.elsewhere()) {
         Partition other = partitions.get(frontier.partition());

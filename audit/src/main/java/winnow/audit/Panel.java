@@ -22,12 +22,18 @@ final class Panel {
   private final List<List<Witness>> indexes;
 
   /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
-  Panel(Loop loop, Network network, Topology topology, long marker, AuditTuning tuning) {
+  Panel(
+      Loop loop,
+      Network network,
+      Topology topology,
+      long marker,
+      AuditTuning tuning,
+      boolean withIndex) {
     this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     stores = gather(network, topology, Role.STORE);
-    indexes = gather(network, topology, Role.COLLECTOR);
+    indexes = withIndex ? gather(network, topology, Role.COLLECTOR) : List.of();
   }
 
   long marker() {

@@ -5,24 +5,36 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.Role;
 
 /**
- * Finds the objects of a sample that have no referrer of lower rank. Unless such an object is
- * queued, the collector could overlook the day that it becomes an orphan.
+ * Checks the ranks and supports of a sample of objects. Where they are wrong, the collector could
+ * overlook the day that an object becomes an orphan.
  */
 final class RankCheck {
   /** Few enough that looking them up is one short step. */
   private static final int REQUEST_IDS = 256;
 
+  /**
+   * The sampled objects that break a rule.
+   *
+   * @param living they have no mark, and lack the lower, unmarked referrer that the judge relies on
+   * @param detached they have a mark and no lower referrer, and so must be queued
+   */
+  record Unsupported(IdSet living, IdSet detached) {}
+
   private final Panel panel;
-  private final IdSet unsupported = new IdSet();
+  private final Verdicts verdicts;
+  private final Unsupported unsupported = new Unsupported(new IdSet(), new IdSet());
   private List<Calls.Sampled> waiting = new ArrayList<>();
 
-  RankCheck(Panel panel) {
+  /** By the first {@link #add}, the verdicts must have the pins and the large detaches. */
+  RankCheck(Panel panel, Verdicts verdicts) {
     this.panel = panel;
+    this.verdicts = verdicts;
   }
 
   /** In a fiber. Objects gather, so that each partition is asked about many at once. */
@@ -34,7 +46,7 @@ final class RankCheck {
   }
 
   /** In a fiber, after the last {@link #add}. */
-  IdSet finish() {
+  Unsupported finish() {
     checkWaiting();
     return unsupported;
   }
@@ -45,26 +57,40 @@ final class RankCheck {
     IdSet referrers = new IdSet();
     objects.forEach(object -> Arrays.stream(object.referrers()).forEach(referrers::add));
     Map<Long, Rank> ranks = new HashMap<>();
+    IdSet gone = referrers.and(verdicts.detached());
     Map<Integer, IdSet> shares = referrers.byPartition(panel.partitions());
     panel.askAll(
         Role.COLLECTOR,
-        copy -> lookUp(copy, shares.getOrDefault(copy.partition(), new IdSet()), ranks));
+        copy -> lookUp(copy, shares.getOrDefault(copy.partition(), new IdSet()), ranks, gone));
     for (Calls.Sampled object : objects) {
-      if (Arrays.stream(object.referrers())
-          .noneMatch(id -> ranks.getOrDefault(id, Rank.TOP).isBelow(object.rank()))) {
-        unsupported.add(object.id());
+      LongStream lower =
+          Arrays.stream(object.referrers())
+              .filter(id -> mayBeBelow(ranks.getOrDefault(id, Rank.TOP), object.rank()));
+      if (object.marked() || verdicts.detached().contains(object.id())) {
+        if (!object.rank().equals(Rank.OLD) && lower.findAny().isEmpty()) {
+          unsupported.detached().add(object.id());
+        }
+      } else if (!verdicts.unjudged().contains(object.id())
+          && lower.noneMatch(
+              id -> !gone.contains(id) && (object.support() < 0 || id == object.support()))) {
+        unsupported.living().add(object.id());
       }
     }
   }
 
+  /** The rows of a build share one rank, and have no order that could be checked. */
+  private static boolean mayBeBelow(Rank referrer, Rank object) {
+    return referrer.isBelow(object) || (referrer.equals(Rank.OLD) && object.equals(Rank.OLD));
+  }
+
   /** The copies of a partition take from the same ids, and so share the work. */
-  private boolean lookUp(Witness copy, IdSet ids, Map<Long, Rank> into) {
+  private boolean lookUp(Witness copy, IdSet ids, Map<Long, Rank> ranks, IdSet gone) {
     while (!ids.isEmpty()) {
       long[] some = ids.take(REQUEST_IDS).toArray();
-      List<Rank> ranks =
-          copy.ask(new Calls.GetRanks(copy.partition(), panel.marker(), some)).ranks();
+      Calls.Ranks found = copy.ask(new Calls.GetRanks(copy.partition(), panel.marker(), some));
+      gone.addAll(found.gone());
       for (int i = 0; i < some.length; i++) {
-        into.put(some[i], ranks.get(i));
+        ranks.put(some[i], found.ranks().get(i));
       }
     }
     return true;

@@ -1,10 +1,10 @@
 package winnow.audit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
@@ -26,14 +26,19 @@ public final class StoreWitness {
 
   /** One audit's marks in this partition. */
   private static final class Marking {
+    final Calls.Run run;
     final IdBits seen = new IdBits();
     final IdSet todo = new IdSet();
     long step = -1;
     Promise<Calls.Marked> reply = new Promise<>();
+
+    Marking(Calls.Run run) {
+      this.run = run;
+    }
   }
 
   private final Replica replica;
-  private final Slices<StoreView, StoreView.Header> slices;
+  private final Function<Replica.Checkpoint, StoreView> view;
   private final Map<Long, Marking> markings = new TreeMap<>();
 
   /** Rows that were read for shortcuts since those last took a turn of the pacer. */
@@ -41,19 +46,19 @@ public final class StoreWitness {
 
   /** Serves audits for as long as the copy lives. */
   public static StoreWitness attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
-    StoreWitness witness = new StoreWitness(replica, new Slices<>(replica, view));
+    StoreWitness witness = new StoreWitness(replica, view);
     replica.network().serve(Calls.SumStore.class, replica.partition(), witness::sum);
     replica.network().serve(Calls.Mark.class, replica.partition(), witness::mark);
     replica.network().serve(Calls.GetUnmarked.class, replica.partition(), witness::unmarked);
-    replica.network().serve(Calls.SiftUnmarked.class, replica.partition(), witness::sift);
+    replica.network().serve(Calls.GetReferents.class, replica.partition(), witness::referents);
     replica.network().serve(Calls.GetSamples.class, replica.partition(), witness::samples);
     replica.network().serve(Calls.GetRefs.class, replica.partition(), witness::refs);
     return witness;
   }
 
-  private StoreWitness(Replica replica, Slices<StoreView, StoreView.Header> slices) {
+  private StoreWitness(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
     this.replica = replica;
-    this.slices = slices;
+    this.view = view;
   }
 
   /** Drops the marks of an audit that is over. */
@@ -70,25 +75,36 @@ public final class StoreWitness {
         };
     long[] edges = new long[replica.partitions()];
     long next =
-        slices.scan(
-            request.marker(),
-            request.from(),
-            header -> {
-              long[] referents = header.referents();
-              sums.objects++;
-              sums.contents += Hashes.contents(header);
-              sums.rows += Hashes.row(header.id(), header.size(), referents);
-              for (long referent : referents) {
-                edges[Ids.partition(referent, edges.length)] += Hashes.edge(header.id(), referent);
-              }
-            });
+        slices(request.marker())
+            .scan(
+                request.marker(),
+                request.from(),
+                header -> {
+                  long[] referents = header.referents();
+                  sums.objects++;
+                  sums.contents += Hashes.contents(header);
+                  sums.rows += Hashes.row(header.id(), header.size(), referents);
+                  for (long referent : referents) {
+                    edges[Ids.partition(referent, edges.length)] +=
+                        Hashes.edge(header.id(), referent);
+                  }
+                });
     return new Calls.StoreSums(next, sums.objects, sums.contents, sums.rows, edges);
   }
 
+  private Slices<StoreView, StoreView.Header> slices(long asOf) {
+    return new Slices<>(replica, checkpoint -> view.apply(checkpoint).asOf(asOf));
+  }
+
   private Calls.Marked mark(Calls.Mark request) {
+    Calls.Run run = request.run();
     replica.checkpoint(
-        request.marker()); // A late request must not bring back marks that are forgotten.
-    Marking marking = markings.computeIfAbsent(request.marker(), _ -> new Marking());
+        run.marker()); // A late request must not bring back marks that are forgotten.
+    if (request.step() == 0) {
+      markings.merge(
+          run.marker(), new Marking(run), (old, next) -> old.run.equals(run) ? old : next);
+    }
+    Marking marking = marking(run);
     if (request.step() == marking.step + 1) {
       marking.step++;
       marking.reply = replica.loop().fork(() -> markSlice(marking, request));
@@ -99,29 +115,31 @@ public final class StoreWitness {
   }
 
   private Calls.Marked markSlice(Marking marking, Calls.Mark request) {
+    long marker = marking.run.marker();
+    var slices = slices(marking.run.asOf());
     IdBits elsewhere = new IdBits();
     IdSet missing = new IdSet();
     request.referenced().forEach(id -> reach(marking, id));
     IdSet seeds = IdBits.of(request.seeds()).without(marking.seen);
     if (!seeds.isEmpty()) {
       slices.step(
-          request.marker(),
+          marker,
           view -> {
             view.read(seeds, header -> reach(marking, header.id()));
             return true;
           });
     }
-    LongAdder objects = new LongAdder();
+    IdSet objects = new IdSet();
     int rows = Math.ceilDiv(slices.stepRows(), GLANCES_A_STEP);
     if (!marking.todo.isEmpty() && marking.todo.size() <= rows) {
-      objects.add(
-          slices.glance(request.marker(), view -> follow(view, rows, marking, elsewhere, missing)));
+      objects.addAll(
+          slices.glance(marker, view -> follow(view, rows, marking, elsewhere, missing)));
     }
     if (!marking.todo.isEmpty()) {
       slices.slice(
-          request.marker(),
+          marker,
           view -> {
-            objects.add(follow(view, slices.stepRows(), marking, elsewhere, missing));
+            objects.addAll(follow(view, slices.stepRows(), marking, elsewhere, missing));
             return !marking.todo.isEmpty();
           });
     }
@@ -130,12 +148,17 @@ public final class StoreWitness {
         .toSet()
         .byPartition(replica.partitions())
         .forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
-    return new Calls.Marked(objects.sum(), missing, frontiers, !marking.todo.isEmpty());
+    return new Calls.Marked(
+        objects.size(),
+        request.listed() ? objects : new IdSet(),
+        missing,
+        frontiers,
+        !marking.todo.isEmpty());
   }
 
-  /** Reads so many of the objects that are still to do, and returns how many existed. */
-  private long follow(StoreView view, int rows, Marking marking, IdBits elsewhere, IdSet missing) {
-    long objects = 0;
+  /** Reads so many of the objects that are still to do, and returns those that existed. */
+  private IdSet follow(StoreView view, int rows, Marking marking, IdBits elsewhere, IdSet missing) {
+    IdSet objects = new IdSet();
     for (int left = rows; left > 0 && !marking.todo.isEmpty(); ) {
       IdSet ids = marking.todo.take(left);
       IdBits found = new IdBits();
@@ -151,8 +174,9 @@ public final class StoreWitness {
               }
             }
           });
-      missing.addAll(ids.without(found.toSet()));
-      objects += found.size();
+      IdSet existing = found.toSet();
+      missing.addAll(ids.without(existing));
+      objects.addAll(existing);
       left -= (int) ids.size();
     }
     return objects;
@@ -165,43 +189,57 @@ public final class StoreWitness {
   }
 
   private Calls.Unmarked unmarked(Calls.GetUnmarked request) {
+    Calls.Run run = request.run();
     IdBits all = new IdBits();
-    long next = slices.scan(request.marker(), request.from(), header -> all.add(header.id()));
-
-    return new Calls.Unmarked(next, all.without(marks(request.marker())));
+    long next =
+        slices(run.asOf()).scan(run.marker(), request.from(), header -> all.add(header.id()));
+    return new Calls.Unmarked(next, all.without(marking(run).seen));
   }
 
-  private Calls.Unmarked sift(Calls.SiftUnmarked request) {
-    return new Calls.Unmarked(
-        Slices.END, IdBits.of(request.ids()).without(marks(request.marker())));
+  private Calls.Referents referents(Calls.GetReferents request) {
+    var slices = slices(request.run().asOf());
+    IdBits referents = new IdBits();
+    for (IdSet rest = request.ids().copy(); !rest.isEmpty(); ) {
+      IdSet ids = rest.take(slices.stepRows());
+      slices.step(
+          request.run().marker(),
+          view -> {
+            view.read(ids, header -> Arrays.stream(header.referents()).forEach(referents::add));
+            return true;
+          });
+    }
+    return new Calls.Referents(referents.toSet());
   }
 
   private Shortcuts.Samples samples(Calls.GetSamples request) {
+    Calls.Run run = request.run();
     IdBits samples = new IdBits();
     long next =
-        slices.scan(
-            request.marker(),
-            request.from(),
-            header -> {
-              if (Joiner.isSample(header.id(), request.every()) && header.refs().length > 0) {
-                samples.add(header.id());
-              }
-            });
-    return new Shortcuts.Samples(samples.without(marks(request.marker())), next);
+        slices(run.asOf())
+            .scan(
+                run.marker(),
+                request.from(),
+                header -> {
+                  if (Joiner.isSample(header.id(), request.every()) && header.refs().length > 0) {
+                    samples.add(header.id());
+                  }
+                });
+    return new Shortcuts.Samples(samples.without(marking(run).seen), next);
   }
 
   private Shortcuts.Links refs(Calls.GetRefs request) {
+    Calls.Run run = request.run();
+    var slices = slices(run.asOf());
     List<Shortcuts.Linked> objects = new ArrayList<>();
-    for (IdSet rest = IdBits.of(request.ids()).without(marks(request.marker()));
-        !rest.isEmpty(); ) {
+    for (IdSet rest = IdBits.of(request.ids()).without(marking(run).seen); !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
       Function<StoreView, List<Shortcuts.Linked>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();
       if (unpacedRows < slices.stepRows()) {
-        objects.addAll(slices.glance(request.marker(), read));
+        objects.addAll(slices.glance(run.marker(), read));
       } else {
         unpacedRows -= slices.stepRows();
-        objects.addAll(slices.step(request.marker(), read));
+        objects.addAll(slices.step(run.marker(), read));
       }
     }
     return new Shortcuts.Links(objects);
@@ -220,11 +258,11 @@ public final class StoreWitness {
     return objects;
   }
 
-  private IdBits marks(long marker) {
-    Marking marking = markings.get(marker);
-    if (marking == null || marking.step < 0) {
-      throw new Unavailable("this copy has lost the marks of the audit at " + marker);
+  private Marking marking(Calls.Run run) {
+    Marking marking = markings.get(run.marker());
+    if (marking == null || !marking.run.equals(run)) {
+      throw new Unavailable("this copy has lost the marks of the audit at " + run.marker());
     }
-    return marking.seen;
+    return marking;
   }
 }

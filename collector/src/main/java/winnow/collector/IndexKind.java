@@ -1,11 +1,12 @@
 package winnow.collector;
 
+import java.util.List;
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
+import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.FrozenIndex;
 import winnow.collector.index.IndexBuilder;
-import winnow.collector.index.PageUpgrade;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
@@ -15,7 +16,8 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
-import winnow.runtime.KeyValues;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.RowPage;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {
@@ -54,17 +56,24 @@ public final class IndexKind implements ReplicaKind<Share> {
   }
 
   @Override
-  public void upgrade(KeyValues table) {
-    PageUpgrade.run(table, limits);
+  public boolean isOfOldFormat(KeyValueReader rows) {
+    return FrozenIndex.isOfOldFormat(rows);
+  }
+
+  @Override
+  public List<RowPage.Row> keptByABuild(KeyValueReader rows) {
+    return ReclaimHistory.rowsIn(rows);
   }
 
   @Override
   public boolean isOutdatedBy(Notice notice) {
-    return notice instanceof Notice.Base || notice instanceof Notice.Rebuild;
+    return notice instanceof Notice.Base
+        || notice instanceof Notice.Rebuild
+        || (notice instanceof Notice.Genesis genesis && !genesis.judged());
   }
 
   @Override
-  public Builder builder(Rows rows, DataFile scratch, long marker) {
-    return new IndexBuilder(rows, scratch, marker, limits);
+  public Builder builder(Rows rows, DataFile scratch, long marker, long base) {
+    return new IndexBuilder(rows, scratch, marker, base, limits);
   }
 }

@@ -6,6 +6,7 @@ import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.index.WindowReplay;
 import winnow.collector.judge.Judge;
 import winnow.collector.judge.JudgeService;
 import winnow.collector.purge.Purger;
@@ -68,6 +69,11 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void finishParts(Runnable maySave) {
     index.finishCommit(maySave);
+  }
+
+  @Override
+  public void finishBuild() {
+    WindowReplay.run(replica, index);
   }
 
   @Override

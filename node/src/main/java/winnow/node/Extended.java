@@ -12,7 +12,6 @@ import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
-import winnow.runtime.KeyValues;
 import winnow.runtime.RowPage;
 
 /** A kind of replica with more services on each copy, from modules that the kind may not know. */
@@ -40,8 +39,13 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
-  public void upgrade(KeyValues table) {
-    kind.upgrade(table);
+  public boolean isOfOldFormat(KeyValueReader rows) {
+    return kind.isOfOldFormat(rows);
+  }
+
+  @Override
+  public List<RowPage.Row> keptByABuild(KeyValueReader rows) {
+    return kind.keptByABuild(rows);
   }
 
   @Override
@@ -55,8 +59,8 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
-  public Builder builder(Rows rows, DataFile scratch, long marker) {
-    return kind.builder(rows, scratch, marker);
+  public Builder builder(Rows rows, DataFile scratch, long marker, long base) {
+    return kind.builder(rows, scratch, marker, base);
   }
 
   @Override

@@ -100,7 +100,8 @@ public final class Roles {
           Auditor auditor =
               Auditor.start(
                   loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
-          IndexRebuild.watch(loop, network, cluster, peers.self(), limits, auditor::seed);
+          IndexRebuild.watch(
+              loop, network, cluster, host.disk(), peers.self(), limits, auditor::accompany);
         });
   }
 

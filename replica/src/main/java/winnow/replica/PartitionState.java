@@ -33,6 +33,12 @@ public interface PartitionState<S> {
   default void finishParts(Runnable maySave) {}
 
   /**
+   * In a fiber, after {@link #finishParts}: does whatever must come before the next record of the
+   * log. The copy may be saved meanwhile, and is asked nothing.
+   */
+  default void finishBuild() {}
+
+  /**
    * A record for all partitions. {@link Replica#time} and {@link Replica#paused} already show it.
    */
   void notice(long tid, Notice notice);

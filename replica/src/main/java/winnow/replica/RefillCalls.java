@@ -19,8 +19,9 @@ public final class RefillCalls {
 
   public record Room(boolean lacking) {}
 
+  /** The parts will hold the objects as of {@code base}, and the commits through the marker. */
   @RequestId(0x1714788702d60ca5L)
-  public record Begin(int partition, long marker) implements Request<Session> {}
+  public record Begin(int partition, long marker, long base) implements Request<Session> {}
 
   public record Session(long id) {}
 

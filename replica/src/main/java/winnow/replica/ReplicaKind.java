@@ -8,7 +8,6 @@ import winnow.model.log.Notice;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
-import winnow.runtime.KeyValues;
 import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
@@ -38,8 +37,18 @@ public interface ReplicaKind<S> {
    */
   PartitionState<S> open(Replica replica);
 
-  /** Brings a table that an earlier release wrote to the present format. It blocks. */
-  default void upgrade(KeyValues table) {}
+  /**
+   * Whether an earlier release wrote these rows in a format that cannot be carried on. The copy
+   * must then come from a peer or be built afresh. It blocks.
+   */
+  default boolean isOfOldFormat(KeyValueReader rows) {
+    return false;
+  }
+
+  /** The few rows that a newly built copy takes over from the one that it replaces. It blocks. */
+  default List<RowPage.Row> keptByABuild(KeyValueReader rows) {
+    return List.of();
+  }
 
   /**
    * The state's only rows in a new copy of the replica that has these, for a state that then
@@ -54,8 +63,10 @@ public interface ReplicaKind<S> {
     return false;
   }
 
-  /** Builds a copy as of {@code marker} on empty rows, for a kind that can be outdated. */
-  default Builder builder(Rows rows, DataFile scratch, long marker) {
+  /**
+   * Builds a copy on empty rows, for a kind that can be outdated. See {@link RefillCalls.Begin}.
+   */
+  default Builder builder(Rows rows, DataFile scratch, long marker, long base) {
     throw new Unavailable("a " + role().word() + " cannot be built from parts");
   }
 

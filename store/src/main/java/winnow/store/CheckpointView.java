@@ -2,36 +2,65 @@ package winnow.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
+import winnow.model.ReferenceDiff;
 import winnow.model.view.StoreView;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.runtime.KeyValueReader;
 import winnow.store.objects.Body;
 import winnow.store.objects.HeaderPage;
+import winnow.store.objects.OldVersions;
 
-/** A partition's headers at a marker. Reclaimed objects that wait for the purge are left out. */
+/**
+ * A partition's headers at a marker. Reclaimed objects that wait for the purge are left out.
+ *
+ * <p>The checkpoint also has the rows of every version that was replaced inside the window. It
+ * holds no body, so reading it for hours delays no erasure.
+ */
 final class CheckpointView implements StoreView {
+  private static final long[] NO_REFS = {};
+
   private final KeyValueReader rows;
   private final Reclaimed reclaimed;
+  private final long snapshot;
 
   CheckpointView(Replica.Checkpoint checkpoint) {
-    rows = checkpoint.rows();
-    reclaimed = checkpoint.reclaimed();
+    this(checkpoint.rows(), checkpoint.reclaimed(), Long.MAX_VALUE);
+  }
+
+  private CheckpointView(KeyValueReader rows, Reclaimed reclaimed, long snapshot) {
+    this.rows = rows;
+    this.reclaimed = reclaimed;
+    this.snapshot = snapshot;
+  }
+
+  @Override
+  public StoreView asOf(long tid) {
+    return new CheckpointView(rows, reclaimed, tid);
   }
 
   @Override
   public List<StoreView.Header> scan(long from, int limit) {
     List<StoreView.Header> found = new ArrayList<>();
-    long refs = 0;
-    for (var header : HeaderPage.scan(rows, id -> !reclaimed.contains(id), from, limit)) {
-      found.add(describe(header));
-      refs += found.getLast().refs().length;
-      if (refs >= SCAN_REFS) {
-        break;
-      }
-    }
+    LongAdder refs = new LongAdder();
+    HeaderPage.walk(
+        rows,
+        from,
+        _ -> true,
+        Integer.MAX_VALUE,
+        newest -> {
+          StoreView.Header header = reclaimed.contains(newest.id()) ? null : at(snapshot, newest);
+          if (header != null) {
+            found.add(header);
+            refs.add(header.refs().length);
+          }
+          return found.size() < limit && refs.sum() < SCAN_REFS;
+        });
     return found;
   }
 
@@ -42,14 +71,47 @@ final class CheckpointView implements StoreView {
       if (page == null || page.number() != HeaderPage.numberOf(id)) {
         page = HeaderPage.read(rows, HeaderPage.numberOf(id));
       }
-      var header = page.get(id);
+      var newest = page.get(id);
+      StoreView.Header header = newest == null ? null : at(snapshot, newest);
       if (header != null) {
-        visitor.accept(describe(header));
+        visitor.accept(header);
       }
     }
   }
 
-  private StoreView.Header describe(winnow.store.objects.Header header) {
+  @Override
+  public Edits edits(long base, Place from, int limit) {
+    List<Edit> found = new ArrayList<>();
+    long refs = 0;
+    Place next = Place.END;
+    for (var newest : HeaderPage.scan(rows, id -> !reclaimed.contains(id), from.id(), limit)) {
+      long id = newest.id();
+      long tid = id == from.id() ? Math.max(base, from.afterTid()) : base;
+      StoreView.Header before = tid < newest.version() ? at(tid, newest) : null;
+      while (tid < newest.version()) {
+        if (found.size() == limit || refs >= SCAN_REFS) {
+          return new Edits(found, new Place(id, tid));
+        }
+        tid = OldVersions.nextWrite(rows, newest, tid);
+        StoreView.Header after = Objects.requireNonNull(at(tid, newest));
+        long[] had = before == null ? NO_REFS : before.refs();
+        found.add(
+            new Edit(
+                tid, id, before == null, after.size(), ReferenceDiff.of(id, had, after.refs())));
+        refs += had.length + after.refs().length;
+        before = after;
+      }
+      next = id == Long.MAX_VALUE ? Place.END : new Place(id + 1, 0);
+    }
+    return new Edits(found, next);
+  }
+
+  /** Null if the object was created later. */
+  private StoreView.@Nullable Header at(long tid, winnow.store.objects.Header newest) {
+    var header = OldVersions.at(rows, newest, tid);
+    if (header == null) {
+      return null;
+    }
     Body body = header.body();
     return new StoreView.Header(
         header.id(), header.version(), body.size(), body.checksum(), header.refs(rows));

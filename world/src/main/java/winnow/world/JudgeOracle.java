@@ -42,12 +42,19 @@ public final class JudgeOracle {
   private Judged judged = Judged.NOTHING;
   private IdSet goneAtBuild = new IdSet();
   private boolean awaitsOldGarbage;
+  private long base;
+  private boolean excused;
 
   /**
    * @param onWrong is told what is wrong, and must throw
    */
   public JudgeOracle(Consumer<String> onWrong) {
-    this.onWrong = onWrong;
+    this.onWrong =
+        wrong -> {
+          if (!excused) {
+            onWrong.accept(wrong);
+          }
+        };
   }
 
   public Judged judged() {
@@ -69,6 +76,11 @@ public final class JudgeOracle {
     return pieces.stream().anyMatch(piece -> piece.revived().contains(id));
   }
 
+  /** For a test that has damaged the index, from which the judge cannot help reading. */
+  public void excuseUntilRebuilt() {
+    excused = true;
+  }
+
   public void committed(long tid, List<Write> writes) {
     commits.put(tid, writes);
   }
@@ -77,8 +89,12 @@ public final class JudgeOracle {
     reclaimed.add(id);
   }
 
-  /** A new index is built at this marker. Its first verdict marks all the garbage of some TID. */
-  public void rebuild(long marker) {
+  /**
+   * A new index is built at this marker. Its first verdict marks all the garbage as of its base.
+   */
+  public void rebuild(long marker, long newBase) {
+    base = newBase;
+    excused = false;
     judged = Judged.builtAt(marker);
     awaitsOldGarbage = true;
     goneAtBuild = reclaimed.copy();
@@ -108,7 +124,7 @@ public final class JudgeOracle {
       pins.addAll(verdict.result().pins());
 
       follow(verdict);
-      List<Size> expected = awaitsOldGarbage ? markOldGarbage(through) : replayThrough(through);
+      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replayThrough(through);
       expected.forEach(size -> sizes.put(size.commit(), size));
       require(
           verdict.sizes().equals(expected),
@@ -139,18 +155,29 @@ public final class JudgeOracle {
     orphans.ids().forEach(id -> loggedMarks.put(id, orphans.commit()));
   }
 
-  private List<Size> markOldGarbage(long tid) {
+  /** The verdict may give it to any commits through the base, with sizes that are not too small. */
+  private List<Size> markOldGarbage(JudgeRecord.Verdict verdict) {
+    require(verdict.result().through() == base, "the old garbage is not as of " + base);
     awaitsOldGarbage = false;
-    commits.headMap(tid, true).values().forEach(this::write);
-    reachable = reach(tid, List.of());
-    graph
-        .keySet()
-        .longStream()
-        .filter(id -> !reachable.contains(id))
-        .forEach(id -> trueMarks.put(id, tid));
-    return trueMarks.isEmpty()
-        ? List.of()
-        : List.of(new Size(tid, trueMarks.size(), reachable.size()));
+    commits.headMap(base, true).values().forEach(this::write);
+    reachable = reach(base, List.of());
+    Map<Long, Long> counts = new TreeMap<>();
+    for (long id : graph.keySet().toLongArray()) {
+      if (!reachable.contains(id)) {
+        long commit = Math.min(base, loggedMarks.getOrDefault(id, base));
+        trueMarks.put(id, commit);
+        counts.merge(commit, 1L, Long::sum);
+      }
+    }
+    List<Size> expected = new ArrayList<>();
+    counts.forEach(
+        (commit, count) ->
+            expected.add(
+                verdict.sizes().stream()
+                    .filter(size -> size.commit() == commit && size.objects() >= count)
+                    .findAny()
+                    .orElse(new Size(commit, count, reachable.size() + count))));
+    return expected;
   }
 
   private List<Size> replayThrough(long through) {

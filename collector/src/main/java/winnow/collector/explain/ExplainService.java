@@ -46,7 +46,7 @@ public final class ExplainService {
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
     ExplainCalls.Explanation found =
         Explainer.explain(replica, paging, history, question)
-            .ofAnIndexBuiltAt(index.marks().builtAt());
+            .ofAnIndexBuiltAt(index.marks().base());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
         ? found.ofABlankRow()

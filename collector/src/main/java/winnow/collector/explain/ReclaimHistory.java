@@ -8,6 +8,9 @@ import winnow.collector.index.Row;
 import winnow.collector.index.trash.Mark;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
 
 /**
  * A bounded memory of one partition's reclaimed objects. Nothing but {@code explain} reads it.
@@ -34,6 +37,11 @@ public final class ReclaimHistory implements Index.Departures {
     reclaims = new Ring<>(replica, 'h', Reclaim.class, ringBytes);
     tops = new Ring<>(replica, 'i', Runs.class, ringBytes);
     branches = new Ring<>(replica, 'j', Runs.class, ringBytes);
+  }
+
+  /** Blocks. The stores know nothing of this, so a new index takes it over from the old. */
+  public static List<RowPage.Row> rowsIn(KeyValueReader table) {
+    return RowPage.read(table, Keys.of('h'), Keys.after('j'), Integer.MAX_VALUE).rows();
   }
 
   @Override

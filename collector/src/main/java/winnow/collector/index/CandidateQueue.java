@@ -179,7 +179,7 @@ public final class CandidateQueue {
   public long oldestDueMs(long position) {
     Map.Entry<Long, Long> handedOn = older.higherEntry(position);
     long listedMs = firstListedMs(position);
-    boolean awaitsTheJudge = nextDue > horizon.getAsLong() && nextDue <= replica.time().floor();
+    boolean awaitsTheJudge = nextDue <= replica.time().floor();
     return Math.min(
         awaitsTheJudge ? dueTimes.dueMs(nextDue, listedMs) : listedMs,
         handedOn == null ? Long.MAX_VALUE : handedOn.getValue());

@@ -2,9 +2,11 @@ package winnow.collector.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.collector.index.trash.Trash;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.view.IndexView;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
@@ -24,6 +26,11 @@ public final class FrozenIndex implements IndexView {
     referrers = new LinkChunks(stored, LinkChunks.REFERRERS, limits);
   }
 
+  /** Blocks. Such a table is never read: the index is built again. */
+  public static boolean isOfOldFormat(KeyValueReader table) {
+    return IndexHeader.isOfOldFormat(table);
+  }
+
   @Override
   public List<IndexView.Row> scan(long from, int limit) {
     List<IndexView.Row> found = new ArrayList<>();
@@ -34,7 +41,17 @@ public final class FrozenIndex implements IndexView {
       long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
       boolean dead = reclaimed.contains(id);
       Rank rank = dead || id == Ids.ROOT ? Rank.BOTTOM : row.rank();
-      found.add(new IndexView.Row(id, dead, row.size(), rank, out, in));
+      found.add(
+          new IndexView.Row(
+              id,
+              dead,
+              row.size(),
+              rank,
+              row.used(),
+              row.mark().commit(),
+              row.hints().support(),
+              out,
+              in));
       refs += out.length;
       if (refs >= SCAN_REFS) {
         break;
@@ -46,5 +63,17 @@ public final class FrozenIndex implements IndexView {
   @Override
   public IdSet queued() {
     return CandidateQueue.queued(stored);
+  }
+
+  @Override
+  public Judged judged() {
+    return Marks.judgedIn(stored);
+  }
+
+  @Override
+  public IdSet largeDetaches() {
+    IdSet ids = new IdSet();
+    new Trash(stored).large().forEach(detach -> ids.addAll(detach.ids()));
+    return ids.without(reclaimed.among(ids));
   }
 }

@@ -164,7 +164,14 @@ public final class Index {
   /** Applies the rest of a commit in the middle of which the copy was last saved. */
   public void finishCommit(Runnable maySave) {
     OpenCommit.savedIn(replica.rows())
+        .filter(_ -> !WindowReplay.isUnfinished(replica.rows()))
         .ifPresent(commit -> analyse(replica.position(), commit, maySave));
+  }
+
+  /** Applies a commit from before the build's marker, or the rest of it. */
+  void replay(long tid, Share.Uses commit, Runnable maySave) {
+    Rows stored = replica.rows();
+    analyse(tid, OpenCommit.savedIn(stored).orElse(new OpenCommit(stored, commit.uses())), maySave);
   }
 
   public void tick(long tid, Notice.Tick tick) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import winnow.collector.index.block.BlockWriter;
 import winnow.collector.index.sort.EdgeSorter;
@@ -16,13 +17,12 @@ import winnow.replica.Rows;
 import winnow.runtime.DataFile;
 
 /**
- * Builds an index partition from the stores' graph at a marker. References come in any order, and
- * wait in a scratch file until all are there. Each row is then written once, in the order of ids.
- * The partition's own objects come from one source, and so ascend already.
+ * Builds an index partition from the stores' graph as of a build's base. References come in any
+ * order, and wait in a scratch file until all are there. Each row is then written once, in the
+ * order of ids. The partition's own objects come from one source, and so ascend already.
  *
- * <p>Nothing is known of earlier uses, so every object counts as used at the marker, and its window
- * starts again. Its hint is its lowest referrer, until a flood from the root finds a better. A sole
- * referrer is its support.
+ * <p>Every object counts as used at the base, and a {@link WindowReplay} brings its later uses. A
+ * sole referrer is its support. Otherwise it has none, until a flood from the root finds one.
  */
 public final class IndexBuilder implements ReplicaKind.Builder {
   public static final Codec<Part> PARTS = Codec.of(Part.class);
@@ -37,8 +37,20 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   /** One of the partition's objects, with its referents in ascending order. */
   public record Own(long id, int size, long[] referents) {}
 
-  /** Some of the partition's objects, ascending, and some references into it. */
-  public record Part(List<Own> objects, long[] targets, long[] referrers) {
+  /**
+   * Some of the partition's objects, ascending, and some references into it; or its shares of some
+   * of the window's commits.
+   */
+  public record Part(
+      List<Own> objects, long[] targets, long[] referrers, List<WindowReplay.Step> commits) {
+    public Part(List<Own> objects, long[] targets, long[] referrers) {
+      this(objects, targets, referrers, List.of());
+    }
+
+    public static Part ofWindow(List<WindowReplay.Step> commits) {
+      return new Part(List.of(), NO_IDS, NO_IDS, commits);
+    }
+
     /** A sum of hashes, so that equal graphs give equal totals however they are sliced. */
     public long sum() {
       long sum = 0;
@@ -48,11 +60,15 @@ public final class IndexBuilder implements ReplicaKind.Builder {
       for (int i = 0; i < targets.length; i++) {
         sum += edgeHash(targets[i], referrers[i]);
       }
+      for (WindowReplay.Step commit : commits) {
+        sum += hash(hash(0, ~commit.tid()), Arrays.hashCode(commit.share()));
+      }
       return sum;
     }
   }
 
-  private final long marker;
+  private final Rows stored;
+  private final long base;
   private final CollectorTuning limits;
   private final IndexHeader census;
   private final BlockWriter rows;
@@ -64,6 +80,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
   /** Objects with many referents, each read only when its row is written. */
   private final Spool spooledWide;
 
+  private final Spool spooledCommits;
   private final ArrayDeque<Own> objects = new ArrayDeque<>();
   private final LongArrayList gathered = new LongArrayList();
 
@@ -72,17 +89,20 @@ public final class IndexBuilder implements ReplicaKind.Builder {
 
   private long sum;
 
-  public IndexBuilder(Rows stored, DataFile scratch, long marker, CollectorTuning limits) {
-    this.marker = marker;
+  public IndexBuilder(
+      Rows stored, DataFile scratch, long marker, long base, CollectorTuning limits) {
+    this.stored = stored;
+    this.base = base;
     this.limits = limits;
     census = new IndexHeader(stored);
-    Marks.noteBuild(stored, marker);
+    Marks.noteBuild(stored, marker, base);
     rows = new BlockWriter(stored, limits.storage().blockRows());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     edges = new EdgeSorter(scratch, limits.storage().runEdges(), limits.storage().frameEdges());
     spooledObjects = new Spool(scratch);
     spooledWide = new Spool(scratch);
+    spooledCommits = new Spool(scratch);
   }
 
   @Override
@@ -92,6 +112,10 @@ public final class IndexBuilder implements ReplicaKind.Builder {
       if (part.referrers()[i] > takenThrough) {
         edges.add(part.targets()[i], part.referrers()[i]);
       }
+    }
+    var commits = part.commits().stream().filter(commit -> commit.tid() > takenThrough).toList();
+    if (!commits.isEmpty()) {
+      spooledCommits.add(PARTS.encode(Part.ofWindow(commits)));
     }
     List<Own> fresh = part.objects().stream().filter(own -> own.id() > takenThrough).toList();
     int each = limits.storage().frameEdges();
@@ -119,6 +143,12 @@ public final class IndexBuilder implements ReplicaKind.Builder {
 
   @Override
   public boolean writeSome() {
+    if (!spooledCommits.isEmpty()) {
+      Part part = PARTS.decode(spooledCommits.remove());
+      WindowReplay.store(part.commits(), stored);
+      sum += part.sum();
+      return true;
+    }
     edges.endRun();
     for (long work = 0; work < limits.storage().buildStepLinks(); ) {
       if (objects.isEmpty() && !spooledObjects.isEmpty()) {
@@ -173,7 +203,7 @@ public final class IndexBuilder implements ReplicaKind.Builder {
         new Row(
             id,
             size,
-            marker,
+            base,
             0,
             referents.add(id, row.referents(), out),
             all,

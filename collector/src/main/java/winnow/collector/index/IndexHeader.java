@@ -1,10 +1,9 @@
 package winnow.collector.index;
 
-import java.util.List;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
-import winnow.runtime.KeyValues;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /** The index's format, and how many rows it has and has lost since it was last compacted. */
@@ -21,6 +20,7 @@ final class IndexHeader {
   IndexHeader(Rows stored) {
     this.stored = stored;
     byte[] saved = stored.get(KEY);
+    changed = saved == null;
     if (saved != null) {
       Decoder in = new Decoder(saved).requireFormat(FORMAT, "the index");
       rows = in.number();
@@ -28,15 +28,10 @@ final class IndexHeader {
     }
   }
 
-  /** Marks an older table as of this format, so that no older release opens it half converted. */
-  static void raiseFormat(KeyValues table) {
+  /** Whether an earlier release wrote the table. It gave one that never had a row no header. */
+  static boolean isOfOldFormat(KeyValueReader table) {
     byte[] saved = table.get(KEY);
-    if (saved != null) {
-      Decoder in = new Decoder(saved);
-      if (in.format(OLDEST_FORMAT, FORMAT, "the index") < FORMAT) {
-        table.write(List.of(new KeyValues.Change(KEY, encode(in.number(), in.number()))));
-      }
-    }
+    return saved == null || new Decoder(saved).format(OLDEST_FORMAT, FORMAT, "the index") < FORMAT;
   }
 
   private static byte[] encode(long rows, long removed) {

@@ -30,8 +30,8 @@ public final class Marks {
   private static final byte[] KEY = Keys.of('k');
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
-  /** {@code builtAt} is the marker of the build that made this index, or 0. */
-  private record Saved(long builtAt, Judged judged) {}
+  /** The marker and the base of the build that made this index are 0 if none did. */
+  private record Saved(long builtAt, long base, Judged judged) {}
 
   /** One commit's new orphans in this partition. */
   private record Found(Trash.Entry entry, IdSet ids, List<Detach.Group> groups, boolean isLarge) {}
@@ -44,6 +44,7 @@ public final class Marks {
   private final Drafts drafts;
   private final int mostInRows;
   private final long builtAt;
+  private final long base;
   private Judged judged;
 
   Marks(Rows stored, RowTable rows, LinkChunks referrers, Dates dates, CollectorTuning limits) {
@@ -56,12 +57,13 @@ public final class Marks {
     mostInRows = limits.sweepCandidates();
     Saved saved = savedIn(stored);
     builtAt = saved.builtAt();
+    base = saved.base();
     judged = saved.judged();
   }
 
   /** For a new index, whose old garbage has yet to be marked. */
-  static void noteBuild(Rows stored, long marker) {
-    stored.put(KEY, CODEC.encode(new Saved(marker, Judged.builtAt(marker))));
+  static void noteBuild(Rows stored, long marker, long base) {
+    stored.put(KEY, CODEC.encode(new Saved(marker, base, Judged.builtAt(marker))));
   }
 
   static Judged judgedIn(KeyValueReader stored) {
@@ -70,7 +72,7 @@ public final class Marks {
 
   private static Saved savedIn(KeyValueReader stored) {
     byte[] saved = stored.get(KEY);
-    return saved == null ? new Saved(0, Judged.NOTHING) : CODEC.decode(saved);
+    return saved == null ? new Saved(0, 0, Judged.NOTHING) : CODEC.decode(saved);
   }
 
   public Judged judged() {
@@ -80,6 +82,11 @@ public final class Marks {
   /** The marker of the build that made this index, or 0. */
   public long builtAt() {
     return builtAt;
+  }
+
+  /** The TID as of which that build wrote its rows. It stands for every earlier use. */
+  public long base() {
+    return base;
   }
 
   /** Whether this index was built, and the garbage that it was built with has no mark yet. */
@@ -137,7 +144,7 @@ public final class Marks {
     Map<Long, Found> found = new HashMap<>();
     for (JudgeRecord.Size size : verdict.sizes()) {
       List<Detach.Group> listed = groups.get(size.commit());
-      List<Detach.Group> own = listed == null ? draft.groups() : listed;
+      List<Detach.Group> own = listed == null ? draft.groups(size.commit()) : listed;
       if (!own.isEmpty()) {
         found.put(size.commit(), mark(size, own, listed == null));
       }
@@ -154,7 +161,7 @@ public final class Marks {
         });
     found.values().forEach(this::list);
     judged = verdict.result();
-    stored.put(KEY, CODEC.encode(new Saved(builtAt, judged)));
+    stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
   }
 
   private void revive(IdSet ids) {

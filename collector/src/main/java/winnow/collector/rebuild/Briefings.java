@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.Role;
+import winnow.model.message.BuildCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Promise;
 
@@ -28,11 +29,12 @@ final class Briefings {
   }
 
   /** With few partitions, each request may as well carry the list. */
-  GraphSender.Send request(int partition, long marker, long from) {
+  GraphSender.Send request(int partition, BuildCalls.Build build, long from) {
     boolean few = cluster.topology().partitions() <= last.size();
     return new GraphSender.Send(
         partition,
-        marker,
+        build.marker(),
+        build.base(),
         from,
         GraphSender.nameOf(receivers),
         few ? List.copyOf(receivers) : List.of());

@@ -1,15 +1,22 @@
 package winnow.collector.rebuild;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.message.Request;
 import winnow.replica.RefillCalls;
+import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
 import winnow.runtime.Retries;
+import winnow.runtime.Unavailable;
 
 /**
  * How a build calls the index copies. It is the one job in which every store talks to every
@@ -39,6 +46,39 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
     for (boolean done = false; !done; ) {
       done = ask(address, request).done();
     }
+  }
+
+  /**
+   * In a fiber: gives each receiver its partition's part of a slice, if there is one. Returns those
+   * that may have missed it.
+   *
+   * @param next where the source's next slice begins
+   */
+  List<Receiver> deliver(
+      List<Receiver> receivers, int source, long next, Map<Integer, byte[]> parts) {
+    List<Receiver> wanted = new ArrayList<>(receivers);
+    wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
+    // Each store starts at another place, or all would call the same few collectors at once.
+    int partitions = (int) receivers.stream().map(Receiver::partition).distinct().count();
+    Collections.rotate(wanted, -source * wanted.size() / Math.max(1, partitions));
+    List<Receiver> failed = new ArrayList<>();
+    forEach(
+        wanted,
+        receiver -> {
+          try {
+            askUntilDone(
+                receiver.address(),
+                new RefillCalls.Add(
+                    receiver.partition(),
+                    receiver.session(),
+                    source,
+                    next == Slices.END ? Long.MAX_VALUE : next - 1,
+                    Objects.requireNonNull(parts.get(receiver.partition()))));
+          } catch (Unavailable e) {
+            failed.add(receiver);
+          }
+        });
+    return failed;
   }
 
   private <T> void forEach(List<T> items, int atOnce, Consumer<T> work) {

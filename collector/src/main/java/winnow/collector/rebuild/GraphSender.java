@@ -4,11 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -19,14 +18,12 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.model.view.StoreView;
 import winnow.model.view.View;
-import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
-import winnow.runtime.Unavailable;
 
 /**
- * A store copy's part in bootstrap. It scans its checkpoint once, and sends each object and each
- * reference straight to the index copies that need it.
+ * A store copy's part in a build. It sends each object and each reference, as of the build's base,
+ * straight to the index copies that need it. The later writes go to the {@link WindowSender}.
  */
 public final class GraphSender {
   /**
@@ -52,8 +49,13 @@ public final class GraphSender {
    * @param receivers that list, or nothing if it is left to a {@link Brief}
    */
   @RequestId(0x5d0120f565dc68fbL)
-  record Send(int partition, long marker, long from, long listName, List<Receiver> receivers)
+  record Send(
+      int partition, long marker, long base, long from, long listName, List<Receiver> receivers)
       implements Request<Sent> {}
+
+  @RequestId(0x41d7e0a6b9c3528eL)
+  record GetEdits(int partition, long marker, long base, StoreView.Place from)
+      implements Request<StoreView.Edits> {}
 
   /** The copy keeps the list for as long as slices are asked of it. */
   @RequestId(0x98e2358c4b404c84L)
@@ -80,13 +82,14 @@ public final class GraphSender {
   }
 
   private final Replica replica;
-  private final Slices<StoreView, StoreView.Header> slices;
+  private final Function<Replica.Checkpoint, StoreView> view;
   private List<Receiver> briefed = List.of();
   private long askedAtMs;
 
   /** Serves bootstraps for as long as the copy lives. */
   public static void attach(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
-    GraphSender sender = new GraphSender(replica, new Slices<>(replica, view));
+    GraphSender sender = new GraphSender(replica, view);
+    replica.network().serve(GetEdits.class, replica.partition(), sender::edits);
     replica.network().serve(Send.class, replica.partition(), sender::send);
     replica.network().serve(Brief.class, replica.partition(), sender::brief);
   }
@@ -96,9 +99,9 @@ public final class GraphSender {
     return receivers.stream().mapToLong(Receiver::session).sum();
   }
 
-  private GraphSender(Replica replica, Slices<StoreView, StoreView.Header> slices) {
+  private GraphSender(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
     this.replica = replica;
-    this.slices = slices;
+    this.view = view;
   }
 
   private Request.Done brief(Brief request) {
@@ -125,6 +128,8 @@ public final class GraphSender {
     }
     askedAtMs = replica.loop().millis();
     long endMs = askedAtMs + PATIENCE_MS;
+    Slices<StoreView, StoreView.Header> slices =
+        new Slices<>(replica, checkpoint -> view.apply(checkpoint).asOf(request.base()));
     return slices.holding(
         SLICE_BYTES,
         own ->
@@ -171,32 +176,28 @@ public final class GraphSender {
               }
             });
 
-    List<Receiver> wanted = new ArrayList<>(receivers);
-    wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
-    // Each store starts at another place, or all would call the same few collectors at once.
-    Collections.rotate(wanted, -request.partition() * wanted.size() / partitions);
-    List<Receiver> failed = new ArrayList<>();
     Fanout fanout =
         new Fanout(
             replica.loop(),
             replica.network(),
             replica.tuning(CollectorTuning.STANDARD).sweeping().buildCalls());
-    fanout.forEach(
-        wanted,
-        receiver -> {
-          try {
-            fanout.askUntilDone(
-                receiver.address(),
-                new RefillCalls.Add(
-                    receiver.partition(),
-                    receiver.session(),
-                    request.partition(),
-                    next == Slices.END ? Long.MAX_VALUE : next - 1,
-                    Objects.requireNonNull(parts.get(receiver.partition()))));
-          } catch (Unavailable e) {
-            failed.add(receiver);
-          }
+    return new Sent(next, sums, fanout.deliver(receivers, request.partition(), next, parts), false);
+  }
+
+  private StoreView.Edits edits(GetEdits request) {
+    Slices<StoreView, StoreView.Header> slices = new Slices<>(replica, view);
+    List<StoreView.Edit> edits = new ArrayList<>();
+    LongAdder links = new LongAdder();
+    var next = new AtomicReference<>(request.from());
+    slices.slice(
+        request.marker(),
+        frozen -> {
+          StoreView.Edits some = frozen.edits(request.base(), next.get(), slices.stepRows());
+          edits.addAll(some.edits());
+          some.edits().forEach(edit -> links.add(WindowSender.weight(edit)));
+          next.set(some.next());
+          return !some.next().equals(StoreView.Place.END) && links.sum() < View.SCAN_REFS;
         });
-    return new Sent(next, sums, failed, false);
+    return new StoreView.Edits(edits, next.get());
   }
 }

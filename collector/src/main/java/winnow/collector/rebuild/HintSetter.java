@@ -12,6 +12,7 @@ import java.util.Set;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
@@ -23,8 +24,9 @@ import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
 /**
- * An index copy's part in a {@link HintFlood}. It reads each level in the order of ids. It keeps a
- * bounded share of a level, so the widest levels of a huge graph get no supports.
+ * An index copy's part in a {@link HintFlood}. It reads each level in the order of ids, and as of
+ * the build's base, which is where the judge starts. It keeps a bounded share of a level, so the
+ * widest levels of a huge graph get no supports.
  */
 public final class HintSetter {
   private static final long FORGET_CHECK_MS = 5_000;
@@ -106,7 +108,7 @@ public final class HintSetter {
     replica.network().serve(Reach.class, replica.partition(), setter::reach);
     replica.network().serve(Step.class, replica.partition(), setter::step);
     replica.network().serve(SetHints.class, replica.partition(), setter::setHints);
-    replica.loop().repeat(FORGET_CHECK_MS, setter::forgetOnceRanked);
+    replica.loop().repeat(FORGET_CHECK_MS, setter::forgetOnceJudged);
   }
 
   private HintSetter(Replica replica, Index index) {
@@ -181,11 +183,12 @@ public final class HintSetter {
   }
 
   private Reading reading(long marker) {
-    var view = new Viewpoint(marker, 0, true, replica.time().clockMs());
+    var lens = new Lens(Lens.Side.PAST, index.marks().base(), 0);
+    var view = new Viewpoint(marker, 0, true, replica.time().clockMs(), lens);
     return new Reading(replica, index, view, "hint_rows_read");
   }
 
-  private void forgetOnceRanked() {
+  private void forgetOnceJudged() {
     if (!index.marks().awaitsOldGarbage()) {
       levels.clear();
       memory = 0;
@@ -218,7 +221,7 @@ public final class HintSetter {
         levels.computeIfAbsent(~step.level(), (int _) -> new Pairs()).add(id, parent);
         putOffIds++;
       } else if (visited.add(id)) {
-        if (!row.isSupported() || row.lead() != parent) {
+        if (!row.isSupported() || row.hints().support() != parent) {
           index.noteParent(id, parent);
           changed.add(id, parent);
           countUnsent();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,11 +15,16 @@ import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.BuildCalls;
+import winnow.model.message.BuildCalls.Build;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.RefillCalls;
 import winnow.replica.Slices;
+import winnow.replica.rebuild.BuildAudit;
+import winnow.replica.rebuild.BuildAudit.Result;
+import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -28,10 +34,12 @@ import winnow.runtime.Unavailable;
  * Builds the whole index from the stores while commits go on: after an import, when every copy of a
  * partition is lost, or on an operator's order. The ledger refuses sweeps until it is done.
  *
- * <p>Each index copy that is up is built from one marker, and then follows the log from there. One
- * that fails meanwhile drops out, and later copies a peer. If a partition loses all, the work
- * starts again at a new marker. If this node dies, its {@link RebuildScheduler deputy} goes on from
- * its last report.
+ * <p>It reads the stores' checkpoints at one marker. Each index copy that is up gets the graph as
+ * it was at the floor, replays the window's commits, and follows the log from the marker. So the
+ * judge finds again what each of those commits detached, and no window starts again. A copy that
+ * fails meanwhile drops out, and later copies a peer. If a partition loses all, the work starts
+ * again at a new marker. If this node dies, its {@link RebuildScheduler deputy} goes on from its
+ * last report.
  *
  * <p>A build is proven twice. Each copy must have taken exactly the sum that the stores sent it,
  * and an audit must then find its rows equal to the stores.
@@ -43,7 +51,7 @@ public final class IndexRebuild {
   private static final long REPORT_MS = 2_000;
   private static final int CLAIM_ATTEMPTS = 3;
   static final long SLICE_TIMEOUT_MS = 180_000;
-  private static final long SEED_PATIENCE_MS = 600_000;
+  private static final long AUDIT_PATIENCE_MS = 600_000;
 
   private final Loop loop;
   private final Network network;
@@ -51,6 +59,8 @@ public final class IndexRebuild {
   private final Fanout fanout;
   private final HintFlood hints;
   private final Briefings briefings;
+  private final WindowSender window;
+  private final Build build;
   private final long marker;
   private final int takeovers;
   private final Optional<String> deputy;
@@ -63,33 +73,40 @@ public final class IndexRebuild {
   private boolean hinted;
 
   private boolean written;
+  private boolean released;
   private boolean ended;
   private boolean takenOver;
+  private boolean windowFailed;
 
-  /**
-   * Runs on every collector; the first that is up acts. Call on {@code loop}.
-   *
-   * @param seed in a fiber, audits the new index and queues the garbage that it holds. It returns
-   *     false if the index must be built again, or throws Unavailable
-   */
+  /** Runs on every collector; the first that is up acts. Call on {@code loop}. */
   public static void watch(
       Loop loop,
       Network network,
       Cluster cluster,
+      Disk disk,
       Member self,
       CollectorTuning limits,
-      BooleanSupplier seed) {
+      BuildAudit.Starter audit) {
     RebuildScheduler turn = new RebuildScheduler(loop, network, cluster, self);
     RoomWait room = new RoomWait(loop, network, cluster);
+    var tidied = loop.startOffloaded(() -> WindowSender.deleteTable(disk));
     loop.repeat(
         CHECK_MS,
         () -> {
+          tidied.await();
           Optional<Progress> from = turn.take();
-          if (from.isPresent()) {
+          if (from.isEmpty()) {
+            return;
+          }
+          IndexRebuild attempt = null;
+          try {
+            Build build = cluster.askLedger(new BuildCalls.GetBuild(from.get().marker()));
             var deputy = turn.others().stream().findFirst();
-            turn.end(
-                new IndexRebuild(loop, network, cluster, limits, from.get(), deputy)
-                    .run(seed, room));
+            attempt =
+                new IndexRebuild(loop, network, cluster, disk, limits, build, from.get(), deputy);
+            attempt.run(audit, room);
+          } finally {
+            turn.end(attempt != null && attempt.takenOver, attempt != null && attempt.windowFailed);
           }
         });
   }
@@ -98,9 +115,12 @@ public final class IndexRebuild {
       Loop loop,
       Network network,
       Cluster cluster,
+      Disk disk,
       CollectorTuning limits,
+      Build build,
       Progress from,
       Optional<String> deputy) {
+    this.build = build;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
@@ -109,6 +129,7 @@ public final class IndexRebuild {
     marker = from.marker();
     takeovers = from.takeovers();
     hints = new HintFlood(fanout, marker, limits);
+    window = new WindowSender(fanout, cluster, disk, build, limits.storage().runEdges());
     receivers = new ArrayList<>(from.receivers());
     briefings = new Briefings(cluster, receivers, fanout.callsAtOnce());
     next = from.next().clone();
@@ -117,24 +138,15 @@ public final class IndexRebuild {
     hinted = from.hinted();
   }
 
-  /** Returns whether the deputy has taken the build over. */
-  private boolean run(BooleanSupplier seed, RoomWait room) {
+  private void run(BuildAudit.Starter audit, RoomWait room) {
     String how = receivers.isEmpty() ? "building" : "going on with building";
-    LOG.info("{} the index from the stores, as of TID {}", how, marker);
+    LOG.info("{} the index from the stores, from TID {} through {}", how, build.base(), marker);
     try {
-      build();
-      LOG.info("the new copies are written, and will be audited once they have caught up");
-      Promise<Boolean> audited = loop.fork(() -> seedOnceCaughtUp(seed));
-      Promise<Boolean> flooded = loop.fork(() -> setHints(audited::isDone));
-      if (!audited.await()) {
-        throw new Unavailable("its audit found that it differs from the stores");
-      }
-      flooded.await();
-      requireTheBuild();
-      cluster.submit(new LedgerRecord.Rebuilt(marker));
+      buildAndAudit(audit);
       LOG.info("the index is built");
       room.reset();
     } catch (Unavailable e) {
+      windowFailed |= window.failedHere();
       LOG.warn(
           "building the index {}: {}", takenOver ? "has moved" : "starts again", e.getMessage());
       if (!takenOver) {
@@ -142,20 +154,52 @@ public final class IndexRebuild {
       }
     }
     ended = true;
-    return takenOver;
   }
 
-  private void build() {
+  /** The checkpoints are kept to the end, since a deputy would look for the old garbage again. */
+  private void buildAndAudit(BuildAudit.Starter auditor) {
     Topology topology = cluster.topology();
     var checkpoints = new Checkpoints(loop, network, topology, marker, Role.STORE);
     try {
+      BuildAudit audit = auditor.start(build, () -> !released && !takenOver);
+      write(topology);
+      LOG.info("the new copies are written, and will be audited once they have caught up");
+      Promise<Result> audited = loop.fork(() -> insist(audit::check));
+      Promise<Boolean> flooded = loop.fork(() -> setHints(audited::isDone));
+      if (audited.await() != Result.KEEP) {
+        windowFailed = audited.await() == Result.BUILD_WITHOUT_WINDOW;
+        throw new Unavailable(
+            windowFailed ? "its audit found a fault" : "the stores have lost its checkpoints");
+      }
+      flooded.await();
+      insist(
+          () -> {
+            requireTheBuild();
+            audit.logOldGarbage();
+            return cluster.submit(new LedgerRecord.Rebuilt(marker, build.base()));
+          });
+    } finally {
+      released = true;
+      if (takenOver) {
+        checkpoints.handOver();
+      } else {
+        checkpoints.close();
+      }
+    }
+  }
+
+  private void write(Topology topology) {
+    try (window) {
       loop.spawn(this::keepSessions);
       if (receivers.isEmpty()) {
         fanout.forEach(partitions(), partition -> begin(partition, topology));
       }
       requireEveryPartition();
       loop.spawn(this::keepReporting);
-      fanout.forAllAtOnce(partitions(), this::sendAll);
+      List<Promise<Boolean>> graph =
+          partitions().stream().map(partition -> loop.fork(() -> sendGraph(partition))).toList();
+      sendWindow();
+      Promise.awaitAll(graph);
       report();
       requireTheBuild();
       LOG.info("the stores have sent their objects, and the new copies are writing their rows");
@@ -164,11 +208,6 @@ public final class IndexRebuild {
     } finally {
       written = true;
       report();
-      if (takenOver) {
-        checkpoints.handOver();
-      } else {
-        checkpoints.close();
-      }
     }
   }
 
@@ -228,7 +267,8 @@ public final class IndexRebuild {
 
   private void begin(int partition, String address) {
     try {
-      long session = fanout.ask(address, new RefillCalls.Begin(partition, marker)).id();
+      long session =
+          fanout.ask(address, new RefillCalls.Begin(partition, marker, build.base())).id();
       receivers.add(new Receiver(partition, address, session));
     } catch (Unavailable e) {
       LOG.warn("{} takes no part in building partition {}: {}", address, partition, e.getMessage());
@@ -247,21 +287,43 @@ public final class IndexRebuild {
     }
   }
 
-  private void sendAll(int partition) {
-    while (next[partition] != Slices.END && !written && !takenOver) {
+  private boolean isSending() {
+    return !written && !takenOver;
+  }
+
+  private boolean sendGraph(int partition) {
+    while (next[partition] != Slices.END && isSending()) {
       GraphSender.Sent sent =
           cluster.askCopy(
-              Role.STORE, briefings.request(partition, marker, next[partition]), SLICE_TIMEOUT_MS);
+              Role.STORE, briefings.request(partition, build, next[partition]), SLICE_TIMEOUT_MS);
       if (sent.needsBriefing()) {
         briefings.brief(partition);
-        continue;
+      } else {
+        noteSent(partition, sent.next(), sent.sums(), sent.failed());
       }
-      if (receivers.removeAll(sent.failed())) {
-        requireEveryPartition();
-      }
-      Arrays.setAll(sums, to -> sums[to] + sent.sums()[to]);
-      next[partition] = sent.next();
     }
+    return true;
+  }
+
+  private void sendWindow() {
+    int source = next.length - 1;
+    if (next[source] == Slices.END || !build.replaysCommits()) {
+      return;
+    }
+    window.gather(next[source], this::isSending);
+    while (next[source] != Slices.END && isSending()) {
+      WindowSender.Slice slice = window.slice(next[source]);
+      List<Receiver> failed = fanout.deliver(receivers, source, slice.next(), slice.parts());
+      noteSent(source, slice.next(), slice.sums(), failed);
+    }
+  }
+
+  private void noteSent(int source, long nextSlice, long[] sentSums, List<Receiver> failed) {
+    if (receivers.removeAll(failed)) {
+      requireEveryPartition();
+    }
+    Arrays.setAll(sums, to -> sums[to] + sentSums[to]);
+    next[source] = nextSlice;
   }
 
   private void finish(Receiver receiver) {
@@ -275,20 +337,27 @@ public final class IndexRebuild {
     }
   }
 
-  /** The new copies must first work through the log since the marker. */
-  private boolean seedOnceCaughtUp(BooleanSupplier seed) {
-    long deadline = loop.millis() + SEED_PATIENCE_MS;
+  /** The new copies must first replay the window, for which they get its length, and catch up. */
+  private <T> T insist(Supplier<T> step) {
+    long deadline = loop.millis() + AUDIT_PATIENCE_MS + (marker - build.base()) / 1_000;
     while (true) {
       try {
-        return seed.getAsBoolean();
+        return step.get();
       } catch (Unavailable e) {
-        if (loop.millis() > deadline
-            || cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker) {
+        if (takenOver || loop.millis() > deadline || isReplaced()) {
           throw e;
         }
         LOG.info("the audit of the new index will be tried again: {}", e.getMessage());
         loop.sleep(CHECK_MS);
       }
+    }
+  }
+
+  private boolean isReplaced() {
+    try {
+      return cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker;
+    } catch (Unavailable e) {
+      return false;
     }
   }
 

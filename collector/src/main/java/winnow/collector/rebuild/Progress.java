@@ -9,7 +9,8 @@ import winnow.collector.rebuild.GraphSender.Receiver;
  * @param takeovers how often a deputy has taken the build over
  * @param version rises with each report, through all the build's coordinators
  * @param receivers the copies that have had every slice so far
- * @param next for each store partition, where its next slice begins
+ * @param next for each store partition, where its next slice begins; and last, the TID at which the
+ *     window's next slice does
  * @param sums for each index partition, the sum over all that the stores have sent it
  * @param hinted whether the {@link HintFlood} may have begun
  */
@@ -23,7 +24,8 @@ record Progress(
     boolean hinted) {
 
   static Progress start(long marker, int partitions) {
-    return new Progress(marker, 0, 0, List.of(), new long[partitions], new long[partitions], false);
+    return new Progress(
+        marker, 0, 0, List.of(), new long[partitions + 1], new long[partitions], false);
   }
 
   Progress takenOver() {

@@ -58,6 +58,7 @@ final class RebuildScheduler {
 
   private int ownTakeovers;
   private boolean coordinating;
+  private boolean withoutWindow;
 
   RebuildScheduler(Loop loop, Network network, Cluster cluster, Member self) {
     this.loop = loop;
@@ -91,7 +92,8 @@ final class RebuildScheduler {
   }
 
   /** The build that {@link #take} gave has ended here. */
-  void end(boolean takenOver) {
+  void end(boolean takenOver, boolean nextWithoutWindow) {
+    withoutWindow = nextWithoutWindow;
     coordinating = false;
     ownMarker = takenOver ? 0 : ownMarker;
   }
@@ -106,7 +108,7 @@ final class RebuildScheduler {
   }
 
   private Optional<Progress> start() {
-    return cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild()))
+    return cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild(withoutWindow)))
             instanceof Outcome.Accepted marker
         ? coordinate(Progress.start(marker.tid(), cluster.topology().partitions()))
         : Optional.empty();

@@ -19,7 +19,7 @@ class IndexBuilderTest {
   @Test
   void aWideListStaysOnDiskUntilItsRowIsWritten() {
     IndexBuilder builder =
-        new IndexBuilder(new Unbuffered(), watched(), 1, CollectorTuning.STANDARD);
+        new IndexBuilder(new Unbuffered(), watched(), 1, 1, CollectorTuning.STANDARD);
     long[] below = LongStream.range(0, WIDTH).toArray();
     var folder = new IndexBuilder.Own(WIDTH, 10, below);
     long[] referrers = LongStream.generate(folder::id).limit(WIDTH).toArray();

@@ -1,13 +1,9 @@
 package winnow.collector.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -16,10 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.collector.index.trash.Mark;
 import winnow.model.Rank;
-import winnow.model.codec.Encoder;
-import winnow.runtime.KeyValues;
-import winnow.runtime.Keys;
-import winnow.runtime.Unavailable;
 
 class RowTableTest {
   private static final int IDS = 20_000;
@@ -82,47 +74,6 @@ class RowTableTest {
     table.flush();
 
     assertThat(stored.bytesPut).isLessThan(100);
-  }
-
-  @Test
-  void anUpgradeThatIsCutShortGoesOnWhereItWas() {
-    NavigableMap<Long, Long> uses = new TreeMap<>();
-    for (long page = 0; page < 15_000; page += 3) {
-      Encoder out = new Encoder().raw(ByteBuffer.allocate(8).putLong(page).array(), 0, 8);
-      for (long id = page * 32; id < page * 32 + 32; id++) {
-        Encoder row = new Encoder();
-        if (id % 7 != 0) {
-          row.number(9).signed(id - page).raw(new byte[5], 0, 5);
-          uses.put(id, id);
-        }
-        out.bytes(row.toArray());
-      }
-      stored.put(Keys.of('p', page), out.toArray());
-    }
-
-    assertThatThrownBy(() -> PageUpgrade.run(failingAfterOneWrite(), CollectorTuning.STANDARD))
-        .isInstanceOf(Unavailable.class);
-    assertThat(stored.keys('m', 'm')).isPositive();
-    PageUpgrade.run(stored.table, CollectorTuning.STANDARD);
-
-    assertThat(stored.keys('p', 'p')).isZero();
-    assertThat(flushed(0)).isEqualTo(uses);
-    var table = new RowTable(stored, CollectorTuning.STANDARD);
-    assertThat(uses.keySet()).allMatch(id -> Objects.requireNonNull(table.get(id)).size() == 9);
-  }
-
-  private KeyValues failingAfterOneWrite() {
-    int[] writes = {0};
-    return (KeyValues)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {KeyValues.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("write") && ++writes[0] > 1) {
-                throw new Unavailable("the node has stopped");
-              }
-              return method.invoke(stored.table, arguments);
-            });
   }
 
   private RowTable filled() {

@@ -7,6 +7,7 @@ import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Planner;
 import winnow.ledger.placement.Truncation;
 import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.Rebuild;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
@@ -95,13 +96,13 @@ final class ClusterController {
     }
   }
 
-  /** Until a build has queued the orphans that it finds, they are due with its marker. */
+  /** Until a build has queued the orphans that it finds, they are due with its base. */
   private long settledMs(Progress copy) {
-    LedgerState.Rebuild build = state.rebuild();
+    Rebuild build = state.rebuild();
     return Longs.min(
         copy.settledMs(),
         state.handovers().oldestMsAfter(copy.position()),
-        build.wanted() ? state.handovers().dueMs(build.marker()) : Long.MAX_VALUE);
+        build.wanted() ? state.handovers().dueMs(build.base()) : Long.MAX_VALUE);
   }
 
   private void propose(Set<String> drain) {

@@ -22,6 +22,7 @@ import winnow.model.log.LedgerRecord.SkipIds;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
+import winnow.model.message.BuildCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
@@ -84,6 +85,7 @@ public final class Leader {
     router.serve(LedgerCalls.GetAge.class, Leader::age);
     router.serve(LedgerCalls.GetMoment.class, Leader::moment);
     router.serve(LedgerCalls.Submit.class, Leader::submit);
+    router.serve(BuildCalls.GetBuild.class, Leader::build);
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
     router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
@@ -293,7 +295,7 @@ public final class Leader {
     }
     Sequencer.Appended appended =
         switch (request.record()) {
-          case Notice.Rebuild _ -> sweeps.rebuild();
+          case Notice.Rebuild build -> sweeps.rebuild(build);
           case Notice.Pause pause -> sweeps.pause(pause);
           case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
           case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _, LedgerRecord.Rebuilt _ ->
@@ -303,6 +305,13 @@ public final class Leader {
                   "only the ledger writes a " + request.record().getClass().getSimpleName());
         };
     return new Outcome.Accepted(appended.await());
+  }
+
+  private BuildCalls.Build build(BuildCalls.GetBuild request) {
+    if (state.rebuild().attempt() != request.marker()) {
+      throw new Unavailable("the build at TID " + request.marker() + " is not under way");
+    }
+    return state.rebuild().build();
   }
 
   /** A rebuild may end just after the marker, or begin just before it, in the same batch. */

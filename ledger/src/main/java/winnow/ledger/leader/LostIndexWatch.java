@@ -5,6 +5,7 @@ import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.Rebuild;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
@@ -22,7 +23,7 @@ final class LostIndexWatch {
   private final LedgerState state;
   private final NodeReports roster;
   private int checksWithLostIndex;
-  private LedgerState.Rebuild watched;
+  private Rebuild watched;
 
   LostIndexWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
     this.sequencer = sequencer;
@@ -35,7 +36,7 @@ final class LostIndexWatch {
   void check() {
     OptionalInt lost =
         IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).findFirst();
-    LedgerState.Rebuild rebuild = state.rebuild();
+    Rebuild rebuild = state.rebuild();
     // Each attempt gets the full count, since its copies need time to report that they have begun.
     checksWithLostIndex = lost.isPresent() && rebuild.equals(watched) ? checksWithLostIndex + 1 : 0;
     watched = rebuild;

@@ -112,9 +112,9 @@ final class OpenSweeps implements GateLog {
     stoppedAt = sequencer.append(record).tid();
   }
 
-  Sequencer.Appended rebuild() {
+  Sequencer.Appended rebuild(Notice.Rebuild notice) {
     gate.forgetAll();
-    return sequencer.append(new Notice.Rebuild());
+    return sequencer.append(notice);
   }
 
   List<Status.Sweep> describe() {

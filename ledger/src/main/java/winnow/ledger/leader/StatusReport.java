@@ -206,7 +206,8 @@ final class StatusReport {
   private void findWhatHoldsBackReclaiming() {
     state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
-      blockers.add("the index was built anew, which started every orphan's window again");
+      blockers.add(
+          "the index was built without its window, as after an import, which started every orphan's window again");
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
     note("nodes whose disk is slow", nodesWith(Heartbeat.DISK_SYNC_MS, SLOW_SYNC_MS));

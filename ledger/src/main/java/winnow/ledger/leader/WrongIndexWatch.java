@@ -8,7 +8,10 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.IndexFault;
 import winnow.model.log.Notice;
 
-/** Pauses reclaiming when the index is found to be wrong, and has it built again. */
+/**
+ * Pauses reclaiming when the index is found to be wrong, and has it built again. One of an earlier
+ * release is built again too, with no pause.
+ */
 final class WrongIndexWatch {
   /**
    * Release 0.1.0 kept nothing of a wrong index but these words among its last audit's findings.
@@ -72,11 +75,13 @@ final class WrongIndexWatch {
   void check() {
     IndexFault fault = state.index().fault();
     boolean mayHelp = !fault.storesFirst() || state.lastAudit().findings().isEmpty();
-    if (state.index().isWrong()
-        && mayHelp
-        && !state.rebuild().wanted()
-        && !state.lastImport().open()) {
+    if (state.rebuild().wanted() || state.lastImport().open()) {
+      return;
+    }
+    if (state.index().isWrong() && mayHelp) {
       sequencer.append(new LedgerRecord.WantRebuild(fault.reason())).await();
+    } else if (!state.index().isJudged()) {
+      sequencer.append(new LedgerRecord.WantRebuild("an earlier release wrote it")).await();
     }
   }
 }

@@ -218,6 +218,11 @@ public final class GraceClock {
         .orElse(0);
   }
 
+  /** It is 0 in a state from before 0.2.0. */
+  long foundingCommit() {
+    return foundingCommit;
+  }
+
   void foundedBy(long commit) {
     foundingCommit = commit;
   }

@@ -52,7 +52,7 @@ public final class Handovers {
       case CollectorRecord.Release release when !release.references().isEmpty() ->
           add(tid, release.due());
       case CollectorRecord.Rerank rerank -> add(tid, rerank.horizon() + 1);
-      case LedgerRecord.Rebuilt built -> add(tid, built.marker());
+      case LedgerRecord.Rebuilt built -> add(tid, built.base());
       case LedgerRecord.Analysed analysed -> {
         forgottenThrough = Math.max(forgottenThrough, analysed.position());
         dueMsByTid.headMap(forgottenThrough, true).clear();

@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord.IndexFault;
 
 /**
@@ -8,19 +9,24 @@ import winnow.model.log.LedgerRecord.IndexFault;
  *
  * @param builtAt the marker of the last build that ended, or 0
  * @param fault the newest that was seen; its {@code seenAt} is 0 if there never was one
+ * @param isJudged false while the index is of an earlier release, and has no marks
  */
-public record IndexStanding(long builtAt, IndexFault fault) {
-  static final IndexStanding START = new IndexStanding(0, new IndexFault(0, "", false));
+public record IndexStanding(long builtAt, IndexFault fault, @Since(4) boolean isJudged) {
+  static final IndexStanding START = new IndexStanding(0, new IndexFault(0, "", false), false);
 
   public boolean isWrong() {
     return fault.seenAt() > builtAt;
   }
 
   IndexStanding with(IndexFault other) {
-    return other.seenAt() > fault.seenAt() ? new IndexStanding(builtAt, other) : this;
+    return other.seenAt() > fault.seenAt() ? new IndexStanding(builtAt, other, isJudged) : this;
   }
 
   IndexStanding rebuiltAt(long marker) {
-    return new IndexStanding(marker, fault);
+    return new IndexStanding(marker, fault, isJudged);
+  }
+
+  IndexStanding judged(boolean judged) {
+    return new IndexStanding(builtAt, fault, judged);
   }
 }

@@ -18,6 +18,8 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Analysed;
 import winnow.model.log.LedgerRecord.Cut;
@@ -50,22 +52,6 @@ public final class LedgerState {
     }
   }
 
-  /**
-   * Why the index must be built from the stores, or nothing; and the marker of the last attempt.
-   */
-  public record Rebuild(String reason, long marker) {
-    static final Rebuild NONE = new Rebuild("", 0);
-
-    public boolean wanted() {
-      return !reason.isEmpty();
-    }
-
-    /** The marker of the attempt that is under way, or 0. */
-    public long attempt() {
-      return wanted() ? marker : 0;
-    }
-  }
-
   record Saved(
       Rebuild rebuild,
       long position,
@@ -91,7 +77,8 @@ public final class LedgerState {
       @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
       @Since(3) List<InUseCalls.Seen> setsInUse,
-      @Since(3) boolean gaveIds) {
+      @Since(3) boolean gaveIds,
+      @Since(4) Judged judged) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -118,7 +105,8 @@ public final class LedgerState {
             new LedgerRecord.SkipIds(0, 0),
             List.of(),
             List.of(),
-            false);
+            false,
+            Judged.NOTHING);
   }
 
   private final RecentRequests requests;
@@ -151,6 +139,7 @@ public final class LedgerState {
   private Analysed analysed;
   private LastAudit lastAudit;
   private IndexStanding index;
+  private Judged judged;
   private List<InUseCalls.Seen> setsInUse;
 
   LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
@@ -184,6 +173,7 @@ public final class LedgerState {
     analysed = saved.analysed();
     lastAudit = saved.lastAudit();
     index = saved.index();
+    judged = saved.judged();
   }
 
   Saved save() {
@@ -212,7 +202,8 @@ public final class LedgerState {
         lastSkip,
         backups.save(),
         setsInUse,
-        gaveIds);
+        gaveIds,
+        judged);
   }
 
   void apply(Batch batch) {
@@ -241,6 +232,8 @@ public final class LedgerState {
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
+        case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) ->
+            judged = verdict.result();
         case CollectorRecord _ -> {}
       }
     }
@@ -261,7 +254,10 @@ public final class LedgerState {
   private void apply(Notice notice) {
     openSets.apply(notice);
     switch (notice) {
-      case Notice.Genesis genesis -> clock.setGrace(genesis.graceMs());
+      case Notice.Genesis genesis -> {
+        clock.setGrace(genesis.graceMs());
+        index = index.judged(genesis.judged());
+      }
       case Notice.Tick tick -> {
         clock.apply(position, tick, lastCommit, analysed().settledMs());
         history.tick(position, tick.clockMs());
@@ -276,13 +272,9 @@ public final class LedgerState {
       }
       case Notice.Resume _ -> pauses.clear();
       case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
-      case Notice.Rebuild _ ->
-          rebuild =
-              new Rebuild(
-                  rebuild.wanted() ? rebuild.reason() : "an attempt began as another ended",
-                  position);
+      case Notice.Rebuild build -> beginBuild(build.withoutWindow());
       case Notice.Base base -> {
-        rebuild = new Rebuild("data was imported", 0);
+        rebuild = rebuild.wantedBecause("data was imported");
         lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
         lastCommit = position;
         nextId = Math.max(nextId, base.nextId());
@@ -334,11 +326,11 @@ public final class LedgerState {
                   Math.max(analysed.settledMs(), next.settledMs()),
                   next.purgedMs(),
                   next.erasedMs());
-      case LedgerRecord.WantRebuild want -> rebuild = new Rebuild(want.reason(), 0);
+      case LedgerRecord.WantRebuild want -> rebuild = rebuild.wantedBecause(want.reason());
       case LedgerRecord.Rebuilt built -> {
         if (built.marker() == rebuild.marker()) {
-          rebuild = new Rebuild("", built.marker());
-          index = index.rebuiltAt(built.marker());
+          rebuild = rebuild.ended();
+          index = index.rebuiltAt(built.marker()).judged(built.base() != 0);
         }
       }
       case LedgerRecord.IndexFault fault -> index = index.with(fault);
@@ -349,6 +341,22 @@ public final class LedgerState {
         }
       }
     }
+  }
+
+  /**
+   * A build starts at the floor, or at the founding or the import if that is later. An earlier
+   * release had no judge, but counted each commit's orphans as it fell due.
+   */
+  private void beginBuild(boolean withoutWindow) {
+    long first = Math.max(clock.foundingCommit(), lastImport.end());
+    GraceClock.Floor base =
+        clock.floor().tid() < first ? new GraceClock.Floor(first, first) : clock.floor();
+    if (withoutWindow || base.tid() == 0) {
+      base = new GraceClock.Floor(position, lastCommit);
+    }
+    long through = index.isJudged() ? Math.max(first, judged.through()) : base.tid();
+    rebuild = rebuild.begun(position, base, lastCommit, through);
+    judged = Judged.builtAt(position);
   }
 
   private void noteWhoIsDown() {
@@ -364,9 +372,9 @@ public final class LedgerState {
     return clock.delayMs();
   }
 
-  /** Whether orphans wait because a new index counts every object as used when it was built. */
+  /** Whether orphans wait for a build, or for the windows that a build started again. */
   public boolean windowsRestarted() {
-    return rebuild.wanted() || clock.time().floor() < rebuild.marker();
+    return rebuild.wanted() || clock.time().floor() < rebuild.base();
   }
 
   /** For each node that is down, the least time that it has been so. */
@@ -495,6 +503,10 @@ public final class LedgerState {
 
   public LastAudit lastAudit() {
     return lastAudit;
+  }
+
+  public Judged judged() {
+    return judged;
   }
 
   public IndexStanding index() {

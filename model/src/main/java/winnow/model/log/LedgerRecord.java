@@ -111,9 +111,13 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(49)
   record WantRebuild(String reason) implements LedgerRecord {}
 
-  /** The index that was begun at {@code marker} is whole, and its garbage is queued. */
+  /**
+   * The index that was begun at {@code marker} is whole, and its old garbage is marked and queued.
+   *
+   * @param base the TID from which it replayed the commits; 0 if an earlier release built it
+   */
   @Tag(50)
-  record Rebuilt(long marker) implements LedgerRecord {}
+  record Rebuilt(long marker, @Since(4) long base) implements LedgerRecord {}
 
   /**
    * The index was seen to be wrong. It stays so until one has been built from a later marker.

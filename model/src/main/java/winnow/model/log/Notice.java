@@ -6,9 +6,18 @@ import winnow.model.codec.Tag;
 
 /** A record that every replica of every partition receives. */
 public sealed interface Notice extends LogRecord {
-  /** The log's first record. */
+  /**
+   * The log's first record.
+   *
+   * @param judged false if an earlier release began the log. No index can be made by replaying
+   *     that, since it has sweeps and no verdicts
+   */
   @Tag(10)
-  record Genesis(int partitions, long graceMs) implements Notice {}
+  record Genesis(int partitions, long graceMs, @Since(4) boolean judged) implements Notice {
+    public Genesis(int partitions, long graceMs) {
+      this(partitions, graceMs, true);
+    }
+  }
 
   /**
    * A step of the log's clock, about ten times a second.
@@ -82,10 +91,13 @@ public sealed interface Notice extends LogRecord {
 
   /**
    * A {@link Marker} from which the index is built afresh. It ends every open sweep, and no older
-   * index copy may pass it.
+   * index copy may pass it. The build starts at the floor and replays the commits since then.
+   *
+   * @param withoutWindow the last attempt could not replay them, so this one starts at the marker
+   *     itself. Every orphan's window then starts again
    */
   @Tag(16)
-  record Rebuild() implements Notice {}
+  record Rebuild(@Since(4) boolean withoutWindow) implements Notice {}
 
   /**
    * An import begins. No commit is taken until its {@link Base}.

@@ -18,7 +18,8 @@ import winnow.model.Member;
  * @param windowStopped why the window's clock stands still, or nothing
  * @param windowDelayMs how much longer than the window the oldest orphans and replaced versions
  *     have had to wait, because the clock stood still or ran slow
- * @param windowsRestarted the index is being built, or was built less than a window ago
+ * @param windowsRestarted the index is being built; or its build could not replay the window, as
+ *     after an import, and was less than a window ago
  * @param blockers in plain words, whatever holds back reclaiming or health
  * @param commits over the database's life
  * @param auditFindings empty unless the last audit found a fault

@@ -3,6 +3,7 @@ package winnow.model.view;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.log.JudgeRecord.Judged;
 
 /** One index partition's rows that are not purged. */
 public interface IndexView extends View<IndexView.Row> {
@@ -10,10 +11,22 @@ public interface IndexView extends View<IndexView.Row> {
    * An object's row.
    *
    * @param rank {@link Rank#BOTTOM} for the root and for a reclaimed object
+   * @param used the last commit that used it
+   * @param mark the commit whose mark the row itself holds, or 0. See also {@link #largeDetaches}
+   * @param support negative if none is known
    * @param referents ascending. For a reclaimed object: those that it may not have released yet
    * @param referrers reclaimed ones included, until they are released
    */
-  record Row(long id, boolean reclaimed, int size, Rank rank, long[] referents, Referrers referrers)
+  record Row(
+      long id,
+      boolean reclaimed,
+      int size,
+      Rank rank,
+      long used,
+      long mark,
+      long support,
+      long[] referents,
+      Referrers referrers)
       implements Item {}
 
   /** An object's referrers, which may be too many to hold. */
@@ -23,4 +36,9 @@ public interface IndexView extends View<IndexView.Row> {
 
   /** Every id with a queue entry that no saved cursor has passed, due or not. */
   IdSet queued();
+
+  Judged judged();
+
+  /** The objects that have a mark, though not in their rows. Reclaimed ones are left out. */
+  IdSet largeDetaches();
 }

@@ -1,5 +1,6 @@
 package winnow.model.view;
 
+import java.util.List;
 import java.util.function.Consumer;
 import winnow.model.IdSet;
 import winnow.model.ReferenceDiff;
@@ -13,6 +14,27 @@ public interface StoreView extends View<StoreView.Header> {
       return ReferenceDiff.referents(id, refs);
     }
   }
+
+  /** What one commit's write did to the graph. */
+  record Edit(long tid, long id, boolean creates, int size, ReferenceDiff diff) {}
+
+  /** A place among the edits, which are in the order of ids and then of TIDs. */
+  record Place(long id, long afterTid) {
+    public static final Place START = new Place(0, 0);
+    public static final Place END = new Place(-1, 0);
+  }
+
+  /** Consecutive edits, perhaps none, and where the next ones begin. */
+  record Edits(List<Edit> edits, Place next) {}
+
+  /** The same objects as they were at an earlier TID, which may not be below the floor. */
+  StoreView asOf(long tid);
+
+  /**
+   * Some of the writes after {@code base}, which may not be below the floor. It looks at up to
+   * {@code limit} objects and versions.
+   */
+  Edits edits(long base, Place from, int limit);
 
   /** Visits those of {@code ids} that exist and are not reclaimed, ascending. */
   void read(IdSet ids, Consumer<Header> visitor);

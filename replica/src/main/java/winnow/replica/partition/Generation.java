@@ -60,20 +60,11 @@ record Generation(Disk disk, int partition, long generation) {
   }
 
   /**
-   * The newest generation that can be opened and upgraded; a {@link StandIn} only if there is no
-   * other. Newer ones without a bookmark are removed, unless they have files.
+   * The newest generation that can be opened; a {@link StandIn} only if there is no other. Newer
+   * ones without a bookmark are removed, unless they have files.
    */
-  static Optional<Opened> openNewest(
-      Disk disk, int partition, Consumer<KeyValues> upgrade, Consumer<Damaged> onDamage) {
-    return openNewest(
-        disk,
-        partition,
-        onDamage,
-        Generation::deleteIfBare,
-        opened -> {
-          upgrade.accept(opened.table());
-          return true;
-        });
+  static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
+    return openNewest(disk, partition, onDamage, Generation::deleteIfBare, _ -> true);
   }
 
   /** The newest that is whole. It changes nothing. */

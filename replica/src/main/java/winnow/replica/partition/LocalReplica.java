@@ -11,6 +11,7 @@ import winnow.model.message.Request;
 import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
 import winnow.replica.MemoryUse;
+import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaTuning;
@@ -110,12 +111,17 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
         lane.host().addressing().guard(partition(), this::requireCallersHistory);
     scope.run(
         () -> {
-          applier.attach(lane.kind().open(this));
+          PartitionState<S> state = lane.kind().open(this);
+          applier.attach(state);
           scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
           copies.serve();
           doChores();
           RebuildSession.serveStarts(this);
-          lane.follow(this);
+          scope.spawn(
+              () -> {
+                state.finishBuild();
+                lane.follow(this);
+              });
         });
     Stop reason = stopped.await();
     scope.awaitQuiet();

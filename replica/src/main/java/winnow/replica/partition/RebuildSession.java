@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.MemoryUse;
@@ -25,6 +26,7 @@ import winnow.runtime.DataFile;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
+import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
@@ -49,6 +51,7 @@ final class RebuildSession {
   private final Lane<?> lane;
   private final int partition;
   private final long marker;
+  private final long base;
   private final long session;
   private final Scope scope;
   private final Promise<RefillCalls.Session> opened = new Promise<>();
@@ -60,10 +63,11 @@ final class RebuildSession {
   private long heardAtMs;
   private long stuckAtMs = NOT_WORKING;
 
-  RebuildSession(Lane<?> lane, int partition, long marker) {
+  RebuildSession(Lane<?> lane, int partition, long marker, long base) {
     this.lane = lane;
     this.partition = partition;
     this.marker = marker;
+    this.base = base;
     session = lane.loop().random().nextLong();
     scope = new Scope(lane.loop(), lane.network(), _ -> abandon());
     inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
@@ -126,11 +130,13 @@ final class RebuildSession {
   /** In a fiber of the lane: the finished generation, or null if the attempt was given up. */
   Generation.@Nullable Opened run(long placedAt) {
     Loop loop = lane.loop();
+    Topology topology = lane.topology();
+    List<RowPage.Row> kept = loop.offload(() -> keptOfTheOldCopy(topology)).await();
     Generation folder = loop.offload(() -> Generation.fresh(lane.host().disk(), partition)).await();
     KeyValues table = loop.offload(folder::openTable).await();
     DataFile scratch = loop.offload(() -> folder.disk().openFile(folder.scratch())).await();
     try {
-      Promise<AppliedPosition> start = scope.fork(() -> fill(table, scratch));
+      Promise<AppliedPosition> start = scope.fork(() -> fill(table, scratch, kept));
       start.whenDone(
           () -> {
             if (start.succeeded()) {
@@ -176,11 +182,29 @@ final class RebuildSession {
     }
   }
 
+  /** Blocks. Nothing is kept of a copy that is damaged, or that followed another history. */
+  private List<RowPage.Row> keptOfTheOldCopy(Topology topology) {
+    Generation.Opened old =
+        Generation.openNewestWhole(lane.host().disk(), partition, _ -> {}).orElse(null);
+    if (old == null) {
+      return List.of();
+    }
+    try (KeyValues table = old.table()) {
+      return topology.contradicts(old.bookmark().place())
+          ? List.of()
+          : lane.kind().keptByABuild(table);
+    } catch (Damaged e) {
+      return List.of();
+    }
+  }
+
   /** The rows are not the loop's alone here: it hands them to one step at a time, and waits. */
-  private AppliedPosition fill(KeyValues table, DataFile scratch) {
+  private AppliedPosition fill(KeyValues table, DataFile scratch, List<RowPage.Row> kept) {
     Overlay rows = new Overlay(scope, table, () -> 0);
+    kept.forEach(row -> rows.put(row.key(), row.value()));
     AppliedPosition start = fetchReclaimed(rows, table);
-    ReplicaKind.Builder builder = lane.kind().builder(rows, new ScratchFile(scratch, room), marker);
+    ReplicaKind.Builder builder =
+        lane.kind().builder(rows, new ScratchFile(scratch, room), marker, base);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,

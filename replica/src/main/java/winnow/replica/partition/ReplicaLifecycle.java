@@ -229,9 +229,7 @@ final class ReplicaLifecycle<S> {
   private Generation.@Nullable Opened open() {
     List<Damaged> damage = new ArrayList<>();
     Optional<Generation.Opened> found =
-        loop.offload(
-                () -> Generation.openNewest(disk, partition, lane.kind()::upgrade, damage::add))
-            .await();
+        loop.offload(() -> Generation.openNewest(disk, partition, damage::add)).await();
     if (!damaged) {
       damage.forEach(this::noteDamage);
     }
@@ -263,6 +261,12 @@ final class ReplicaLifecycle<S> {
   private Stop follow(Generation.Opened opened) {
     LocalReplica<S> running;
     try {
+      if (opened.bookmark().position() > 0
+          && loop.offload(() -> lane.kind().isOfOldFormat(opened.table())).await()) {
+        loop.awaitOffloaded(opened.table()::close);
+        wasEmpty = false;
+        return Stop.OUTDATED;
+      }
       running = new LocalReplica<>(lane, this, opened);
     } catch (Damaged damage) {
       noteDamage(damage);
@@ -377,7 +381,7 @@ final class ReplicaLifecycle<S> {
     }
     if (refill == null || refill.marker() < request.marker()) {
       abandonRefill();
-      refill = new RebuildSession(lane, partition, request.marker());
+      refill = new RebuildSession(lane, partition, request.marker(), request.base());
     }
     RebuildSession wanted = refill;
     stopForRefill();

@@ -77,14 +77,12 @@ final class Coverage {
   }
 
   /** A new index starts with no candidates and no dead rows. The rule is off until it is seeded. */
-  void rebuild(long marker) {
+  void rebuild(long marker, long base) {
     rebuilding = marker;
-    ranks.rebuild(marker);
     queue.clear();
     unreleased.clear();
     for (Life life : graph.present()) {
-      life.usedAt = marker;
-      life.rebuiltAt = marker;
+      life.rebuiltAt = base;
     }
   }
 

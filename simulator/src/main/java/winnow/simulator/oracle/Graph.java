@@ -5,6 +5,7 @@ import static winnow.simulator.oracle.Violation.Kind.DANGLING_REFERENCE;
 import static winnow.simulator.oracle.Violation.Kind.DOUBLE_DELETE;
 import static winnow.simulator.oracle.Violation.Kind.RECLAIMED_IN_WINDOW;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,20 +67,15 @@ public final class Graph {
   Set<Long> commit(long tid, List<Write> writes) {
     Set<Long> used = new TreeSet<>();
     Set<Long> created = new TreeSet<>();
-    Set<Long> candidates = new TreeSet<>();
     for (Write write : writes) {
-      Set<Long> before = new TreeSet<>(write(tid, write));
-      Set<Long> after = new TreeSet<>(list(write.refs()));
-      before.remove(write.id());
-      after.remove(write.id());
-      before.stream().filter(id -> !after.contains(id)).forEach(candidates::add);
-      after.stream().filter(id -> !before.contains(id)).forEach(used::add);
+      used.addAll(
+          Sets.symmetricDifference(
+              new TreeSet<>(write(tid, write)), new TreeSet<>(list(write.refs()))));
       used.add(write.id());
       if (write.creates()) {
         created.add(write.id());
       }
     }
-    used.addAll(candidates);
     writes.forEach(write -> checkReferences(get(write.id()), tid));
 
     Set<Long> needed = reach(used);
@@ -92,19 +88,38 @@ public final class Graph {
     needed.addAll(reachable);
     needed.forEach(id -> get(id).neededAt = tid);
     used.forEach(id -> get(id).usedAt = tid);
+    return candidates(tid, writes);
+  }
 
-    candidates.addAll(tops(writes.stream().map(Write::id).toList(), created));
+  /** The objects that a commit, once it is applied, has left as possible orphans. */
+  Set<Long> candidates(long tid, List<Write> writes) {
+    Set<Long> created = new TreeSet<>();
+    Set<Long> candidates = new TreeSet<>();
+    for (Write write : writes) {
+      Set<Long> dropped = new TreeSet<>(list(write.previousRefs()));
+      list(write.refs()).forEach(dropped::remove);
+      dropped.remove(write.id());
+      candidates.addAll(dropped);
+      if (write.creates()) {
+        created.add(write.id());
+      }
+    }
+    candidates.addAll(tops(tid, writes.stream().map(Write::id).toList(), created));
     return candidates;
+  }
+
+  List<Long> refsAt(long tid, long id) {
+    return get(id).at(tid).orElseThrow().refs();
   }
 
   /**
    * The created objects that are queued: each that is not reached from an older object or an
    * earlier top, trying first those that no other written object refers to.
    */
-  List<Long> tops(List<Long> written, Set<Long> created) {
+  List<Long> tops(long tid, List<Long> written, Set<Long> created) {
     Function<Long, List<Long>> newReferents =
         id ->
-            get(id).newest().refs().stream()
+            refsAt(tid, id).stream()
                 .filter(ref -> created.contains(ref) && !ref.equals(id))
                 .toList();
     Set<Long> referred = new TreeSet<>();
@@ -173,7 +188,7 @@ public final class Graph {
   }
 
   Set<Long> reachableAt(long tid) {
-    return walk(List.of(Ids.ROOT), id -> get(id).at(tid).orElseThrow().refs());
+    return walk(List.of(Ids.ROOT), id -> refsAt(tid, id));
   }
 
   static List<Long> list(long[] ids) {

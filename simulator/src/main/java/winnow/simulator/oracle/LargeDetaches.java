@@ -83,9 +83,9 @@ final class LargeDetaches {
     }
   }
 
-  /** A new index does not know which commit detached what. */
-  void rebuild() {
-    unapproved.clear();
+  /** A new index does not know which commit through its base detached what. */
+  void rebuild(long base) {
+    unapproved.keySet().removeIf(commit -> commit <= base);
   }
 
   /** Comes before the members leave the graph. */

@@ -14,15 +14,13 @@ public final class Life {
   private final long id;
   private final List<Version> versions = new ArrayList<>();
 
-  /**
-   * The last commit that used the object, or the last rebuild of the index, which knows no better.
-   */
+  /** The last commit that used the object. */
   long usedAt;
 
   /** The last commit just before or after which the root, or an object in use, reached it. */
   long neededAt;
 
-  /** The last rebuild of the index, which starts every window again. */
+  /** The base of the index's last build, which knows of no earlier use. */
   long rebuiltAt;
 
   /** The TID of the Execute that reclaimed it, or 0. */
@@ -48,6 +46,11 @@ public final class Life {
 
   public long neededAt() {
     return neededAt;
+  }
+
+  /** Its last use, as the index knows it. */
+  long lastUse() {
+    return Math.max(usedAt, rebuiltAt);
   }
 
   /** An orphan must go once the floor is here. */

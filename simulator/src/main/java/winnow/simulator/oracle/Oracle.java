@@ -5,6 +5,7 @@ import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -52,6 +53,7 @@ public final class Oracle {
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
   private final Map<Long, Long> horizons = new TreeMap<>();
   private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
+  private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
   private final List<Consumer<Entry>> watchers = new ArrayList<>();
   private final List<Long> clockAfterBatch = new ArrayList<>(List.of(0L));
   private @Nullable Topology topology;
@@ -59,6 +61,9 @@ public final class Oracle {
   private boolean importing;
   private int partitions;
   private long position;
+
+  /** The founding commit, or the end of the import. */
+  private long firstCommit;
 
   /** {@code tickEntries} is how many of a partition's queue entries may fall due in one tick. */
   public Oracle(World world, int tickEntries) {
@@ -185,7 +190,10 @@ public final class Oracle {
   private void judgeCommit(Commit commit) {
     if (lastCommit() != 0) {
       requests.committed(position, commit);
+    } else {
+      firstCommit = position;
     }
+    commits.put(position, commit.writes());
     changes.committed(position, commit);
     verdicts.committed(position, commit.writes());
     window.commit(position);
@@ -214,17 +222,31 @@ public final class Oracle {
       }
       case Notice.Base _ -> {
         importing = false;
+        firstCommit = position;
         window.commit(position);
       }
       case Notice.Pause _ -> openSweeps.clear();
-      case Notice.Rebuild _ -> {
-        openSweeps.clear();
-        coverage.rebuild(position);
-        verdicts.rebuild(position);
-        detaches.rebuild();
-      }
+      case Notice.Rebuild build ->
+          rebuild(build.withoutWindow() ? position : Math.max(window.time().floor(), firstCommit));
       default -> {}
     }
+  }
+
+  /** A new index replays the commits after its base, each with its writes in the order of ids. */
+  private void rebuild(long base) {
+    openSweeps.clear();
+    verdicts.rebuild(position, base);
+    coverage.rebuild(position, base);
+    ranks.rebuild(position);
+    detaches.rebuild(base);
+    commits
+        .tailMap(base, false)
+        .forEach(
+            (tid, writes) -> {
+              List<Write> sorted = writes.stream().sorted(Comparator.comparing(Write::id)).toList();
+              graph.candidates(tid, sorted).forEach(id -> coverage.queue(id, tid, tid));
+              ranks.commit(tid, sorted.stream().map(Write::id).toList());
+            });
   }
 
   private void judgeSweep(SweepRecord step) {
@@ -264,7 +286,7 @@ public final class Oracle {
   private void judgeCollector(CollectorRecord work) {
     switch (work) {
       case CollectorRecord.Suspect suspect -> {
-        suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
+        suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).lastUse(), position));
       }
       case CollectorRecord.Release release -> {
         for (CollectorRecord.Released released : release.references()) {
@@ -276,7 +298,7 @@ public final class Oracle {
       case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
       case CollectorRecord.Rerank rerank -> {
         List<Long> unsupported = ranks.rerank(rerank);
-        unsupported.forEach(id -> coverage.queue(id, graph.get(id).usedAt, position));
+        unsupported.forEach(id -> coverage.queue(id, graph.get(id).lastUse(), position));
       }
       case JudgeRecord record -> {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {

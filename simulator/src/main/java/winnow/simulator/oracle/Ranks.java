@@ -36,12 +36,9 @@ final class Ranks {
 
   /** Ranks what a commit has created, a level at a time. */
   void commit(long tid, List<Long> written) {
-    if (tid <= builtAt) {
-      return;
-    }
     Set<Long> created = new HashSet<>(written);
     created.removeIf(id -> graph.get(id).versions().getFirst().tid() != tid);
-    List<Long> tops = graph.tops(written, created);
+    List<Long> tops = graph.tops(tid, written, created);
     descend(tid, written.stream().filter(id -> !created.contains(id)).toList(), created);
     for (long top : tops) {
       created.remove(top);
@@ -62,7 +59,7 @@ final class Ranks {
           && line.rank().isBelow(rankOf(line.id()))) {
         ranks.put(line.id(), line.rank());
         if (line.support() == CollectorRecord.Lowered.NO_SUPPORT
-            || graph.get(line.id()).usedAt > record.horizon()
+            || graph.get(line.id()).lastUse() > record.horizon()
             || !referentsInIndex(graph.get(line.support())).contains(line.id())) {
           unsupported.add(line.id());
         }
@@ -106,7 +103,7 @@ final class Ranks {
     for (int depth = 1; !level.isEmpty(); depth++) {
       List<Long> next = new ArrayList<>();
       level.forEach(
-          id -> graph.get(id).newest().refs().stream().filter(unranked::remove).forEach(next::add));
+          id -> graph.refsAt(tid, id).stream().filter(unranked::remove).forEach(next::add));
       for (long id : next) {
         ranks.put(id, Rank.born(tid, depth));
       }

@@ -2,6 +2,7 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.model.log.CollectorRecord.Lowered.NO_SUPPORT;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
@@ -12,6 +13,9 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.CollectorRecord.Lowered;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Orphans;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
@@ -90,17 +94,93 @@ class AuditStoriesTest {
   }
 
   @Test
-  void aLivingObjectBelowAllItsReferrersIsFoundAndGetsASupportAgain() {
+  void aLivingObjectBelowAllItsReferrersIsAnIndexMismatch() {
     story.settle();
-    story.fleet.dismissOracle();
-    var line = new CollectorRecord.Lowered(child, new Rank(-1, 0), parent);
-    story.forge(
-        new LedgerCalls.Submit(new CollectorRecord.Rerank(story.oracle.position(), List.of(line))));
 
-    assertThat(audit().examples()).singleElement().asString().contains("lower rank", "" + child);
+    forgeVerdict(List.of(), new IdSet(), new Lowered(child, new Rank(-1, 0), NO_SUPPORT));
 
-    story.world.runFor(10_000);
+    assertIndexIsWrong("support of lower rank", child);
+  }
+
+  @Test
+  void soIsASupportThatDoesNotReferToIt() {
+    long other = story.child(ROOT);
+    story.settle();
+
+    forgeVerdict(
+        List.of(),
+        new IdSet(),
+        new Lowered(other, new Rank(-1, 0), ROOT),
+        new Lowered(child, new Rank(-1, 1), other));
+
+    assertIndexIsWrong("support of lower rank", child);
+  }
+
+  @Test
+  void soIsAMarkOnAReachableObject() {
+    story.settle();
+
+    forgeVerdict(List.of(new Orphans(1, child, IdSet.of(child))), new IdSet());
+
+    assertIndexIsWrong("takes for orphans", child);
+  }
+
+  @Test
+  void soIsAnOrphanWithoutAMark() {
+    story.order(new Order.Pause("to keep the orphans"));
+    story.runUntilFloorPasses(story.unlink(ROOT, parent));
+
+    forgeVerdict(List.of(), IdSet.of(child));
+
+    assertIndexIsWrong("takes for reachable", child);
+  }
+
+  @Test
+  void commitsThatAreNotYetJudgedExcuseOnlyWhatTheyCanHaveChanged() {
+    long[] linkedAgain = story.treeWithParentPointers(20, 2);
+    long[] cutOff = story.treeWithParentPointers(20, 2);
+    story.order(new Order.Pause("to keep the orphans"));
+    story.runUntilFloorPasses(story.unlink(ROOT, linkedAgain[0]));
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.from().startsWith("collector")
+                    && message.request() instanceof LedgerCalls.Submit(JudgeRecord _, _));
+    story.commit(draft -> draft.link(parent, linkedAgain[0]).unlink(ROOT, cutOff[0]));
+    story.child(cutOff[19]);
     assertThat(audit().examples()).isEmpty();
+
+    forgeVerdict(List.of(new Orphans(1, child, IdSet.of(child))), new IdSet());
+
+    assertIndexIsWrong("takes for orphans", child);
+  }
+
+  /** It judges no further commit. */
+  private void forgeVerdict(List<Orphans> orphans, IdSet revived, Lowered... lines) {
+    JudgeRecord.Judged last = story.oracle.verdicts().judged();
+    story.fleet.dismissOracle();
+    var sizes = orphans.stream().map(each -> new JudgeRecord.Size(each.commit(), 1, 2)).toList();
+    story.forge(
+        new LedgerCalls.Submit(
+            new JudgeRecord.Verdict(
+                last.name(), last, 0, sizes, orphans, revived, List.of(lines))));
+  }
+
+  private void assertIndexIsWrong(String what, long id) {
+    AuditCalls.Findings findings = audit();
+    assertThat(findings.examples())
+        .as("findings")
+        .singleElement()
+        .asString()
+        .contains(what, "" + id);
+    assertThat(findings.indexMismatches()).isOne();
+    assertThat(status().indexFault()).contains("1 index mismatches");
+
+    story.world.wires().heal();
+    story.world.runFor(10_000);
+    assertThat(audit().examples()).as("once it is built again").isEmpty();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -23,9 +22,6 @@ class RebuildCostStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rebuild-restarts-every-window.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatARebuildOvertakes() {
     detachAndThen(() -> story.order(new Order.Rebuild()));
   }

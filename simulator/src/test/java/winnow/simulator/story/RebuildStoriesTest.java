@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.rebuild.GraphSender;
-import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
@@ -63,13 +63,13 @@ class RebuildStoriesTest {
   }
 
   @Test
-  void anExplanationSaysThatTheBuildStartedTheWindow() {
+  void anExplanationSaysWhetherTheLastUseIsKnown() {
     story.order(new Order.Pause("so that the orphans stay"));
-    story.unlink(Story.ROOT, dropped[0]);
+    story.runUntilFloorPasses(story.unlink(Story.ROOT, dropped[0]));
+    long saved = story.commit(draft -> draft.write(dropped[2]));
     story.order(new Order.Rebuild());
     story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
     story.world.runFor(1_000);
-    long saved = story.commit(draft -> draft.write(dropped[2]));
 
     assertThat(LongStream.of(dropped[1], dropped[2]))
         .map(id -> new ExplainCalls.Explain(Ids.partition(id, Story.PARTITIONS), saved, id))
@@ -326,25 +326,28 @@ class RebuildStoriesTest {
           }
         });
     long leaf = tree[tree.length - 1];
-    story.link(tree[5], leaf); // A shorter way, which the leaf does not refer back along.
+    // A shorter way, which the leaf does not refer back along.
+    story.runUntilFloorPasses(story.link(tree[5], leaf));
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
     story.settle();
-    long before = rowsRead();
+    List<CollectorRecord.Lowered> lines = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof JudgeRecord.Verdict verdict) {
+            lines.addAll(verdict.lines());
+          }
+        });
 
-    story.forge(new LedgerCalls.Submit(new CollectorRecord.Suspect(IdSet.of(leaf))));
-    story.world.runFor(Story.GRACE_MS + 5_000);
+    story.commit(draft -> draft.unlink(tree[5], leaf).unlink(tree[21], tree[5]));
+    story.settle();
 
-    // The early probe walks, and the leaf's own turn then reads one row.
-    assertThat(rowsRead() - before).as("rows from a leaf to the top").isEqualTo(5 + 1);
-  }
-
-  private long rowsRead() {
-    return collectors.stream().mapToLong(node -> node.counter("index_rows_read")).sum();
+    assertThat(lines).as("objects that were given a support").isEmpty();
   }
 
   @Test
   void slowCopiesMakeTheStoresWaitAndStayInTheBuild() {
+    story.runUntilFloorPasses(story.oracle.lastCommit());
     ReplicaTuning standard = ReplicaTuning.STANDARD;
     story.world.tune(
         new ReplicaTuning(

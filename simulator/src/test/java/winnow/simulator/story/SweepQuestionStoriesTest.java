@@ -640,9 +640,6 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rebuild-merged-commits.md",
-      withExceptions = AssertionError.class)
   void smallDetachesThatARebuildOvertakesNeedNoApproval() {
     story.order(new Order.SetSweepLimit(10));
     long[] tops = folders(3, 4);

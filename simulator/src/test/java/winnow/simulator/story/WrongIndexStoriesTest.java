@@ -53,6 +53,7 @@ class WrongIndexStoriesTest {
             ReplicaTuning.STANDARD.folding()));
     story.restart(story.fleet.nodes(Role.STORE));
     story.folder(100, 16);
+    story.runUntilFloorPasses(story.oracle.lastCommit());
     story
         .world
         .wires()
@@ -154,6 +155,7 @@ class WrongIndexStoriesTest {
     story.link(parent, child);
     editRows(copy, table -> table.write(withoutTheLink));
 
+    story.oracle.verdicts().excuseUntilRebuilt();
     story.unlink(other, child);
     story.world.runFor(20_000);
 

@@ -134,6 +134,17 @@ public final class OldVersions {
     }
   }
 
+  /** The first write of the object after a TID, which must be below that of its newest version. */
+  public static long nextWrite(KeyValueReader rows, Header newest, long after) {
+    try (KeyValueReader.Scan scan = OldRow.scan(rows, newest.id(), after + 1)) {
+      if (!scan.next()) {
+        return newest.version();
+      }
+      OldRow row = new OldRow(scan);
+      return row.header().version() > after ? row.header().version() : row.replacedAt();
+    }
+  }
+
   /**
    * The rows of wanted ids, in the order of their keys. It ends once it has passed so many rows, or
    * so many bytes of them, wanted or not.

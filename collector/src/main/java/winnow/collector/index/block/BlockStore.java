@@ -57,7 +57,7 @@ public final class BlockStore {
   }
 
   /** What stores a block that is new. */
-  public static List<KeyValues.Change> creation(long bound, byte[] base) {
+  private static List<KeyValues.Change> creation(long bound, byte[] base) {
     return List.of(
         new KeyValues.Change(Keys.of(BOUND, bound), new byte[0]),
         new KeyValues.Change(Keys.of(BASE, bound), base));

@@ -17,9 +17,11 @@ public final class Drafts {
   private static final char KIND = 'z';
   private static final Codec<JudgeRecord.Piece> CODEC = Codec.of(JudgeRecord.Piece.class);
 
+  private record Origin(long commit, long top) {}
+
   /** What one attempt has found so far. */
   public static final class Draft {
-    private final Map<Long, IdSet> byTop = new LinkedHashMap<>();
+    private final Map<Origin, IdSet> byTop = new LinkedHashMap<>();
     private final IdSet orphans = new IdSet();
     private final IdSet revived = new IdSet();
     private final List<byte[]> keys = new ArrayList<>();
@@ -33,10 +35,11 @@ public final class Drafts {
       return revived;
     }
 
-    /** Its orphans that are not revived. */
-    public List<Detach.Group> groups() {
+    /** Its orphans that are not revived. Only a build's draft has those of several commits. */
+    public List<Detach.Group> groups(long commit) {
       return byTop.entrySet().stream()
-          .map(group -> new Detach.Group(group.getKey(), group.getValue().without(revived)))
+          .filter(group -> group.getKey().commit() == commit)
+          .map(group -> new Detach.Group(group.getKey().top(), group.getValue().without(revived)))
           .filter(group -> !group.ids().isEmpty())
           .toList();
     }
@@ -84,7 +87,8 @@ public final class Drafts {
   private void hold(byte[] key, JudgeRecord.Piece piece) {
     Draft draft = byAttempt.computeIfAbsent(piece.attempt(), _ -> new Draft());
     IdSet fresh = piece.orphans().ids().without(draft.orphans);
-    draft.byTop.computeIfAbsent(piece.orphans().top(), _ -> new IdSet()).addAll(fresh);
+    Origin origin = new Origin(piece.orphans().commit(), piece.orphans().top());
+    draft.byTop.computeIfAbsent(origin, _ -> new IdSet()).addAll(fresh);
     draft.orphans.addAll(fresh);
     draft.revived.addAll(piece.revived());
     draft.keys.add(key);

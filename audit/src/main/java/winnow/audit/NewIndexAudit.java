@@ -1,0 +1,84 @@
+package winnow.audit;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.BuildCalls;
+import winnow.model.message.LimitCalls;
+import winnow.replica.Cluster;
+import winnow.replica.rebuild.BuildAudit;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Audits a build with one mark from the root. The mark reads the build's own checkpoints while the
+ * copies are being written. The copies are compared with the stores later, once they have caught
+ * up.
+ */
+final class NewIndexAudit implements BuildAudit {
+  private static final Logger LOG = LoggerFactory.getLogger(NewIndexAudit.class);
+  private static final int TRIES_FOR_CHECKPOINTS = 15;
+  private static final long RETRY_MS = 1_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final AuditTuning tuning;
+  private final Audit audit;
+  private final BuildCalls.Build build;
+  private final Promise<Optional<OldGarbage>> search;
+
+  NewIndexAudit(
+      Loop loop,
+      Cluster cluster,
+      AuditTuning tuning,
+      Audit audit,
+      BuildCalls.Build build,
+      BooleanSupplier wanted) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.tuning = tuning;
+    this.audit = audit;
+    this.build = build;
+    search = loop.fork(() -> findOldGarbage(wanted));
+  }
+
+  @Override
+  public Result check() {
+    OldGarbage garbage = search.await().orElse(null);
+    if (garbage == null) {
+      return Result.BUILD_AGAIN;
+    }
+    if (build.replaysCommits() && !garbage.dangling().isEmpty()) {
+      return Result.BUILD_WITHOUT_WINDOW; // Those references may have been mended since.
+    }
+    AuditCalls.Findings findings = audit.checkNew(garbage);
+    LOG.info("audit of the new index: {}", findings);
+    return findings.indexMismatches() == 0 || findings.storesAreWrong()
+        ? Result.KEEP
+        : Result.BUILD_WITHOUT_WINDOW;
+  }
+
+  @Override
+  public void logOldGarbage() {
+    search.await().orElseThrow().log(cluster, loop.random(), tuning);
+  }
+
+  /** It is empty if no longer wanted, or if no store of some partition keeps the checkpoint. */
+  private Optional<OldGarbage> findOldGarbage(BooleanSupplier wanted) {
+    for (int tries = 0; tries < TRIES_FOR_CHECKPOINTS && wanted.getAsBoolean(); tries++) {
+      try {
+        LimitCalls.Terms terms = cluster.askLedger(new LimitCalls.GetTerms(-1));
+        Mark mark = audit.markOfStores(build.marker(), build.base());
+        tries = 0;
+        return Optional.of(new OldGarbage(build, terms, mark));
+      } catch (Unavailable e) {
+        LOG.info("the search for old garbage will be tried again: {}", e.getMessage());
+        loop.sleep(RETRY_MS);
+      }
+    }
+    return Optional.empty();
+  }
+}

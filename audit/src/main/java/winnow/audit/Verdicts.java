@@ -1,0 +1,37 @@
+package winnow.audit;
+
+import winnow.model.IdSet;
+
+/**
+ * What the index says of the judge's work, and how that is held against the audit's own mark.
+ *
+ * <p>The index's marks are as of the last judged commit, and the audit reads a later state. The two
+ * may differ only below an object that a later commit used, or that is pinned.
+ *
+ * @param detached the objects that have a mark, and are not reclaimed
+ * @param unjudged those that were used after the last judged commit, or are pinned
+ */
+record Verdicts(IdSet detached, IdSet unjudged) {
+  Verdicts() {
+    this(new IdSet(), new IdSet());
+  }
+
+  /** Whatever a later commit has cut off hangs from one of these. */
+  IdSet mayBeCutOff() {
+    return unjudged.without(detached);
+  }
+
+  /**
+   * In a fiber: the objects that have a mark, though the root reaches them and no later commit can
+   * have linked them again. One that did has used the first marked object on the way down.
+   */
+  IdSet wronglyDetached(IdSet unreachable, Mark mark) {
+    IdSet wrong = detached.without(unreachable);
+    for (IdSet linked = wrong.and(unjudged);
+        !linked.isEmpty();
+        linked = wrong.isEmpty() ? wrong : wrong.and(mark.referentsOf(linked))) {
+      wrong.removeAll(linked);
+    }
+    return wrong;
+  }
+}

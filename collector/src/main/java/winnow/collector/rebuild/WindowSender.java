@@ -1,0 +1,197 @@
+package winnow.collector.rebuild;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.analyser.Analyser;
+import winnow.collector.index.IndexBuilder;
+import winnow.collector.index.WindowReplay;
+import winnow.model.Role;
+import winnow.model.codec.Codec;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.BuildCalls;
+import winnow.model.view.StoreView.Edit;
+import winnow.model.view.StoreView.Edits;
+import winnow.model.view.StoreView.Place;
+import winnow.replica.Cluster;
+import winnow.replica.Slices;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/**
+ * Puts the window's commits together again, on the coordinator of a build.
+ *
+ * <p>The log is long cut, but each store has its own objects' writes among its old versions. They
+ * are sorted by TID in a scratch table, so that the analyser sees each commit whole, just as it did
+ * in the log. The new copies get its shares, and apply them in a {@link WindowReplay}.
+ */
+final class WindowSender implements AutoCloseable {
+  private static final String TABLE = "rebuild-window";
+  private static final char EDIT = 'e';
+  private static final Codec<Edit> EDITS = Codec.of(Edit.class);
+  private static final RequestKey NO_REQUEST = new RequestKey(0, 0, 0);
+  private static final int LINKS_AN_EDIT = 4;
+
+  /**
+   * The shares of some whole commits.
+   *
+   * @param next the TID at which the next slice begins, or {@link Slices#END}
+   * @param sums for each index partition, the {@link IndexBuilder.Part#sum} of its part
+   */
+  record Slice(long next, Map<Integer, byte[]> parts, long[] sums) {}
+
+  private final Fanout fanout;
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Disk disk;
+  private final BuildCalls.Build build;
+  private final int partitions;
+  private final int sliceLinks;
+  private @Nullable KeyValues table;
+  private boolean failedHere;
+
+  WindowSender(Fanout fanout, Cluster cluster, Disk disk, BuildCalls.Build build, int sliceLinks) {
+    this.fanout = fanout;
+    this.cluster = cluster;
+    this.disk = disk;
+    this.build = build;
+    this.sliceLinks = sliceLinks;
+    loop = fanout.loop();
+    partitions = cluster.topology().partitions();
+  }
+
+  /** Blocks. It removes what a crash has left, too. */
+  static void deleteTable(Disk disk) {
+    disk.delete(TABLE);
+  }
+
+  static long weight(Edit edit) {
+    return LINKS_AN_EDIT + edit.diff().added().length + edit.diff().dropped().length;
+  }
+
+  /**
+   * In a fiber: fetches the writes of the commits from a TID on, for as long as they are wanted.
+   */
+  void gather(long from, BooleanSupplier wanted) {
+    KeyValues sorted = onDisk(() -> disk.openKeyValues(TABLE));
+    table = sorted;
+    fanout.forEach(
+        IntStream.range(0, partitions).boxed().toList(),
+        partition -> {
+          for (Place next = Place.START; !next.equals(Place.END); ) {
+            if (!wanted.getAsBoolean()) {
+              throw new Unavailable("the build has ended");
+            }
+            var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), next);
+            Edits some = cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
+            List<Edit> edits = some.edits().stream().filter(edit -> edit.tid() >= from).toList();
+            if (!edits.isEmpty()) {
+              onDisk(() -> save(edits, sorted));
+            }
+            next = some.next();
+          }
+        });
+  }
+
+  /** In a fiber, after {@link #gather}. */
+  Slice slice(long from) {
+    KeyValues sorted = Objects.requireNonNull(table);
+    return onDisk(() -> analyse(sorted, from));
+  }
+
+  /** Whether this node's disk could not hold the window. */
+  boolean failedHere() {
+    return failedHere;
+  }
+
+  /** In a fiber. */
+  @Override
+  public void close() {
+    KeyValues sorted = table;
+    loop.awaitOffloaded(
+        () -> {
+          if (sorted != null) {
+            sorted.close();
+          }
+          deleteTable(disk);
+        });
+  }
+
+  private <T> T onDisk(Supplier<T> work) {
+    if (disk.isFull()) {
+      failedHere = true;
+      throw new Unavailable("this collector's disk has no room to sort the window's commits");
+    }
+    try {
+      return loop.offload(work).await();
+    } catch (Damaged e) {
+      throw new Unavailable("the table of the window's commits is damaged: " + e.getMessage());
+    }
+  }
+
+  private static boolean save(List<Edit> edits, KeyValues sorted) {
+    sorted.write(
+        edits.stream()
+            .map(
+                edit ->
+                    new KeyValues.Change(Keys.of(EDIT, edit.tid(), edit.id()), EDITS.encode(edit)))
+            .toList());
+    return true;
+  }
+
+  private Slice analyse(KeyValues sorted, long from) {
+    Map<Integer, List<WindowReplay.Step>> steps = new HashMap<>();
+    long next;
+    try (KeyValueReader.Scan scan = sorted.scan(Keys.of(EDIT, from), Keys.after(EDIT))) {
+      Edit edit = read(scan);
+      for (long links = 0; edit != null && links < sliceLinks; ) {
+        long tid = edit.tid();
+        List<Write> writes = new ArrayList<>();
+        for (; edit != null && edit.tid() == tid; edit = read(scan)) {
+          writes.add(toWrite(edit));
+          links += weight(edit);
+        }
+        Analyser.split(
+            new Commit(NO_REQUEST, writes),
+            partitions,
+            (partition, share) ->
+                steps
+                    .computeIfAbsent(partition, _ -> new ArrayList<>())
+                    .add(WindowReplay.Step.of(tid, share)));
+      }
+      next = edit == null ? Slices.END : edit.tid();
+    }
+    var slice = new Slice(next, new HashMap<>(), new long[partitions]);
+    steps.forEach(
+        (partition, own) -> {
+          var part = IndexBuilder.Part.ofWindow(own);
+          slice.sums()[partition] = part.sum();
+          slice.parts().put(partition, IndexBuilder.PARTS.encode(part));
+        });
+    return slice;
+  }
+
+  private static @Nullable Edit read(KeyValueReader.Scan scan) {
+    return scan.next() ? EDITS.decode(scan.value()) : null;
+  }
+
+  /** The analyser reads only the difference, so the references that stayed are left out. */
+  private static Write toWrite(Edit edit) {
+    var undo = new Write.Splice(0, edit.diff().dropped(), 0);
+    return new Write(
+        edit.id(), edit.creates(), edit.diff().added(), undo, edit.size(), new byte[0]);
+  }
+}

@@ -1,0 +1,56 @@
+package winnow.ledger.state;
+
+import winnow.model.codec.Since;
+import winnow.model.message.BuildCalls;
+
+/**
+ * Why the index must be built from the stores, or nothing; and the last attempt at that.
+ *
+ * @param marker 0 until the first attempt for this reason. For it and the next three, see {@link
+ *     BuildCalls.Build}
+ * @param judgedThrough how far any index had judged before that attempt. A build forgets it
+ */
+public record Rebuild(
+    String reason,
+    long marker,
+    @Since(4) long base,
+    @Since(4) long lastCommit,
+    @Since(4) boolean unjudged,
+    @Since(4) long judgedThrough) {
+  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0);
+
+  public boolean wanted() {
+    return !reason.isEmpty();
+  }
+
+  /** The marker of the attempt that is under way, or 0. */
+  public long attempt() {
+    return wanted() ? marker : 0;
+  }
+
+  public BuildCalls.Build build() {
+    return new BuildCalls.Build(marker, base, lastCommit, unjudged);
+  }
+
+  Rebuild wantedBecause(String why) {
+    return new Rebuild(why, 0, 0, 0, false, judgedThrough);
+  }
+
+  /**
+   * {@code newBase} has the TID at which the attempt starts, and the last commit at or below it.
+   */
+  Rebuild begun(long newMarker, GraceClock.Floor newBase, long newestCommit, long judged) {
+    long through = Math.max(judgedThrough, judged);
+    return new Rebuild(
+        wanted() ? reason : "an attempt began as another ended",
+        newMarker,
+        newBase.tid(),
+        newestCommit,
+        through < newBase.oldestSnapshot(),
+        through);
+  }
+
+  Rebuild ended() {
+    return new Rebuild("", marker, base, lastCommit, unjudged, judgedThrough);
+  }
+}
