@@ -47,7 +47,7 @@ final class IndexPartition implements PartitionState<Share> {
     IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    Judge.start(replica, index, copies);
+    Judge.start(replica, index, copies, sweeper.forOvertaking());
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 

@@ -147,7 +147,8 @@ class SweepStoriesTest {
       end = next;
     }
     edit.link(end).commit();
-    scene.edit().unlink(ROOT, a).link(a + 1).commit();
+    scene.edit().unlink(ROOT, a).commit();
+    scene.edit().link(a + 1).commit();
 
     scene.world.runFor(SmallLedger.GRACE_MS + 3_000);
 

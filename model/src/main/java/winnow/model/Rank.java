@@ -2,7 +2,7 @@ package winnow.model;
 
 /**
  * An object's place in an order in which each object has a referrer before it, unless the collector
- * has yet to look at it. It is a 128-bit number, and only ever falls.
+ * has yet to look at it. It is a 128-bit number.
  *
  * @param minor the lower half, unsigned
  */

@@ -92,11 +92,6 @@ public final class CandidateQueue {
    */
   private final NavigableMap<Long, Long> older = new TreeMap<>();
 
-  /** Entries through this due TID have been offered to early sweeps. It is not saved. */
-  private long offeredThrough;
-
-  private final NavigableMap<Long, IdSet> queuedBehindOffer = new TreeMap<>();
-
   CandidateQueue(Replica replica, CollectorTuning limits, DueTimes dueTimes, LongSupplier horizon) {
     this.dueTimes = dueTimes;
     this.horizon = horizon;
@@ -133,46 +128,6 @@ public final class CandidateQueue {
       lastDuePosition = after;
     }
     return found;
-  }
-
-  /**
-   * Candidates by due TID that this method has not returned before, that are not yet due, and whose
-   * due TID is at most {@code through}. It stops after the TID at which there are {@code enough}.
-   */
-  public NavigableMap<Long, IdSet> offerEarly(long through, int enough) {
-    NavigableMap<Long, IdSet> found = new TreeMap<>(queuedBehindOffer);
-    queuedBehindOffer.clear();
-    long after = Math.max(offeredThrough, horizon.getAsLong());
-    if (through > after) {
-      offeredThrough = collectWaiting(after, through, enough, found);
-    }
-    return found.tailMap(horizon.getAsLong(), false);
-  }
-
-  /** Has {@link #offerEarly} start again, because what was begun on its word has been dropped. */
-  public void withdrawOffers() {
-    offeredThrough = 0;
-    queuedBehindOffer.clear();
-  }
-
-  /** Returns the due TID through which it has collected all. */
-  private long collectWaiting(long after, long through, int enough, Map<Long, IdSet> byDue) {
-    long ids = 0;
-    long last = after;
-    try (KeyValueReader.Scan scan =
-        stored.scan(Keys.of(WAITING, after + 1), Keys.of(WAITING, through + 1))) {
-      while (scan.next()) {
-        long due = Keys.number(scan.key(), 0);
-        if (ids >= enough && due != last) {
-          return last;
-        }
-        IdSet entry = IDS.decode(scan.value());
-        byDue.computeIfAbsent(due, _ -> new IdSet()).addAll(entry);
-        ids += entry.size();
-        last = due;
-      }
-    }
-    return through;
   }
 
   /** When the first window of a candidate after a position ended; the present if there is none. */
@@ -213,9 +168,7 @@ public final class CandidateQueue {
     if (due > horizon.getAsLong()) {
       stored.put(Keys.of(WAITING, due, tid), IDS.encode(ids));
       nextDue = Math.min(nextDue, due);
-      if (due <= offeredThrough) {
-        queuedBehindOffer.computeIfAbsent(due, _ -> new IdSet()).addAll(ids);
-      }
+
     } else {
       dueAtOnce(tid, ids, replica.time().clockMs());
     }

@@ -2,8 +2,10 @@ package winnow.collector.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.ReferenceDiff;
 import winnow.model.codec.Decoder;
@@ -26,20 +28,54 @@ public final class Dates {
   private static final long LAST = Long.MAX_VALUE;
 
   private static final int ADRIFT = 1;
+  private static final int HARMLESS = 2;
+  private static final int FIRST_LIST = 4;
   private static final int BYTES_A_READ = 1 << 16;
 
   /**
    * One use of an older object, or the creation of one that no older object refers to.
    *
    * @param previous the object's use before this one, or 0 if that has been judged
+   * @param harmless whether the object had no mark, and kept its support, by the verdicts before
    */
   public record Change(
       long tid,
       long id,
       long previous,
       boolean adrift,
+      boolean harmless,
       ReferenceDiff referents,
       ReferenceDiff referrers) {
+    public Change(
+        long tid,
+        long id,
+        long previous,
+        boolean adrift,
+        ReferenceDiff referents,
+        ReferenceDiff referrers) {
+      this(tid, id, previous, adrift, false, referents, referrers);
+    }
+
+    /** Whether it may leave an unmarked object that has this support with no lower referrer. */
+    public boolean dropsSupport(long support) {
+      long[] dropped = referrers.dropped();
+      return support == Hints.ABSENT
+          ? dropped.length > 0
+          : Arrays.binarySearch(dropped, support) >= 0;
+    }
+
+    /** Visits the object if it gained a referrer, and each referent that it gained. */
+    public void forEachLinked(LongConsumer visitor) {
+      if (referrers.added().length > 0) {
+        visitor.accept(id);
+      }
+      Arrays.stream(referents.added()).forEach(visitor);
+    }
+
+    Change asHarmless() {
+      return new Change(tid, id, previous, adrift, true, referents, referrers);
+    }
+
     public int references() {
       return referents.added().length
           + referents.dropped().length
@@ -190,9 +226,9 @@ public final class Dates {
     long previous = 0;
     for (Change change : open) {
       long[][] lists = listsOf(change);
-      int flags = change.adrift() ? ADRIFT : 0;
+      int flags = (change.adrift() ? ADRIFT : 0) | (change.harmless() ? HARMLESS : 0);
       for (int i = 0; i < lists.length; i++) {
-        flags |= lists[i].length > 0 ? 2 << i : 0;
+        flags |= lists[i].length > 0 ? FIRST_LIST << i : 0;
       }
       out.number(change.id() - id).signed(change.previous() - previous).number(flags);
       id = change.id();
@@ -227,7 +263,7 @@ public final class Dates {
       long flags = in.number();
       long[][] lists = new long[4][];
       for (int i = 0; i < lists.length; i++) {
-        lists[i] = (flags & 2 << i) == 0 ? LongArrays.EMPTY_ARRAY : in.numbers(id);
+        lists[i] = (flags & FIRST_LIST << i) == 0 ? LongArrays.EMPTY_ARRAY : in.numbers(id);
       }
       changes.add(
           new Change(
@@ -235,6 +271,7 @@ public final class Dates {
               id,
               previous,
               (flags & ADRIFT) != 0,
+              (flags & HARMLESS) != 0,
               new ReferenceDiff(lists[0], lists[1]),
               new ReferenceDiff(lists[2], lists[3])));
     }

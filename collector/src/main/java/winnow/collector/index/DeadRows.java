@@ -6,10 +6,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
-import winnow.model.codec.Decoder;
-import winnow.model.codec.Encoder;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.Gauge;
@@ -23,11 +22,11 @@ public final class DeadRows {
    *
    * @param name the lowest of their ids
    * @param due their set's due TID, or 0
+   * @param horizon their set's
    */
-  public record Batch(long name, long executedAt, long clockMs, int size, long due) {}
+  public record Batch(long name, long executedAt, long clockMs, int size, long due, long horizon) {}
 
-  /** From format 4 on, the due TID follows. */
-  private record Saved(long name, long executedAt, long clockMs, int size, IdSet ids) {}
+  private record Saved(Batch batch, IdSet ids) {}
 
   /** The queue of rows that must stay until their references are released. */
   static final char UNRELEASED = 'x';
@@ -51,10 +50,7 @@ public final class DeadRows {
     List<Batch> found = new ArrayList<>();
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
       while (scan.next()) {
-        Decoder in = new Decoder(scan.value());
-        Saved saved = CODEC.read(in);
-        long due = in.remaining() == 0 ? 0 : in.number();
-        found.add(new Batch(saved.name(), saved.executedAt(), saved.clockMs(), saved.size(), due));
+        found.add(CODEC.decode(scan.value()).batch());
       }
     }
     found.sort(Comparator.comparingLong(Batch::executedAt));
@@ -69,13 +65,13 @@ public final class DeadRows {
   /** Empty once the batch has left this queue. */
   public IdSet ids(long name) {
     byte[] value = stored.get(Keys.of(kind, name));
-    return value == null ? new IdSet() : CODEC.read(new Decoder(value)).ids();
+    return value == null ? new IdSet() : CODEC.decode(value).ids();
   }
 
-  void add(long tid, long clockMs, long due, IdSet reclaimed) {
+  void add(long tid, long clockMs, OpenSet set, IdSet reclaimed) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       IdSet ids = rest.take(batchSize);
-      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size(), due), ids);
+      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size(), set.due(), set.horizon()), ids);
     }
   }
 
@@ -104,9 +100,7 @@ public final class DeadRows {
 
   private void put(Batch batch, IdSet ids) {
     hold(batch);
-    Encoder out = new Encoder();
-    CODEC.write(
-        out, new Saved(batch.name(), batch.executedAt(), batch.clockMs(), batch.size(), ids));
-    stored.put(Keys.of(kind, batch.name()), out.number(batch.due()).toArray());
+
+    stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));
   }
 }

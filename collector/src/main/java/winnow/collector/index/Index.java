@@ -79,7 +79,7 @@ public final class Index {
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
     dates = new Dates(stored, limits.paging().dateChanges());
-    marks = new Marks(stored, rows, referrers.chunks(), dates, limits);
+    marks = new Marks(replica, rows, referrers.chunks(), dates, limits);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
     released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
@@ -180,13 +180,12 @@ public final class Index {
   }
 
   public void reclaim(long tid, long clockMs, IdSet ids) {
-    long due =
+    OpenSet set =
         replica.reclaimed().unfolded().stream()
-            .filter(set -> set.executedAt() == tid)
-            .mapToLong(OpenSet::due)
+            .filter(each -> each.executedAt() == tid)
             .findAny()
             .orElseThrow();
-    dead.add(tid, clockMs, due, ids);
+    dead.add(tid, clockMs, set, ids);
     departures.reclaimed(tid, ids);
   }
 
@@ -271,7 +270,10 @@ public final class Index {
   private void date(long tid, Row old, Use use) {
     if (!use.creates()) {
       long previous = old.used() > marks.judged().through() ? old.used() : 0;
-      dates.add(new Dates.Change(tid, use.id(), previous, false, use.referents(), use.referrers()));
+      var change =
+          new Dates.Change(tid, use.id(), previous, false, use.referents(), use.referrers());
+      boolean harmless = marks.of(old).isNone() && !change.dropsSupport(old.hints().support());
+      dates.add(harmless ? change.asHarmless() : change);
     } else if (use.makesCandidate() && use.id() != Ids.ROOT) {
       dates.add(new Dates.Change(tid, use.id(), 0, true, ReferenceDiff.NONE, ReferenceDiff.NONE));
     }

@@ -1,11 +1,13 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Drafts;
 import winnow.collector.index.trash.Mark;
@@ -15,6 +17,7 @@ import winnow.model.codec.Codec;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
+import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -45,10 +48,20 @@ public final class Marks {
   private final int mostInRows;
   private final long builtAt;
   private final long base;
+  private final int largeObjects;
+
+  /** Objects that verdicts have changed since a use that is not yet judged, with their last use. */
+  private final Long2LongOpenHashMap changedSinceUse = new Long2LongOpenHashMap();
+
+  /** Through this TID, any object may be such a one. */
+  private long allInDoubtThrough;
+
   private Judged judged;
 
-  Marks(Rows stored, RowTable rows, LinkChunks referrers, Dates dates, CollectorTuning limits) {
-    this.stored = stored;
+  Marks(Replica replica, RowTable rows, LinkChunks referrers, Dates dates, CollectorTuning limits) {
+    stored = replica.rows();
+    allInDoubtThrough = replica.position();
+    largeObjects = limits.early().objects();
     this.rows = rows;
     this.referrers = referrers;
     this.dates = dates;
@@ -106,11 +119,18 @@ public final class Marks {
     return row.mark().isNone() ? trash.largeMarkOf(row.id()) : row.mark();
   }
 
+  /** Whether the judge can skip the change, without a look at its object's row. */
+  public boolean isHarmless(Dates.Change change) {
+    return change.harmless()
+        && change.tid() > allInDoubtThrough
+        && !changedSinceUse.containsKey(change.id());
+  }
+
   void apply(long tid, JudgeRecord record) {
     switch (record) {
       case JudgeRecord.Piece piece when piece.orphans().commit() > judged.through() ->
           drafts.add(tid, piece);
-      case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> apply(verdict);
+      case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> follow(tid, verdict);
       default -> {}
     }
   }
@@ -126,14 +146,18 @@ public final class Marks {
     trash.flush(stored);
   }
 
-  private void apply(JudgeRecord.Verdict verdict) {
+  private void follow(long tid, JudgeRecord.Verdict verdict) {
     long through = verdict.result().through();
     boolean advances = through > judged.through();
     Drafts.Draft draft = drafts.of(advances ? verdict.attempt() : 0);
     drafts.keepOnly(advances ? 0 : verdict.attempt());
+
+    if (verdict.attempt() != 0) {
+      allInDoubtThrough = tid;
+    }
     revive(draft.revived());
     revive(verdict.revived());
-    verdict.lines().forEach(line -> seat(line, verdict.revived().contains(line.id())));
+    verdict.lines().forEach(line -> seat(line, verdict.attempt() == 0));
 
     Map<Long, List<Detach.Group>> groups = new HashMap<>();
     for (JudgeRecord.Orphans orphans : verdict.orphans()) {
@@ -153,13 +177,19 @@ public final class Marks {
         judged.through(),
         through,
         page -> {
-          Found orphans = found.get(page.tid());
-          if (orphans != null) {
-            page.changes().forEach(change -> noteIfTop(change, orphans));
+          for (Dates.Change change : page.changes()) {
+            Found orphans = found.get(page.tid());
+            if (orphans != null) {
+              noteIfTop(change, orphans);
+            }
+            if (change.referrers().dropped().length > 0 && !isHarmless(change)) {
+              forgetLostSupport(change, orphans);
+            }
           }
           dates.remove(page);
         });
     found.values().forEach(this::list);
+    changedSinceUse.values().removeIf((long used) -> used <= through);
     judged = verdict.result();
     stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
   }
@@ -172,25 +202,30 @@ public final class Marks {
               Row row = rows.get(id);
               if (row != null && !row.mark().isNone()) {
                 trash.remove(id, row.mark(), true, stored);
-                rows.put(row.withMark(Mark.NONE));
+                put(row.withMark(Mark.NONE));
               }
             });
   }
 
-  /** A sweep may have lowered a revived object after the judge read it. That is undone. */
-  private void seat(CollectorRecord.Lowered line, boolean revived) {
+  /**
+   * If a sweep has lowered a revived object since the judge read it, a batch's line undoes that.
+   */
+  private void seat(CollectorRecord.Lowered line, boolean mayRaise) {
     Row row = rows.get(line.id());
-    if (row != null && (revived || !row.rank().isBelow(line.rank()))) {
+    if (row != null && (mayRaise || !row.rank().isBelow(line.rank()))) {
       boolean holds =
           line.support() >= 0 && referrers.contains(row.id(), row.referrers(), line.support());
-      rows.put(row.with(row.hints().supportedBy(line.support(), holds), line.rank()));
+      put(row.with(row.hints().supportedBy(line.support(), holds), line.rank()));
     }
   }
 
   private Found mark(JudgeRecord.Size size, List<Detach.Group> groups, boolean mayBeLarge) {
     IdSet ids = new IdSet();
     groups.forEach(group -> ids.addAll(group.ids()));
-    boolean isLarge = mayBeLarge && ids.size() > mostInRows;
+    boolean leadsALargeSet =
+        size.objects() >= largeObjects
+            && groups.stream().anyMatch(group -> ids.contains(group.top()));
+    boolean isLarge = mayBeLarge && (ids.size() > mostInRows || leadsALargeSet);
     for (Detach.Group group : isLarge ? List.<Detach.Group>of() : groups) {
       Mark mark = new Mark(size, group.top());
       group
@@ -199,7 +234,7 @@ public final class Marks {
               id -> {
                 Row row = rows.get(id);
                 if (row != null) {
-                  rows.put(row.withMark(mark));
+                  put(row.withMark(mark));
                 }
               });
     }
@@ -230,5 +265,20 @@ public final class Marks {
       }
     }
     trash.add(orphans.entry(), orphans.isLarge(), stored);
+  }
+
+  /** The former support of a detached object may move up in rank, and later link it again. */
+  private void forgetLostSupport(Dates.Change change, @Nullable Found orphans) {
+    Row row = rows.get(change.id());
+    if (row != null
+        && change.dropsSupport(row.hints().support())
+        && (!of(row).isNone() || (orphans != null && orphans.ids().contains(row.id())))) {
+      put(row.with(row.hints().withoutSupport(), row.rank()));
+    }
+  }
+
+  private void put(Row row) {
+    changedSinceUse.put(row.id(), row.used());
+    rows.put(row);
   }
 }

@@ -2,6 +2,7 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import winnow.collector.judge.JudgeCalls.DatedRow;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
@@ -22,11 +24,16 @@ import winnow.runtime.Unavailable;
  * lack is fetched in one round of calls, so a batch takes as many rounds as its deepest search.
  */
 final class BatchRows {
+  /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
+  private static final int BUSY_PARTITIONS = 16;
+
   private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
 
   private final Replica replica;
   private final IndexClient copies;
   private final Viewpoint view;
+  private final long after;
+  private final int judgedEvents;
   private final Long2ObjectOpenHashMap<Optional<DatedRow>> rows = new Long2ObjectOpenHashMap<>();
   private final Map<PageName, Promise<PastLinks.Page>> pages = new HashMap<>();
   private IdSet wanted = new IdSet();
@@ -34,11 +41,30 @@ final class BatchRows {
   private boolean fetching;
   private long weight;
 
-  /** The view's lens is at the batch's last commit. */
-  BatchRows(Replica replica, IndexClient copies, Viewpoint view) {
-    this.replica = replica;
-    this.copies = copies;
-    this.view = view;
+  /** For the commits after one, and through that of the context's lens. */
+  BatchRows(SearchContext context, long after) {
+    replica = context.replica();
+    copies = context.copies();
+    view = context.view();
+    this.after = after;
+    judgedEvents = context.limits().sweeping().judgedEvents();
+  }
+
+  /**
+   * In a fiber: asks every partition what there is to look at, and keeps the rows that come along.
+   */
+  Agenda listEvents(boolean everyDrop) {
+    int enough = Math.ceilDiv(judgedEvents, Math.min(replica.partitions(), BUSY_PARTITIONS));
+    List<Promise<JudgeCalls.Events>> replies = new ArrayList<>();
+    for (int to = 0; to < replica.partitions(); to++) {
+      replies.add(copies.ask(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop), view));
+    }
+    Agenda agenda = new Agenda(view.lens().asOf());
+    for (JudgeCalls.Events events : Promise.awaitAll(replies)) {
+      agenda.add(events);
+      hold(events.rows());
+    }
+    return agenda;
   }
 
   /** How many rows it holds. Many references count as one more. */
@@ -46,7 +72,7 @@ final class BatchRows {
     return weight;
   }
 
-  void hold(List<DatedRow> arrived) {
+  private void hold(List<DatedRow> arrived) {
     for (DatedRow row : arrived) {
       rows.put(row.id(), Optional.of(row));
       weight += 1 + row.changes().size() + (row.referents().length + row.referrers().length) / 16;
@@ -110,7 +136,7 @@ final class BatchRows {
       nextRound = new Promise<>();
       try {
         copies
-            .askEach(ids, view, (to, share) -> new JudgeCalls.GetRows(to, view, share))
+            .askEach(ids, view, (to, share) -> new JudgeCalls.GetRows(to, view, after, share))
             .forEach(reply -> hold(reply.rows()));
         ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
         replica.counters().get("judge_rounds").increment();

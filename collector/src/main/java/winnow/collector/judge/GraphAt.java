@@ -32,6 +32,12 @@ final class GraphAt {
   private static final Standing PURGED =
       new Standing(Rank.TOP, Hints.ABSENT, false, Standing.EARLIER, Standing.NO_TOP, false);
 
+  /** A row is looked at going up, going down, and to find its top, each time from a few others. */
+  private static final int LOOKS_A_ROW = 8;
+
+  /** A commit that is judged by itself costs several records, and ends its batch. */
+  private static final int WAITS_A_QUICK_SEARCH = 4;
+
   private final long tid;
   private final BatchRows rows;
   private final Long2ObjectMap<Standing> before;
@@ -39,6 +45,7 @@ final class GraphAt {
   private final CollectorTuning limits;
   private Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private long rowsLeft;
+  private long looksLeft;
   private int waitsLeft;
 
   /**
@@ -55,9 +62,9 @@ final class GraphAt {
     this.before = before;
     this.pins = pins;
     this.limits = limits;
-    // Most rows are asked for two or three times: going up, going down, and to find their tops.
-    rowsLeft = 3L * limits.confirmRows();
-    waitsLeft = limits.spreading().roundTrips();
+    rowsLeft = limits.sweepCandidates();
+    looksLeft = LOOKS_A_ROW * rowsLeft;
+    waitsLeft = WAITS_A_QUICK_SEARCH * limits.searching().quickRoundTrips();
   }
 
   /** The same graph with its own share of round trips, for reading ahead. */
@@ -66,6 +73,7 @@ final class GraphAt {
     other.changed = changed;
     other.waitsLeft = waitsLeft;
     other.rowsLeft = rowsLeft;
+    other.looksLeft = looksLeft;
     return other;
   }
 
@@ -78,7 +86,10 @@ final class GraphAt {
   }
 
   void fetch(LongCollection ids) {
-    rowsLeft -= ids.size();
+    looksLeft -= ids.size();
+    for (var each = ids.iterator(); each.hasNext(); ) {
+      rowsLeft -= rows.has(each.nextLong()) ? 0 : 1;
+    }
     requireShare();
     if (rows.fetch(ids)) {
       waitsLeft--;
@@ -91,8 +102,8 @@ final class GraphAt {
     fetch(ids);
   }
 
-  long rowsLeft() {
-    return rowsLeft;
+  CollectorTuning limits() {
+    return limits;
   }
 
   /**
@@ -212,7 +223,7 @@ final class GraphAt {
         PastLinks.Page page = page(id, false, from, limit);
         referents.addElements(referents.size(), page.ids());
         from = page.next();
-        if (referents.size() > rowsLeft) {
+        if (referents.size() > looksLeft) {
           throw new TooLarge();
         }
       }
@@ -223,6 +234,50 @@ final class GraphAt {
     }
     fetch(referents);
     return pairs;
+  }
+
+  /** The objects' referents, whose rows have been fetched. */
+  LongList referentsOf(LongList ids) {
+    LongList pairs = referencesFrom(ids);
+    LongList referents = new LongArrayList(pairs.size() / 2);
+    for (int i = 1; i < pairs.size(); i += 2) {
+      referents.add(pairs.getLong(i));
+    }
+    return referents;
+  }
+
+  /** Those of the objects' referents that have one of them for a support, or have none. */
+  LongList restingOn(LongList ids) {
+    LongList pairs = referencesFrom(ids);
+    LongList resting = new LongArrayList();
+    for (int i = 0; i < pairs.size(); i += 2) {
+      long support = of(pairs.getLong(i + 1)).support();
+      if (support == pairs.getLong(i) || support == Hints.ABSENT) {
+        resting.add(pairs.getLong(i + 1));
+      }
+    }
+    return resting;
+  }
+
+  /** Fetches the referrers that the objects' rows list, in one round. */
+  void fetchReferrersOf(LongList ids) {
+    LongList referrers = new LongArrayList();
+    ids.forEach(
+        id ->
+            referrers.addElements(
+                referrers.size(), row(id).allReferrers() ? referrers(row(id)) : new long[0]));
+    fetchMissing(referrers);
+  }
+
+  /** Whether a path from the root is found, whatever the marks and ranks say. */
+  boolean rootReaches(long id) {
+    return new WayUp(this, id, Rank.BOTTOM, above -> !exists(above)).climb(Integer.MAX_VALUE)
+        == WayUp.Result.FOUND;
+  }
+
+  /** Whether it has not been purged. Its row must have been fetched. */
+  boolean exists(long id) {
+    return id == Ids.ROOT || rows.get(id).isPresent();
   }
 
   PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
@@ -260,7 +315,7 @@ final class GraphAt {
   }
 
   private void requireShare() {
-    if (rowsLeft < 0 || waitsLeft < 0) {
+    if (rowsLeft < 0 || looksLeft < 0 || waitsLeft < 0) {
       throw new TooLarge();
     }
   }

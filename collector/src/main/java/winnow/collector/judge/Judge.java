@@ -1,6 +1,7 @@
 package winnow.collector.judge;
 
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,7 +11,9 @@ import winnow.collector.reading.Lens;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.RankLog;
+import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
@@ -32,22 +35,44 @@ public final class Judge {
   /** A large commit that is being searched, with about how many orphans have been found. */
   public record Progress(long commit, long objects) {}
 
+  /** Reclaims the orphans of commits that overtake the judge. Each call waits. */
+  public interface Reclaimer {
+    /**
+     * Empty if nothing may be reclaimed now. Otherwise it tells whether the sweep limit lets a
+     * commit's orphans go unasked.
+     */
+    Optional<Predicate<JudgeRecord.Size>> allowance(long horizon);
+
+    /** Returns false if the objects must be offered again. */
+    boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched);
+  }
+
   private final Replica replica;
   private final Index index;
   private final IndexClient copies;
+  private final Reclaimer reclaimer;
   private @Nullable LargeCommit large;
 
-  private Judge(Replica replica, Index index, IndexClient copies) {
+  /** The newest use of the large commit's tops that has been tried as their paste. */
+  private long triedAsPaste;
+
+  /** The due commits through this TID have been offered to the reclaimer. */
+  private long overtaken;
+
+  private Judge(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
     this.replica = replica;
     this.index = index;
     this.copies = copies;
+    this.reclaimer = reclaimer;
   }
 
   /** Runs for as long as the copy lives. */
-  public static Judge start(Replica replica, Index index, IndexClient copies) {
-    Judge judge = new Judge(replica, index, copies);
+  public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
+    Judge judge = new Judge(replica, index, copies, reclaimer);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge::catchUp);
+      replica.loop().repeat(Records.gatherMs(replica), judge::lookForPaste);
+      replica.loop().repeat(Records.gatherMs(replica), judge::overtake);
     }
     return judge;
   }
@@ -99,6 +124,54 @@ public final class Judge {
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());
     }
+  }
+
+  /** A verdict that makes a move of the large commit also ends its walk. */
+  private void lookForPaste() {
+    LargeCommit commit = large;
+    if (commit == null) {
+      return;
+    }
+    long used = Search.lastUse(present(), commit.tops());
+    if (used > Math.max(commit.tid(), triedAsPaste)) {
+      replica.awaitPosition(used);
+      Verdicts verdicts = new Verdicts(replica, index.marks());
+      JudgeRecord.Verdict verdict =
+          new CommitBatch(context(verdicts, used, false, 0), verdicts.last())
+              .judge(verdicts.newName());
+      if (verdict.result().through() >= commit.tid()) {
+        verdicts.add(verdict);
+      }
+      triedAsPaste = used;
+    }
+  }
+
+  private void overtake() {
+    for (LargeCommit commit;
+        (commit = large) != null && replica.time().floor() > Math.max(overtaken, commit.tid()); ) {
+      long floor = replica.time().floor();
+      Optional<Predicate<JudgeRecord.Size>> allowance = reclaimer.allowance(floor);
+      if (allowance.isEmpty()) {
+        return;
+      }
+      SearchContext context = context(new Verdicts(replica, index.marks()), floor, false, 0);
+      Overtaker.Found found =
+          new Overtaker(context, Math.max(overtaken, commit.tid()), allowance.get()).find();
+      if (!found.ids().isEmpty()
+          && !reclaimer.reclaim(found.ids(), found.due(), found.through(), context.copies())) {
+        return;
+      }
+      replica.counters().get("objects_overtaking").add(found.ids().size());
+      overtaken = found.through();
+      if (overtaken >= floor) {
+        return;
+      }
+    }
+  }
+
+  private SearchContext present() {
+    SearchContext context = context(new Verdicts(replica, index.marks()), 0, false, 0);
+    return context.with(context.view().through(Lens.PRESENT));
   }
 
   private void judgeLarge(Verdicts verdicts, long tid) {

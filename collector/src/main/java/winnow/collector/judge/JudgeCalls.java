@@ -19,9 +19,12 @@ final class JudgeCalls {
    * An addition below a living object needs no look, and most commits are only that.
    *
    * @param enough it stops after the commit at which it has so many
+   * @param everyDrop to list all that lost a reference or was created without one, whatever the
+   *     marks
    */
   @RequestId(0xa22bcf92c95ce843L)
-  record GetEvents(int partition, Viewpoint view, int enough) implements Request<Events> {}
+  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
+      implements Request<Events> {}
 
   /**
    * Each pair of arrays is in the order of the commits.
@@ -43,7 +46,8 @@ final class JudgeCalls {
 
   /** Rows of reclaimed objects that have been purged are left out. */
   @RequestId(0xf59177105642b875L)
-  record GetRows(int partition, Viewpoint view, IdSet ids) implements Request<DatedRows> {}
+  record GetRows(int partition, Viewpoint view, long after, IdSet ids)
+      implements Request<DatedRows> {}
 
   record DatedRows(List<DatedRow> rows) {}
 
@@ -58,6 +62,8 @@ final class JudgeCalls {
    */
   record DatedRow(
       long id,
+      long used,
+      boolean reclaimed,
       Rank rank,
       Hints hints,
       boolean marked,

@@ -36,7 +36,10 @@ public final class JudgeService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
-    network.serve(JudgeCalls.GetRows.class, partition, ask -> service.rows(ask.ids(), ask.view()));
+    network.serve(
+        JudgeCalls.GetRows.class,
+        partition,
+        ask -> service.rows(ask.ids(), ask.view(), ask.after()));
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
@@ -62,7 +65,7 @@ public final class JudgeService {
       int most = request.enough();
       long tid = 0;
       int earlier = 0;
-      for (List<Dates.Page> pages = index.dates().first(judged(), through, most);
+      for (List<Dates.Page> pages = index.dates().first(request.after(), through, most);
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
@@ -72,7 +75,7 @@ public final class JudgeService {
           earlier = page.tid() == tid ? earlier : ids.size();
           tid = page.tid();
           note(page);
-          if (ids.size() - earlier > index.limits().confirmRows()) {
+          if (ids.size() - earlier > index.limits().sweepCandidates()) {
             tids.size(earlier);
             ids.size(earlier);
             return reply(tid - 1, tid);
@@ -88,18 +91,23 @@ public final class JudgeService {
         created.add(page.created());
       }
       for (Dates.Change change : page.changes()) {
-        if (change.adrift()) {
+        if (change.adrift() || (request.everyDrop() && change.referrers().dropped().length > 0)) {
           add(change.tid(), change.id());
-        } else if (change.references() > 0 && change.id() != Ids.ROOT) {
-          note(change, stored(change.id(), reading));
+        } else if (!request.everyDrop()
+            && change.id() != Ids.ROOT
+            && change.references() > 0
+            && !index.marks().isHarmless(change)) {
+          note(change);
         }
       }
     }
 
-    private void note(Dates.Change change, Row row) {
+    private void note(Dates.Change change) {
+      Row row = stored(change.id(), reading);
       if (reading.isMarked(row)) {
-        Triggers.ofMarked(change, id -> add(change.tid(), id));
-      } else if (Triggers.losesSupport(change, row.hints().support())) {
+
+        change.forEachLinked(id -> add(change.tid(), id));
+      } else if (change.dropsSupport(row.hints().support())) {
         add(change.tid(), change.id());
       }
     }
@@ -123,24 +131,27 @@ public final class JudgeService {
           ids.toLongArray(),
           creators.toLongArray(),
           created.toIntArray(),
-          rows(own, request.view()).rows());
+          rows(own, request.view(), request.after()).rows());
     }
   }
 
-  private JudgeCalls.DatedRows rows(IdSet ids, Viewpoint view) {
+  private JudgeCalls.DatedRows rows(IdSet ids, Viewpoint view, long after) {
     Reading reading = new Reading(replica, index, view);
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
     ids.forEach(
         id -> {
           Row row = reading.living(id);
           if (row != null) {
-            rows.add(dated(row, view.lens().asOf()));
+            rows.add(dated(row, after, view.lens().asOf()));
           }
         });
+    if (index.marks().judged().through() > after) {
+      throw new Unavailable("the commits after " + after + " have been judged meanwhile");
+    }
     return new JudgeCalls.DatedRows(rows);
   }
 
-  private JudgeCalls.DatedRow dated(Row row, long through) {
+  private JudgeCalls.DatedRow dated(Row row, long after, long through) {
     List<Dates.Change> changes = new ArrayList<>();
     long most = index.limits().paging().linkIds();
     long[] references = {0};
@@ -148,7 +159,7 @@ public final class JudgeService {
         .dates()
         .forEachOf(
             row,
-            judged(),
+            after,
             change -> {
               if (change.tid() <= through && change.references() > 0 && references[0] <= most) {
                 references[0] += change.references();
@@ -160,6 +171,8 @@ public final class JudgeService {
     boolean allReferents = all && row.referents().isWhole();
     return new JudgeCalls.DatedRow(
         row.id(),
+        row.used(),
+        replica.reclaimed().contains(row.id()),
         row.rank(),
         row.hints(),
         !row.mark().isNone(),
@@ -194,8 +207,7 @@ public final class JudgeService {
                 if (reading.isMarked(row)) {
                   Arrays.stream(change.referents().added()).forEach(doubtful::add);
                   Arrays.stream(change.referrers().added()).forEach(linkers::add);
-                } else if (change.adrift()
-                    || Triggers.losesSupport(change, row.hints().support())) {
+                } else if (change.adrift() || change.dropsSupport(row.hints().support())) {
                   doubtful.add(change.id());
                 }
               }
@@ -245,9 +257,5 @@ public final class JudgeService {
       throw new Unavailable("object " + id + " has no index row");
     }
     return row;
-  }
-
-  private long judged() {
-    return index.marks().judged().through();
   }
 }

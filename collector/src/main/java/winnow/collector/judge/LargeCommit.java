@@ -40,6 +40,7 @@ final class LargeCommit {
   private final long tid;
   private final long attempt;
   private final IdSet lost = new IdSet();
+  private IdSet tops = new IdSet();
   private boolean hasPieces;
   private @Nullable Search searching;
 
@@ -56,6 +57,11 @@ final class LargeCommit {
     return tid;
   }
 
+  /** Some of the objects that it began from. It may be called at any time. */
+  IdSet tops() {
+    return tops;
+  }
+
   /** About how many orphans it has found so far. It may be called at any time. */
   long progress() {
     return lost.size() + (searching == null ? 0 : searching.progress());
@@ -68,7 +74,9 @@ final class LargeCommit {
     JudgeCalls.Touched touched = touched();
     IdSet doubtful = touched.doubtful();
     before.pins().stream().filter(pin -> pin.paste() == tid).forEach(pin -> doubtful.add(pin.id()));
-    for (IdSet group : lowestFirst(unseated(doubtful))) {
+    IdSet unseated = unseated(doubtful);
+    tops = unseated.copy().take(MOST_TOPS);
+    for (IdSet group : lowestFirst(unseated)) {
       settle(group);
     }
     long everLost = lost.size();

@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import winnow.collector.index.Hints;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -22,12 +22,26 @@ final class SmallCommit {
   private final GraphAt graph;
   private final Loop loop;
   private final LongList lost = new LongArrayList();
+  private final LongList deferred = new LongArrayList();
+  private boolean consistent = true;
   private long orphans;
   private long returned;
 
   SmallCommit(GraphAt graph, Loop loop) {
     this.graph = graph;
     this.loop = loop;
+  }
+
+  GraphAt graph() {
+    return graph;
+  }
+
+  /**
+   * False if an object that it linked again has no way to the root, which only a wrong index can
+   * cause.
+   */
+  boolean isConsistent() {
+    return consistent;
   }
 
   /** How many objects the commit orphaned. */
@@ -41,27 +55,26 @@ final class SmallCommit {
   }
 
   /**
-   * In a fiber. Returns false if an object that it linked again has no way to the root, which only
-   * a wrong index can cause.
+   * In a fiber.
    *
    * @param touched includes every object whose support it dropped, that it created with none or
    *     under a marked one, or that is marked and gained a referrer
    */
-  boolean judge(LongList touched) {
+  void judge(LongList touched) {
     graph.fetch(touched);
     settle(touched);
     int everLost = lost.size();
     LongList revived = reviveFrom(entries(touched));
     settle(revived);
     if (lost.size() > everLost) {
-      return false;
+      consistent = false;
+      return;
     }
     LongList left = new LongArrayList(lost);
     left.removeIf(id -> !graph.isMarked(id));
     orphans = left.size();
     returned = revived.size() - (everLost - orphans);
     giveToTops(left);
-    return true;
   }
 
   private void settle(LongList ids) {
@@ -75,7 +88,12 @@ final class SmallCommit {
         }
       }
       lost.addAll(fallen);
-      doubtful = restingOn(fallen);
+      doubtful = graph.restingOn(fallen);
+    }
+    deferred.removeIf(id -> graph.isMarked(id) || (graph.isHeld(id) && isSeated(id)));
+    if (!deferred.isEmpty()) {
+      lose(WayDown.decide(graph, deferred), lost);
+      deferred.clear();
     }
   }
 
@@ -96,21 +114,33 @@ final class SmallCommit {
       }
     }
     graph.fetchMissing(supports);
-    held.removeIf(id -> !graph.isMarked(graph.of(id).support()));
+    held.removeIf(this::isSeated);
     unseated.addAll(held);
     return unseated;
   }
 
+  /**
+   * For an object that its support refers to. Objects that a build has ranked alike are in order.
+   */
+  private boolean isSeated(long id) {
+    Standing support = graph.of(graph.of(id).support());
+    Rank rank = graph.of(id).rank();
+    return !support.isMarked()
+        && (support.rank().isBelow(rank) || (rank.equals(Rank.OLD) && support.rank().equals(rank)));
+  }
+
   private void seatOrLose(long id, LongList fallen) {
     WayUp way = new WayUp(graph, id, graph.of(id).rank(), graph::isMarked);
-    if (way.climb()) {
-      way.lowerPath();
-      return;
+    switch (way.climb(graph.limits().searching().confirmRounds())) {
+      case FOUND -> way.lowerPath();
+      case RAN_OUT -> lose(way.visited(), fallen);
+      case GAVE_UP -> deferred.add(id);
     }
-    for (long above : way.visited().toLongArray()) {
-      graph.set(above, graph.of(above).orphanedBy(graph.tid(), Standing.NO_TOP));
-      fallen.add(above);
-    }
+  }
+
+  private void lose(LongList ids, LongList list) {
+    ids.forEach(id -> graph.set(id, graph.of(id).orphanedBy(graph.tid(), Standing.NO_TOP)));
+    list.addAll(ids);
   }
 
   /**
@@ -133,7 +163,7 @@ final class SmallCommit {
                     graph.isMarked(above)
                         || (!graph.of(above).rank().isBelow(graph.of(id).rank())
                             && !covered.add(above))
-                        || covered.size() > graph.rowsLeft());
+                        || covered.size() > graph.limits().sweepCandidates());
         climbs.add(loop.fork(() -> climbsInTime(way)));
       }
     }
@@ -142,25 +172,13 @@ final class SmallCommit {
     }
   }
 
-  private static boolean climbsInTime(WayUp way) {
+  private boolean climbsInTime(WayUp way) {
     try {
-      way.climb();
+      way.climb(graph.limits().searching().confirmRounds());
       return true;
     } catch (TooLarge e) {
       return false;
     }
-  }
-
-  private LongList restingOn(LongList fallen) {
-    LongList pairs = graph.referencesFrom(fallen);
-    LongList resting = new LongArrayList();
-    for (int i = 0; i < pairs.size(); i += 2) {
-      long support = graph.of(pairs.getLong(i + 1)).support();
-      if (support == pairs.getLong(i) || support == Hints.ABSENT) {
-        resting.add(pairs.getLong(i + 1));
-      }
-    }
-    return resting;
   }
 
   /** The older orphans that the commit linked from an unmarked object. */
@@ -186,11 +204,7 @@ final class SmallCommit {
         }
       }
       revived.addAll(front);
-      LongList pairs = graph.referencesFrom(front);
-      reached = new LongArrayList();
-      for (int i = 1; i < pairs.size(); i += 2) {
-        reached.add(pairs.getLong(i));
-      }
+      reached = graph.referentsOf(front);
     }
     return revived;
   }

@@ -20,6 +20,13 @@ import winnow.model.Rank;
  * between. It follows one referrer of each object, and tries more only when those have run out.
  */
 final class WayUp {
+  /** How a climb ended. */
+  enum Result {
+    FOUND,
+    RAN_OUT,
+    GAVE_UP
+  }
+
   private static final int FIRST_PAGE = 16;
   private static final int LARGEST_PAGE = 4_096;
 
@@ -108,11 +115,16 @@ final class WayUp {
     visited.put(id, start);
   }
 
-  /** In a fiber. Returns whether it has found a path. */
-  boolean climb() {
+  /** In a fiber. It gives up rather than go on from an object that lies so far above the start. */
+  Result climb(int mostLevels) {
     List<Step> unfinished = new ArrayList<>();
-    List<Step> front = List.of(start);
+    List<Step> front = new ArrayList<>(List.of(start));
+    boolean cutShort = false;
     for (int width = 2; top == null && !(front.isEmpty() && unfinished.isEmpty()); ) {
+      if (front.removeIf(step -> step.distance >= mostLevels)) {
+        cutShort = true;
+      }
+
       front.forEach(Step::listReferrers);
       List<Step> asked = take(front, 1, unfinished);
       if (asked.isEmpty()) {
@@ -123,7 +135,12 @@ final class WayUp {
       }
       front = visit(asked);
     }
-    return top != null;
+    return top != null ? Result.FOUND : cutShort ? Result.GAVE_UP : Result.RAN_OUT;
+  }
+
+  /** After a climb that found a path: where that begins. */
+  long top() {
+    return Objects.requireNonNull(top).id;
   }
 
   /** After a climb that found no path: the object and all that lies above it. */

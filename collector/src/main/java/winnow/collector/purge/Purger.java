@@ -79,7 +79,10 @@ public final class Purger {
 
   private void purge() {
     for (boolean more = true; more && replica.leads(); ) {
-      List<DeadRows.Batch> ready = List.copyOf(index.dead().batches());
+      // The judge still counts the rows of a set that has overtaken it.
+      long judged = index.marks().judged().through();
+      List<DeadRows.Batch> ready =
+          index.dead().batches().stream().filter(batch -> batch.horizon() <= judged).toList();
       if (ready.isEmpty()) {
         return;
       }

@@ -69,7 +69,7 @@ public final class Reading {
   public @Nullable Row findIfAnalysed(long id) {
     spend(1);
     Row row = !view.judges() && isReclaimed(id) ? null : read(id);
-    return row == null || !view.lens().shows(isMarked(row)) ? null : throughLens(row);
+    return row == null || !isShown(row) ? null : throughLens(row);
   }
 
   /** Like {@link #find}, but throws {@link Unavailable} if the row is missing. */
@@ -87,7 +87,7 @@ public final class Reading {
    */
   public boolean isGone(long id) {
     Row row = view.judges() ? index.row(id) : null;
-    return row == null ? isReclaimed(id) : !view.lens().shows(isMarked(row));
+    return row == null ? isReclaimed(id) : !isShown(row);
   }
 
   /** Whether the row has a mark, once the pieces of the lens's attempt have taken effect. */
@@ -112,6 +112,12 @@ public final class Reading {
     if (view.judges() && index.marks().judged().through() > view.lens().asOf()) {
       throw new Unavailable("commit " + view.lens().asOf() + " has been judged meanwhile");
     }
+  }
+
+  /** An object keeps the rank that it was created with until its commit has been judged. */
+  private boolean isShown(Row row) {
+    return !view.judges()
+        || (row.rank().major() <= view.lens().asOf() && view.lens().shows(isMarked(row)));
   }
 
   private boolean isReclaimed(long id) {

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -7,6 +8,7 @@ import java.util.function.LongUnaryOperator;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -95,6 +97,30 @@ public final class Search {
     PartitionedWalk flood = new PartitionedWalk(context, SearchCalls.Along.REACHED, findings);
     flood.run(from, SearchCalls.Followed::next);
     return flood.visited();
+  }
+
+  /**
+   * Takes the orphans that hang from a top for its members, without reading them. Older orphans may
+   * refer to those.
+   */
+  public void takeGroup(long commit, long top) {
+    List<Promise<Boolean>> shares = new ArrayList<>();
+    for (int partition = 0; partition < context.replica().partitions(); partition++) {
+      int to = partition;
+      shares.add(context.replica().loop().fork(() -> takeGroup(to, commit, top)));
+    }
+    Promise.awaitAll(shares);
+    findings.due = commit;
+  }
+
+  private boolean takeGroup(int partition, long commit, long top) {
+    for (long from = 0; from >= 0; ) {
+      var request = new SearchCalls.GetGroup(partition, context.view(), commit, top, from);
+      SearchCalls.Group page = context.copies().ask(request, context.view()).await();
+      findings.members.addAll(page.ids());
+      from = page.next();
+    }
+    return true;
   }
 
   /** Whether a bounded search has left some of the members' referents undecided. */

@@ -200,6 +200,14 @@ public final class SearchCalls {
     }
   }
 
+  /** Asks for some of the orphans that hang from one top of a commit, from an id on. */
+  @RequestId(0x6a4eb5f24d43a7ebL)
+  record GetGroup(int partition, Viewpoint view, long commit, long top, long from)
+      implements Request<Group> {}
+
+  /** {@code next} is where the next page begins, or negative after the last. */
+  record Group(IdSet ids, long next) {}
+
   /** Drops the trails, and with them the claims, of a sweep that is over. */
   @RequestId(0xbfdf6ded894c976aL)
   record Forget(int partition, long sweep) implements Request<Request.Done> {}

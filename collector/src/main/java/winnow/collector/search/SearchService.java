@@ -10,6 +10,7 @@ import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.collector.index.trash.Detach;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.chain.ChainService;
@@ -47,6 +48,7 @@ public final class SearchService {
     network.serve(SearchCalls.Follow.class, partition, service::follow);
 
     network.serve(SearchCalls.Forget.class, partition, service::forget);
+    network.serve(SearchCalls.GetGroup.class, partition, service::group);
     Workers.serve(replica, index.limits());
     ChainService.serve(replica, index);
     ShortcutService.serve(replica, index);
@@ -78,7 +80,7 @@ public final class SearchService {
           : bare(id, Anchor.RECLAIMED, Rank.BOTTOM, false, false);
     }
     Anchor anchor = Anchor.of(row, view);
-    if (claimed || anchor == Anchor.LIVING) {
+    if (claimed) {
       return bare(id, anchor, row.rank(), row.isSupported(), false);
     }
     Links referents = row.referents();
@@ -140,6 +142,20 @@ public final class SearchService {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
     return new LocalWalk(replica, reading, request, trails.open(request), orderedIds).run(trails);
+  }
+
+  private SearchCalls.Group group(SearchCalls.GetGroup request) {
+    replica.awaitPosition(request.view().position());
+    IdSet all =
+        index.marks().trash().find(request.commit()).stream()
+            .flatMap(detach -> detach.groups().stream())
+            .filter(group -> group.top() == request.top())
+            .map(Detach.Group::ids)
+            .findAny()
+            .orElseGet(IdSet::new);
+    IdSet page = all.slice(request.from(), index.limits().condemnIds(), Integer.MAX_VALUE);
+    long next = page.isEmpty() || page.last() == all.last() ? -1 : page.last() + 1;
+    return new SearchCalls.Group(page.without(replica.reclaimed().among(page)), next);
   }
 
   private Request.Done forget(SearchCalls.Forget request) {

@@ -13,6 +13,8 @@ import winnow.model.IdSet;
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
  * @param tangled whether they are part of a quick job that came to shared objects which it could
  *     not decide
+ * @param whole the commit whose large group hangs from its one candidate, and is to be proposed as
+ *     it was marked; or 0, as in every job that follows from it
  */
 record Job(
     IdSet candidates,
@@ -20,17 +22,23 @@ record Job(
     int failures,
     long awaited,
     long earlyDue,
-    boolean tangled) {
+    boolean tangled,
+    long whole) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   static Job due(IdSet candidates) {
-    return new Job(candidates, false, 0, 0, 0, false);
+    return new Job(candidates, false, 0, 0, 0, false, 0);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, true, 0, 0, due, false);
+    return new Job(candidates, true, 0, 0, due, false, 0);
+  }
+
+  Job whole(long commit) {
+    return new Job(
+        candidates, thorough || commit != 0, failures, awaited, earlyDue, tangled, commit);
   }
 
   boolean isEarly() {
@@ -38,15 +46,15 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue, false);
+    return new Job(ids, true, 0, awaited, earlyDue, false, 0);
   }
 
   Job asTangled() {
-    return new Job(candidates, thorough, failures, awaited, earlyDue, true);
+    return new Job(candidates, thorough, failures, awaited, earlyDue, true, 0);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled);
+    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled, 0);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -60,11 +68,11 @@ record Job(
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, awaited, earlyDue, tangled);
+    return new Job(ids, thorough, failures, awaited, earlyDue, tangled, 0);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, thorough, 0, commit, earlyDue, tangled);
+    return new Job(ids, thorough, 0, commit, earlyDue, tangled, 0);
   }
 
   long delayMs() {

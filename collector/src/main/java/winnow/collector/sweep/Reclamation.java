@@ -105,6 +105,10 @@ final class Reclamation {
     Evidence evidence = gatherer.gather(present());
     steps.take(new SweepStep.Renew(evidence.bytes()));
     IdSet tops = close.handover().tops();
+    if (isOpen(evidence)) {
+      outlastedBy = close.horizon();
+      return false;
+    }
     if (evidence.members() == 0) {
       return false;
     }
@@ -121,6 +125,11 @@ final class Reclamation {
     }
     spare(spared);
     return true;
+  }
+
+  /** Whether older orphans refer to a set that no search has checked for them. */
+  private boolean isOpen(Evidence evidence) {
+    return close.handover().unsearched() && !evidence.outsiders().isEmpty();
   }
 
   private void awaitNextLook(BooleanSupplier isUrgent) {
@@ -140,6 +149,9 @@ final class Reclamation {
   private boolean repairUnsealed() {
     for (long before = Long.MAX_VALUE; ; ) {
       Evidence evidence = gatherer.gather(now());
+      if (isOpen(evidence)) {
+        return false;
+      }
       IdSet unfit = evidence.unfit();
       long count = unfit.size();
       if (count == 0) {

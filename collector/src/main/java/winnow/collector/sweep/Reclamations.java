@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -42,22 +41,18 @@ final class Reclamations {
   }
 
   /**
-   * In a fiber: condemns the search's members and, if they are due, reclaims what it can. Returns
-   * false, having condemned nothing, if another sweep holds some of them.
+   * In a fiber: condemns the members and, if they are due, reclaims what it can. Returns false,
+   * having condemned nothing, if another sweep holds some of them.
    *
    * @param limit the sweep limit under which they were found
    * @param searchMs how long it took to find them
    */
   boolean run(
-      Search search, IdSet members, IdSet candidates, long limit, long approval, long searchMs) {
-    SearchContext context = search.scoutForMembers();
-    var handover =
-        new SweepRecord.Handover(
-            replica.partition(),
-            approval,
-            candidates.and(members),
-            context.copies().asked(),
-            search.due());
+      SearchContext context,
+      IdSet members,
+      SweepRecord.Handover handover,
+      long limit,
+      long searchMs) {
     running.add(context.sweep());
     try {
       long beganMs = replica.loop().millis();

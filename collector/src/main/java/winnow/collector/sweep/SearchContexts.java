@@ -47,8 +47,20 @@ record SearchContexts(Replica replica, Index index, IndexClient copies) {
     };
   }
 
-  SearchContext forProbe(long due) {
-    return make(new Viewpoint(replica.position(), due, false, 0), newName(), due, () -> true);
+  /** For a set that has been found already, by asking these copies. */
+  SearchContext forFound(long horizon, IndexClient searched) {
+    var view = new Viewpoint(replica.position(), horizon, false, replica.time().clockMs());
+    return new SearchContext(
+        replica,
+        index.alarm(),
+        searched,
+        index.limits(),
+        view,
+        newName(),
+        horizon,
+        Rank.BOTTOM,
+        () -> true,
+        RankLog.OF_SWEEPS);
   }
 
   SearchContext forSet(SweepRecord.Close close, BooleanSupplier isOpen) {

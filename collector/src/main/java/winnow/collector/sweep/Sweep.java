@@ -9,6 +9,7 @@ import winnow.collector.limit.Approvals;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
@@ -86,7 +87,7 @@ final class Sweep {
       LOG.debug("sweep {} will be tried again: {}", context.sweep(), e.getMessage());
       count("sweeps_retried", 1);
       interrupted = true;
-      return List.of(job.later(job.candidates()));
+      return List.of(job.later(job.candidates()).whole(job.whole()));
     } finally {
       search.end(interrupted || blocked);
     }
@@ -107,12 +108,22 @@ final class Sweep {
   }
 
   private List<Job> decide() {
+    if (job.whole() != 0) {
+      return wholly();
+    }
     if (job.isEarly()) {
       return search.decide(candidates) && settle(new IdSet())
           ? List.of()
           : List.of(job.later(candidates));
     }
     return job.thorough() ? thoroughly() : quickly();
+  }
+
+  /** The judge has walked the set already. If the witnesses find it open, a search follows. */
+  private List<Job> wholly() {
+    search.takeGroup(job.whole(), candidates.next(0));
+    boolean searches = !settle(new IdSet()) || !(closed || job.isEarly());
+    return searches ? List.of(job.later(candidates)) : List.of();
   }
 
   private List<Job> quickly() {
@@ -165,7 +176,15 @@ final class Sweep {
     context.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? context.limits().early().objects() : 1)) {
       IdSet alike = search.ofOneAge(members, ageMs);
-      if (!reclamations.run(search, alike, candidates, limit, approval, elapsedMs())) {
+      var handover =
+          new SweepRecord.Handover(
+              context.replica().partition(),
+              approval,
+              candidates.and(alike),
+              context.copies().asked(),
+              search.due(),
+              job.whole() != 0);
+      if (!reclamations.run(search.scoutForMembers(), alike, handover, limit, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;

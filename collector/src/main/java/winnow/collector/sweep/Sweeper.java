@@ -10,6 +10,7 @@ import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Marks;
+import winnow.collector.judge.Judge;
 import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Records;
@@ -49,7 +50,7 @@ public final class Sweeper {
   private final SearchContexts contexts;
   private final WasteBudget waste;
   private final Reclamations reclamations;
-  private final EarlyProbe probe;
+  private final LargeGroups largeGroups;
   private final Backlog backlog;
   private final Approvals approvals;
 
@@ -78,15 +79,20 @@ public final class Sweeper {
     contexts = new SearchContexts(replica, index, copies);
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, contexts, waste, this::scheduleEarly);
-    probe = new EarlyProbe(replica, index, contexts);
+    largeGroups = new LargeGroups(replica, index);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
     approvals = new Approvals(replica);
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
-    replica.loop().repeat(gatherMs, this::probeEarly);
+    replica.loop().repeat(gatherMs, this::prepareEarly);
 
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
+  }
+
+  /** Takes the sets of commits that overtake the judge. */
+  public Judge.Reclaimer forOvertaking() {
+    return new OvertakingSets(this::maySweep, approvals, contexts, reclamations);
   }
 
   /** The log's clock when the oldest unsettled candidate fell due. */
@@ -130,11 +136,11 @@ public final class Sweeper {
     return climbing.isPresent() ? IdSet.of(climbing.getAsLong()) : job.candidates();
   }
 
-  private void probeEarly() {
+  private void prepareEarly() {
     if (!maySweep()) {
-      probe.reset();
+      largeGroups.forgetOffers();
     } else if (earlyTasks < limits.sweeping().mostJobs()) {
-      probe.run(this::scheduleEarly);
+      largeGroups.offerEarly(this::scheduleEarly);
     }
   }
 
@@ -242,9 +248,14 @@ public final class Sweeper {
         .forEach(begun -> busy.addAll(free.and(workedOn(begun))));
     free.removeAll(busy);
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
+    if (job.whole() == 0) {
+      leftOver.addAll(largeGroups.takeFrom(free, job));
+    }
     if (!free.isEmpty()) {
       SearchContext context = contexts.forDue(job, task.ticket());
-      Sweep sweep = new Sweep(context, job.only(free), approvals, reclamations, contexts::ageMs);
+      Sweep sweep =
+          new Sweep(
+              context, job.only(free).whole(job.whole()), approvals, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
@@ -266,11 +277,13 @@ public final class Sweeper {
     if (job.earlyDue() > marks.judged().through()
         || waste.isSpent()
         || reclamations.early() >= limits.early().sets()) {
-      return List.of(job.later(free));
+      return List.of(job.later(free).whole(job.whole()));
     }
     try {
       SearchContext context = contexts.forEarly(free, job.earlyDue());
-      Sweep sweep = new Sweep(context, job.only(free), approvals, reclamations, contexts::ageMs);
+      Sweep sweep =
+          new Sweep(
+              context, job.only(free).whole(job.whole()), approvals, reclamations, contexts::ageMs);
       searches.put(job, sweep.search());
       List<Job> leftOver = context.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && context.wanted().getAsBoolean())) {
@@ -278,11 +291,11 @@ public final class Sweeper {
       }
       return leftOver;
     } catch (Unavailable e) {
-      return List.of(job.later(free));
+      return List.of(job.later(free).whole(job.whole()));
     }
   }
 
-  /** After a pause or a hold, both the probe and a lost set's coordinator ask for its sweep. */
+  /** After a pause or a hold, both the marks and a lost set's coordinator ask for its sweep. */
   private boolean isRepeated(Job job) {
     return early.running.stream()
             .map(Backlog.Task::job)

@@ -26,7 +26,7 @@ public sealed interface JudgeRecord extends CollectorRecord {
    * @param sizes every commit in it that orphaned anything, in order
    * @param orphans those that are still detached after its last commit
    * @param revived objects that had a mark, and were reachable again at some commit in it
-   * @param lines each is ignored if it would raise a rank, unless its object is among the revived
+   * @param lines new ranks and supports. In an attempt, one that would raise a rank is ignored
    */
   @Tag(35)
   record Verdict(
@@ -66,7 +66,7 @@ public sealed interface JudgeRecord extends CollectorRecord {
    *     the index's build
    * @param through every commit up to this TID is judged
    * @param reachable how many objects had no mark after that commit, the root included
-   * @param pins those that have not ended by then
+   * @param pins those that have not ended, and those that ended in the last verdict
    */
   record Judged(long name, long through, long reachable, List<Pin> pins) {
     public static final Judged NOTHING = new Judged(0, 0, 0, List.of());
@@ -78,8 +78,11 @@ public sealed interface JudgeRecord extends CollectorRecord {
 
     /** The state after a verdict with this name. */
     public Judged advanced(long verdict, long tid, long reachableThen) {
-      return new Judged(
-          verdict, tid, reachableThen, pins.stream().filter(pin -> pin.paste() > tid).toList());
+      return new Judged(verdict, tid, reachableThen, standingPins());
+    }
+
+    public List<Pin> standingPins() {
+      return pins.stream().filter(pin -> pin.paste() > through).toList();
     }
 
     public boolean isFollowedBy(Verdict verdict) {

@@ -41,9 +41,20 @@ public sealed interface SweepRecord extends LogRecord {
    * @param approval the commit that the sweep names if it is past the limit, or 0
    * @param tops the candidates from which it was found
    * @param due no member's window ended before this TID's did; 0 if that is not known
+   * @param unsearched whether it was taken from the marks alone, so that older orphans may refer to
+   *     it
    */
   record Handover(
-      int owner, long approval, IdSet tops, List<Searched> searched, @Since(3) long due) {
+      int owner,
+      long approval,
+      IdSet tops,
+      List<Searched> searched,
+      @Since(3) long due,
+      @Since(4) boolean unsearched) {
+    public Handover(int owner, long approval, IdSet tops, List<Searched> searched, long due) {
+      this(owner, approval, tops, searched, due, false);
+    }
+
     public static final Handover NONE = new Handover(-1, 0, new IdSet(), List.of());
 
     public Handover(int owner, long approval, IdSet tops, List<Searched> searched) {

@@ -1,0 +1,137 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import winnow.collector.index.Dates;
+import winnow.collector.search.SearchContext;
+import winnow.model.Ids;
+import winnow.model.log.JudgeRecord.Pin;
+
+/** Goes through an agenda in order, and keeps what it has decided. */
+final class Pass {
+  /** Of the commits that link an object later in the batch, so many are tried as its paste. */
+  private static final int PASTES_TRIED = 4;
+
+  private final SearchContext context;
+  private final BatchRows rows;
+  private final Agenda agenda;
+  private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
+  private List<Pin> pins;
+
+  Pass(SearchContext context, BatchRows rows, Agenda agenda, List<Pin> pins) {
+    this.context = context;
+    this.rows = rows;
+    this.agenda = agenda;
+    this.pins = pins;
+  }
+
+  Long2ObjectMap<Standing> changed() {
+    return changed;
+  }
+
+  List<Pin> pins() {
+    return pins;
+  }
+
+  /** The next commit, if it is at or before a TID; otherwise 0. */
+  long next(long through) {
+    var commits = agenda.commitsThrough(through);
+    return commits.isEmpty() ? 0 : commits.firstKey();
+  }
+
+  /** In a fiber. If it throws {@link TooLarge}, nothing of the commit has been decided. */
+  SmallCommit judgeNext() {
+    Map.Entry<Long, LongList> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
+    long tid = next.getKey();
+    SmallCommit commit =
+        asAMove(tid, next.getValue()).orElseGet(() -> judge(tid, next.getValue(), pins));
+    GraphAt graph = commit.graph();
+    changed.putAll(graph.changed());
+    graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
+    return commit;
+  }
+
+  private SmallCommit judge(long tid, LongList touched, List<Pin> holding) {
+    SmallCommit commit =
+        new SmallCommit(
+            new GraphAt(tid, rows, changed, holding, context.limits()), context.replica().loop());
+    commit.judge(touched);
+    return commit;
+  }
+
+  /**
+   * Pins the folders that a later commit pastes, so that they are not walked twice. That stands
+   * only if the commit then orphans nothing: otherwise the sweep limit must count all that it cut
+   * off.
+   */
+  private Optional<SmallCommit> asAMove(long tid, LongList touched) {
+    try {
+      GraphAt graph = new GraphAt(tid, rows, changed, pins, context.limits());
+      graph.fetch(touched);
+      List<Pin> pasted = new ArrayList<>();
+      for (long id : touched.toLongArray()) {
+        if (id != Ids.ROOT && !graph.isMarked(id) && hasReferents(graph.row(id))) {
+          pasteOf(graph, id).ifPresent(paste -> pasted.add(new Pin(id, tid, paste)));
+        }
+      }
+      if (pasted.isEmpty()) {
+        return Optional.empty();
+      }
+      List<Pin> all = new ArrayList<>(pins);
+      all.addAll(pasted);
+      SmallCommit commit = judge(tid, touched, all);
+      if (commit.orphans() > 0) {
+        return Optional.empty();
+      }
+      pins = all;
+      pasted.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
+      return Optional.of(commit);
+    } catch (TooLarge e) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean hasReferents(JudgeCalls.DatedRow row) {
+    return !row.allReferents() || row.referents().length > 1;
+  }
+
+  /** The root must reach the object after that commit, or it may have been linked into itself. */
+  private Optional<Long> pasteOf(GraphAt graph, long id) {
+    List<Long> links =
+        graph.row(id).changes().stream()
+            .filter(change -> change.tid() > graph.tid() && change.referrers().added().length > 0)
+            .map(Dates.Change::tid)
+            .limit(PASTES_TRIED)
+            .toList();
+    if (links.isEmpty() || graph.isHeld(id) || graph.newReferrers(graph.row(id)).length > 0) {
+      return Optional.empty();
+    }
+    for (long tid : links) {
+      var then = new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits());
+      if (then.rootReaches(id)) {
+        return Optional.of(tid);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The partitions listed the later commits' objects by what they knew before the batch. */
+  private void followUp(GraphAt graph, long id, Standing standing) {
+    for (Dates.Change change : graph.row(id).changes()) {
+      if (change.tid() <= graph.tid()) {
+        continue;
+      }
+      if (standing.isMarked()) {
+        change.forEachLinked(other -> agenda.lookAt(change.tid(), other));
+      } else if (change.dropsSupport(standing.support())) {
+        agenda.lookAt(change.tid(), id);
+      }
+    }
+  }
+}

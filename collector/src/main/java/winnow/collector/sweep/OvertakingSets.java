@@ -1,0 +1,54 @@
+package winnow.collector.sweep;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import winnow.collector.judge.Judge;
+import winnow.collector.limit.Approvals;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.search.SearchContext;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.LimitCalls;
+
+/** Takes the orphans of commits that overtake the judge through the gate, like any other set. */
+final class OvertakingSets implements Judge.Reclaimer {
+  private final BooleanSupplier maySweep;
+  private final Approvals approvals;
+  private final SearchContexts contexts;
+  private final Reclamations reclamations;
+
+  /** The sweep limit under which the last set was found. */
+  private long limit;
+
+  OvertakingSets(
+      BooleanSupplier maySweep,
+      Approvals approvals,
+      SearchContexts contexts,
+      Reclamations reclamations) {
+    this.maySweep = maySweep;
+    this.approvals = approvals;
+    this.contexts = contexts;
+    this.reclamations = reclamations;
+  }
+
+  @Override
+  public Optional<Predicate<JudgeRecord.Size>> allowance(long horizon) {
+    if (!maySweep.getAsBoolean()) {
+      return Optional.empty();
+    }
+    LimitCalls.Terms terms = approvals.terms(horizon);
+    limit = terms.limit();
+    return Optional.of(size -> size.objects() <= terms.limit());
+  }
+
+  @Override
+  public boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched) {
+    SearchContext context = contexts.forFound(horizon, searched);
+    var handover =
+        new SweepRecord.Handover(
+            context.replica().partition(), 0, new IdSet(), searched.asked(), due);
+    return reclamations.run(context, ids, handover, limit, 0);
+  }
+}
