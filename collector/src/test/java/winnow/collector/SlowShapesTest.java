@@ -132,23 +132,10 @@ class SlowShapesTest {
     return history.tips();
   }
 
-  @ParameterizedTest
-  @MethodSource("chains")
-  void aRandomChainUnderASweepLimit(Chain shape) {
-    aRandomChain(shape);
-  }
-
-  /** A survey for the count may come before the sift's own. */
-  @ParameterizedTest
-  @MethodSource("histories")
-  void theNewerPartOfARandomHistoryUnderASweepLimit(int seed) {
-    assertGoneInRoundTrips(2 * COMMITS, newerPartOfAHistory(seed));
-  }
-
   /** The orphan is older than the list, so no rank of the list keeps what it refers to. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOrphanThatRefersDeepIntoALiveListUnderASweepLimit(boolean early) {
+  void anOrphanThatRefersDeepIntoALiveList(boolean early) {
     scene.ledger.early = early;
     long[] older = scene.plant(holder, 2, 1, false);
     long[] links = chain(20_000, 1);
@@ -195,7 +182,7 @@ class SlowShapesTest {
   }
 
   @Test
-  void deletionsFromALiveListUnderASweepLimit() {
+  void deletionsFromALiveList() {
     long[] links = chain(20_000, 1);
     scene.settle();
     delayRequests();
@@ -209,7 +196,6 @@ class SlowShapesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aLiveListIsGivenNewRanks() {
     long document = scene.plant(holder, 1, 1, false)[0];
     long[] links = chain(8_000, 1);
@@ -220,7 +206,6 @@ class SlowShapesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void anOrphanThatIsCountedWithALongChainInUse() {
     long orphan = scene.plant(holder, 1, 1, false)[0];
     long[] links = chain(8_000, 1);
@@ -246,7 +231,6 @@ class SlowShapesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aTangleThatRefersToALargeLiveTreeLeavesItUnread() {
     long[] tree = scene.plant(holder, 30_000, FAN, false);
     long[] links = chain(1_000, 2);

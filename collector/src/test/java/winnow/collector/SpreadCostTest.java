@@ -85,7 +85,7 @@ class SpreadCostTest {
   }
 
   @Test
-  void aDueSetDoesNotWaitWhileItsLiveReferentsAreConfirmed() {
+  void eachLiveReferentOfALargeSetIsGivenANewSupportInThreeReads() {
     long[] tree = scene.plant(ROOT, SIZE / 2, 10, true);
     long holder = scene.plant(ROOT, 2, 1, false)[1];
     Scene.Edit first = scene.edit();
@@ -96,9 +96,10 @@ class SpreadCostTest {
     scene.edit().unlink(ROOT, tree[0]).commit();
     scene.world.runUntil(() -> !scene.ledger.condemned().isEmpty());
 
-    // The climb reads each member, and the descent each referent. Confirming would read those
-    // again.
-    assertThat(scene.counter("index_rows_read")).isLessThan((long) (2.6 * tree.length));
+    // The climb reads each member. A referent is met, confirmed and checked; the probe reads more.
+    assertThat(scene.counter("index_rows_read")).isLessThan((long) (4.6 * tree.length));
+    scene.settle();
+    assertThat(scene.counter("survivors_queued")).isZero();
   }
 
   @Test

@@ -158,7 +158,7 @@ public final class Judge {
       Overtaker.Found found =
           new Overtaker(context, Math.max(overtaken, commit.tid()), allowance.get()).find();
       if (!found.ids().isEmpty()
-          && !reclaimer.reclaim(found.ids(), found.due(), found.through(), context.copies())) {
+          && !reclaimer.reclaim(found.ids(), found.due(), found.horizon(), context.copies())) {
         return;
       }
       replica.counters().get("objects_overtaking").add(found.ids().size());

@@ -1,6 +1,9 @@
 package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -39,7 +42,7 @@ public final class JudgeService {
     network.serve(
         JudgeCalls.GetRows.class,
         partition,
-        ask -> service.rows(ask.ids(), ask.view(), ask.after()));
+        ask -> service.rows(ask.ids(), ask.view(), ask.after(), Long2ObjectMaps.emptyMap()));
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
@@ -54,6 +57,7 @@ public final class JudgeService {
     private final LongArrayList ids = new LongArrayList();
     private final LongArrayList creators = new LongArrayList();
     private final IntArrayList created = new IntArrayList();
+    private final Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
 
     EventScan(JudgeCalls.GetEvents request) {
       this.request = request;
@@ -103,9 +107,10 @@ public final class JudgeService {
     }
 
     private void note(Dates.Change change) {
-      Row row = stored(change.id(), reading);
+      Row row =
+          read.containsKey(change.id()) ? read.get(change.id()) : stored(change.id(), reading);
+      read.put(row.id(), row);
       if (reading.isMarked(row)) {
-
         change.forEachLinked(id -> add(change.tid(), id));
       } else if (change.dropsSupport(row.hints().support())) {
         add(change.tid(), change.id());
@@ -131,16 +136,17 @@ public final class JudgeService {
           ids.toLongArray(),
           creators.toLongArray(),
           created.toIntArray(),
-          rows(own, request.view(), request.after()).rows());
+          rows(own, request.view(), request.after(), read).rows());
     }
   }
 
-  private JudgeCalls.DatedRows rows(IdSet ids, Viewpoint view, long after) {
+  private JudgeCalls.DatedRows rows(
+      IdSet ids, Viewpoint view, long after, Long2ObjectMap<Row> read) {
     Reading reading = new Reading(replica, index, view);
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
     ids.forEach(
         id -> {
-          Row row = reading.living(id);
+          Row row = read.containsKey(id) ? reading.throughLens(read.get(id)) : reading.living(id);
           if (row != null) {
             rows.add(dated(row, after, view.lens().asOf()));
           }

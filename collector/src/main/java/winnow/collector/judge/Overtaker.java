@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
@@ -26,11 +27,13 @@ import winnow.runtime.Promise;
  */
 final class Overtaker {
   /**
-   * Objects that may be reclaimed, if no commit after {@code through} has used them.
+   * Objects that may be reclaimed, if no commit after {@code horizon} has used them.
    *
    * @param due the first of their commits
+   * @param horizon the last of their commits
+   * @param through it has looked at every commit through this TID
    */
-  record Found(IdSet ids, long due, long through) {}
+  record Found(IdSet ids, long due, long horizon, long through) {}
 
   private final SearchContext context;
   private final Predicate<JudgeRecord.Size> mayGo;
@@ -55,14 +58,16 @@ final class Overtaker {
       searches.add(context.replica().loop().fork(() -> orphansOf(tid, agenda)));
     }
     IdSet ids = new IdSet();
-    long due = Long.MAX_VALUE;
+    LongSummaryStatistics tids = new LongSummaryStatistics();
     List<LongSet> found = Promise.awaitAll(searches);
     for (int i = 0; i < commits.size(); i++) {
       found.get(i).forEach((long id) -> ids.add(id));
-      due = found.get(i).isEmpty() ? due : Math.min(due, commits.get(i));
+      if (!found.get(i).isEmpty()) {
+        tids.accept(commits.get(i));
+      }
     }
     leaveOutWhatOthersReferTo(ids);
-    return new Found(ids, due, Math.max(agenda.through(), agenda.large()));
+    return new Found(ids, tids.getMin(), tids.getMax(), Math.max(agenda.through(), agenda.large()));
   }
 
   /** Those of the commit's orphans that nothing has used since, and whose referrers are known. */

@@ -98,7 +98,7 @@ final class Pass {
   }
 
   private static boolean hasReferents(JudgeCalls.DatedRow row) {
-    return !row.allReferents() || row.referents().length > 1;
+    return !row.allReferents() || row.referents().length > 0;
   }
 
   /** The root must reach the object after that commit, or it may have been linked into itself. */

@@ -143,9 +143,7 @@ final class SmallCommit {
     list.addAll(ids);
   }
 
-  /**
-   * Lets the climbs of one level share their round trips. Each leaves out what another has seen.
-   */
+  /** Lets the climbs of one level share their round trips. One that meets another's trail ends. */
   private void readAhead(LongList ids) {
     if (ids.size() < 2) {
       return;
@@ -154,17 +152,7 @@ final class SmallCommit {
     List<Promise<Boolean>> climbs = new ArrayList<>();
     for (long id : ids.toLongArray()) {
       if (graph.lacksReferrersOf(id)) {
-        WayUp way =
-            new WayUp(
-                graph.beside(),
-                id,
-                graph.of(id).rank(),
-                above ->
-                    graph.isMarked(above)
-                        || (!graph.of(above).rank().isBelow(graph.of(id).rank())
-                            && !covered.add(above))
-                        || covered.size() > graph.limits().sweepCandidates());
-        climbs.add(loop.fork(() -> climbsInTime(way)));
+        climbs.add(loop.fork(() -> climbsInTime(id, covered)));
       }
     }
     if (Promise.awaitAll(climbs).contains(false)) {
@@ -172,7 +160,10 @@ final class SmallCommit {
     }
   }
 
-  private boolean climbsInTime(WayUp way) {
+  private boolean climbsInTime(long id, LongSet covered) {
+    WayUp way = new WayUp(graph.beside(), id, graph.of(id).rank(), graph::isMarked);
+    way.goOnOnlyFrom(
+        above -> covered.add(above) && covered.size() <= graph.limits().sweepCandidates());
     try {
       way.climb(graph.limits().searching().confirmRounds());
       return true;

@@ -101,6 +101,7 @@ final class WayUp {
   private final Step start;
   private final Rank ceiling;
   private final Long2ObjectLinkedOpenHashMap<Step> visited = new Long2ObjectLinkedOpenHashMap<>(4);
+  private LongPredicate mayGoOn = _ -> true;
   private @Nullable Step top;
 
   /**
@@ -113,6 +114,11 @@ final class WayUp {
     this.ceiling = ceiling;
     start = new Step(id, null);
     visited.put(id, start);
+  }
+
+  /** Has it give up at the first object on its way that fails the test. */
+  void goOnOnlyFrom(LongPredicate test) {
+    mayGoOn = test;
   }
 
   /** In a fiber. It gives up rather than go on from an object that lies so far above the start. */
@@ -134,6 +140,9 @@ final class WayUp {
         width = Math.min(2 * width, LARGEST_PAGE);
       }
       front = visit(asked);
+      if (top == null && !front.stream().allMatch(step -> mayGoOn.test(step.id))) {
+        return Result.GAVE_UP;
+      }
     }
     return top != null ? Result.FOUND : cutShort ? Result.GAVE_UP : Result.RAN_OUT;
   }

@@ -124,7 +124,8 @@ public final class Reading {
     return replica.reclaimed().contains(id);
   }
 
-  private Row throughLens(Row stored) {
+  /** A row that {@link #stored} has returned, with its mark and as the lens shows it. */
+  public Row throughLens(Row stored) {
     Row row = stored.withMark(index.marks().of(stored));
     return view.judges() && (row.used() > view.lens().asOf() || isPinned(row.id()))
         ? past(row.id()).of(row)
