@@ -68,6 +68,8 @@ final class GatedTransport implements RaftServerRpc {
       if (tls != null) {
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.trust(), true));
       }
+      GrpcConfigKeys.Server.setServicesCustomizer(
+          parameters, (port, _) -> RaftPortLimit.install(port));
       GrpcServicesImpl grpc =
           (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(asSeenByPeers(server));
       grpc.addRaftPeers(settings.peers());

@@ -82,7 +82,7 @@ public final class Hosts implements AutoCloseable {
     RealHost host =
         new RealHost(
             new RealHost.Settings(
-                folder.resolve("node-" + network.address().port()),
+                folder.resolve("node-" + network.address()),
                 network,
                 2,
                 32 << 20,

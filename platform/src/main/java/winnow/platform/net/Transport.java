@@ -66,6 +66,7 @@ public final class Transport implements AutoCloseable {
   private final Handlers handlers;
   private final Optional<Encryption> encryption;
   private final SocketThreads threads;
+  private final MovedHosts movedHosts;
   private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final Addressing addressing = new Addressing();
@@ -88,6 +89,7 @@ public final class Transport implements AutoCloseable {
     encryption = settings.identity.map(Encryption::new);
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);
+    movedHosts = new MovedHosts(factory, settings.tickMillis);
     if (address != null) {
       listen(new InetSocketAddress(address.resolve(), address.port()));
     }
@@ -105,6 +107,7 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    movedHosts.close();
     threads.close();
   }
 
@@ -114,7 +117,8 @@ public final class Transport implements AutoCloseable {
             .group(threads.group())
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(ConnectionLimit.forMembers())
+            .handler(
+                onNewChannel(port -> port.pipeline().addLast(ConnectionLimit.forMembers(port))))
             .childHandler(
                 onNewChannel(
                     channel -> {
@@ -154,6 +158,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private void connect(Address peer, Caller caller) {
+    InetAddress found = peer.resolve();
     new Bootstrap()
         .group(threads.group())
         .channel(NioSocketChannel.class)
@@ -163,8 +168,9 @@ public final class Transport implements AutoCloseable {
                 channel -> {
                   encryption.ifPresent(tls -> tls.connect(channel, peer));
                   assemble(channel, caller);
+                  movedHosts.watch(channel, peer.host(), found);
                 }))
-        .connect(new InetSocketAddress(peer.resolve(), peer.port()), source)
+        .connect(new InetSocketAddress(found, peer.port()), source)
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {

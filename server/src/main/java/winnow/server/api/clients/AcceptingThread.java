@@ -29,7 +29,7 @@ public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
 
   @Override
   public ChannelFuture register(Channel listener) {
-    listener.pipeline().addFirst(ConnectionLimit.forClients(mostConnections));
+    listener.pipeline().addFirst(ConnectionLimit.forClients(listener, mostConnections));
     return super.register(listener);
   }
 }
