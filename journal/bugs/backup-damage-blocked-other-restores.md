@@ -15,6 +15,4 @@ and the search all use it. The search passes over a damaged stretch only if a so
 
 **Cost.** Each bad base costs one more reading. `restore --check` exits with 0 when it could do without the file, as for a damaged catalog.
 
-**Still so.** The running backup does not look for flipped bits until a base is about to become the oldest. Renaming the file makes it take a new base at once, and the note says so.
-
 **Tests.** `BackedUpStateTest`: `whatWentBeforeADamagedStretchIsFoundWithoutIt` and the five after it.

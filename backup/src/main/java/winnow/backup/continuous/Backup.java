@@ -32,7 +32,8 @@ import winnow.transfer.TransferFailure;
  * its folder fails. It takes no hold, so it may be killed at any moment.
  *
  * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
- * not wait for a base. One more looks after the files, and deletes what has expired.
+ * not wait for a base. One looks after the files, and deletes what has expired. The last scrubs
+ * them.
  */
 public final class Backup implements AutoCloseable {
   private static final Duration STEP = Duration.ofMillis(250);
@@ -54,6 +55,7 @@ public final class Backup implements AutoCloseable {
   private final Consumer<String> notes;
   private final LogTaker log;
   private final ScanTaker scans;
+  private final FolderScrub scrub;
   private final List<Thread> threads;
 
   /** Completes when it is closed, or fails with its folder. */
@@ -66,6 +68,7 @@ public final class Backup implements AutoCloseable {
   private long wholeAt;
 
   private long inspectedNanos = System.nanoTime();
+  private long scrubbedNanos = System.nanoTime();
 
   /** Starts it. {@code notes} hears what an operator should know, on any thread. */
   public Backup(DirectClient cluster, Path path, Retention retention, Consumer<String> notes) {
@@ -78,6 +81,7 @@ public final class Backup implements AutoCloseable {
     folder = BackupFolder.open(path, founded, partitions, notes);
     log = new LogTaker(cluster, folder, notes);
     scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
+    scrub = new FolderScrub(folder, this::requireRunning);
     try {
       prepare();
     } catch (RuntimeException e) {
@@ -89,7 +93,8 @@ public final class Backup implements AutoCloseable {
             repeat("log", STEP, this::follow),
             repeat("bases", GLANCE, () -> scanNext(true)),
             repeat("gaps", GLANCE, () -> scanNext(false)),
-            repeat("files", STEP.multipliedBy(4), this::tendFiles));
+            repeat("files", STEP.multipliedBy(4), this::tendFiles),
+            repeat("scrub", STEP, this::scrubIfDue));
   }
 
   public Catalog catalog() {
@@ -112,7 +117,7 @@ public final class Backup implements AutoCloseable {
     return true;
   }
 
-  /** Catches up, finishes any base that is due or begun, and deletes what has expired. */
+  /** Catches up, finishes any base that is due or begun, scrubs, and deletes what has expired. */
   public void finishOneRun() {
     Duration forever = ChronoUnit.FOREVER.getDuration();
     catchUpWithin(forever);
@@ -124,8 +129,9 @@ public final class Backup implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(GLANCE);
     }
     catchUpWithin(forever);
+    new FolderScrub(folder, this::requireRunning).roundAtFullSpeed();
     expire();
-    // Reading a base back may have found damage, which takes a new base to make up for.
+    // Reading files back may have found damage, which takes a new base to make up for.
     catchUpWithin(forever);
   }
 
@@ -228,6 +234,14 @@ public final class Backup implements AutoCloseable {
       inspectedNanos = System.nanoTime();
     }
     expire();
+    return false;
+  }
+
+  private boolean scrubIfDue() {
+    if (System.nanoTime() - scrubbedNanos >= INSPECT_EVERY.toNanos()) {
+      scrub.roundAtLeisure();
+      scrubbedNanos = System.nanoTime();
+    }
     return false;
   }
 

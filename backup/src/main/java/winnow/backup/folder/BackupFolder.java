@@ -129,6 +129,8 @@ public final class BackupFolder implements AutoCloseable {
     for (Stretch stretch : catalog.stretches()) {
       if (!stretch.damaged()) {
         markIfFails(stretch, () -> files(stretch).glance());
+        // Format 2 did not list this file.
+        listRescued(stretch);
       }
     }
     synchronized (this) {
@@ -151,6 +153,16 @@ public final class BackupFolder implements AutoCloseable {
     return catalog.stretches().getLast().damaged();
   }
 
+  /**
+   * Reads the stretch's files from the disk, and marks it if one is unsound. {@code goOn} is run
+   * after each frame, and may wait, or throw to give up.
+   */
+  public void scrub(Stretch stretch, Runnable goOn) {
+    if (countsAsSound(stretch)) {
+      markIfFails(stretch, () -> files(stretch).readBack(_ -> {}, goOn));
+    }
+  }
+
   public boolean isFull() {
     try {
       return Files.getFileStore(path).getUsableSpace() < LITTLE_ROOM_BYTES;
@@ -171,6 +183,7 @@ public final class BackupFolder implements AutoCloseable {
       markIfFails(base, () -> files(base).readBack(bodies::noteLost, goOn));
       List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
       bodies.save(path, base, older.stream().map(this::files).toList(), goOn);
+      listRescued(base);
       dropBefore(base);
     }
     int first = catalog.stretches().getFirst().start().number();
@@ -212,8 +225,22 @@ public final class BackupFolder implements AutoCloseable {
     try {
       check.run();
     } catch (BadFile e) {
-      notes.accept(e.getMessage() + ". The TIDs that may need it no longer count as covered.");
-      update(stretch, Stretch::withDamage);
+      // It may have expired during the check.
+      if (countsAsSound(stretch)) {
+        notes.accept(e.getMessage() + ". The TIDs that may need it no longer count as covered.");
+        update(stretch, Stretch::withDamage);
+      }
+    }
+  }
+
+  private boolean countsAsSound(Stretch stretch) {
+    return catalog.stretches().stream()
+        .anyMatch(it -> it.start().equals(stretch.start()) && !it.damaged());
+  }
+
+  private void listRescued(Stretch stretch) {
+    if (!stretch.hasRescued() && Folders.exists(path.resolve(stretch.rescuedFile()))) {
+      update(stretch, Stretch::withRescued);
     }
   }
 
@@ -224,7 +251,7 @@ public final class BackupFolder implements AutoCloseable {
     long now = System.currentTimeMillis();
     var start = new Stretch.Start(number, key, base, after, head.through(), now, resumesAt);
     List<Stretch> all = new ArrayList<>(earlier);
-    all.add(new Stretch(start, 0, 0, head, List.of(), Stretch.Scan.NONE, false));
+    all.add(new Stretch(start, 0, 0, head, List.of(), Stretch.Scan.NONE, false, false));
     save(catalog.with(all));
   }
 

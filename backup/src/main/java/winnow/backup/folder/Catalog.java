@@ -172,6 +172,18 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
     return sinceLast(it -> it.start().base());
   }
 
+  /** All stretches, oldest first, cut before each base whose scan is done. */
+  public List<List<Stretch>> byFinishedBase() {
+    List<List<Stretch>> groups = new ArrayList<>();
+    for (Stretch stretch : stretches) {
+      if (groups.isEmpty() || (stretch.start().base() && stretch.isScanned())) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(stretch);
+    }
+    return groups;
+  }
+
   /** The stretches of the database's present history. The scans of others can never be done. */
   List<Stretch> current() {
     return sinceLast(it -> it.start().after() == 0);

@@ -182,7 +182,7 @@ public final class FrameReader implements AutoCloseable {
   private Piece pieceAt(long offset) {
     Head head = headAt(offset);
     byte[] bytes = bytesAt(offset + Frames.HEAD_BYTES, head.length());
-    if (Frames.checksum(name, offset, bytes) != head.checksum()) {
+    if (Frames.checksum(name, version, offset, bytes) != head.checksum()) {
       throw damaged(offset);
     }
     try {

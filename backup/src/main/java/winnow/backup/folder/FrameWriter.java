@@ -78,7 +78,7 @@ public final class FrameWriter implements AutoCloseable {
     byte[] bytes = Frames.PIECE.encode(piece);
     ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES + bytes.length);
     synchronized (this) {
-      int checksum = Frames.checksum(name, written.bytes(), bytes);
+      int checksum = Frames.checksum(name, Frames.VERSION, written.bytes(), bytes);
       write(frame.putInt(bytes.length).putInt(checksum).put(bytes), checksum);
     }
   }

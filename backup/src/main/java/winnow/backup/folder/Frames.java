@@ -12,21 +12,29 @@ import winnow.model.codec.Decoder;
  */
 final class Frames {
   static final byte[] SIGNATURE = "WINNOW-BACKUP\0".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int FIRST = SIGNATURE.length + 1;
   static final int HEAD_BYTES = 2 * Integer.BYTES;
   static final Codec<Piece> PIECE = Codec.of(Piece.class);
 
   private Frames() {}
 
-  /** Format 1 has the records of schema 2. Only the catalog's differ from today's. */
+  /**
+   * Formats 1 and 2 have the records of schemas 2 and 3. Only the catalog's differ from today's.
+   */
   static Piece decode(byte[] bytes, int version) {
-    return version == 1 ? PIECE.read(new Decoder(bytes, 2)) : PIECE.decode(bytes);
+    return version < VERSION ? PIECE.read(new Decoder(bytes, version + 1)) : PIECE.decode(bytes);
   }
 
-  /** It covers the frame's place too. A label is sound anywhere, so that errors can quote it. */
-  static int checksum(String name, long offset, byte[] piece) {
+  /**
+   * It covers the frame's place too. A label is sound anywhere, so that errors can quote it. From
+   * format 3 on, the label's also covers the file's version, or a flipped bit could pass for 2.
+   */
+  static int checksum(String name, int version, long offset, byte[] piece) {
     CRC32C crc = new CRC32C();
+    if (offset == FIRST && version >= 3) {
+      crc.update(version);
+    }
     crc.update((offset == FIRST ? "" : name).getBytes(StandardCharsets.UTF_8));
     crc.update(ByteBuffer.allocate(Long.BYTES).putLong(offset).flip());
     crc.update(piece);

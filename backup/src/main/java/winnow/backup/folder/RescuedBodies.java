@@ -36,10 +36,13 @@ public final class RescuedBodies {
 
   RescuedBodies() {}
 
-  /** They take the place of the same versions in the base's other files. Usually there are none. */
+  /**
+   * They take the place of the same versions in the base's other files. Usually there are none. A
+   * missing file stops no restore, which then names those bodies as lost.
+   */
   public static void read(Path folder, Stretch base, Consumer<Piece> receiver) {
-    if (Folders.exists(folder.resolve(fileOf(base)))) {
-      FrameReader.readWhole(folder, fileOf(base), receiver);
+    if (Folders.exists(folder.resolve(base.rescuedFile()))) {
+      FrameReader.readWhole(folder, base.rescuedFile(), receiver);
     }
   }
 
@@ -73,13 +76,6 @@ public final class RescuedBodies {
     return left.values();
   }
 
-  /** If there is such a file, it has its label and its end. */
-  static void glance(Path folder, Stretch base) {
-    if (Folders.exists(folder.resolve(fileOf(base)))) {
-      FrameReader.requireEnded(folder, fileOf(base));
-    }
-  }
-
   /** Takes each piece of the base's scan. */
   void noteLost(Piece piece) {
     if (piece instanceof Piece.Versions page) {
@@ -92,7 +88,7 @@ public final class RescuedBodies {
     if (wanted.isEmpty()) {
       return;
     }
-    try (FrameWriter file = FrameWriter.unpublished(folder, fileOf(base), Extent.NONE)) {
+    try (FrameWriter file = FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE)) {
       for (StretchFiles files : older) {
         files.readWhatIsSound(piece -> copyWanted(piece, file, goOn));
       }
@@ -115,9 +111,5 @@ public final class RescuedBodies {
         }
       }
     }
-  }
-
-  private static String fileOf(Stretch base) {
-    return base.folder() + "/rescued";
   }
 }

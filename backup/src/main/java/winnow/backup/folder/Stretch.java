@@ -21,6 +21,7 @@ import winnow.transfer.Pass;
  * @param wholeFrom 0 until the scan is done. From this TID on, nothing that it missed is needed
  * @param scannedMs the time of day at which it was done
  * @param damaged whether one of its files has been found missing or unsound
+ * @param hasRescued whether it must have a file of {@link RescuedBodies}
  */
 public record Stretch(
     Start start,
@@ -29,7 +30,8 @@ public record Stretch(
     Head head,
     List<LogFile> log,
     @Since(3) Scan scan,
-    @Since(3) boolean damaged) {
+    @Since(3) boolean damaged,
+    @Since(4) boolean hasRescued) {
   /**
    * @param key random, so that no two backups' files have the same name
    * @param after where the stretch before ends, or 0 if this one does not go on from it
@@ -89,12 +91,13 @@ public record Stretch(
   }
 
   public Stretch scanning(List<Position> seen) {
-    return new Stretch(start, wholeFrom, scannedMs, head, log, new Scan(seen, 0, 0), damaged);
+    return new Stretch(
+        start, wholeFrom, scannedMs, head, log, new Scan(seen, 0, 0), damaged, hasRescued);
   }
 
   public Stretch scanned(long from, long nowMs, long marker, long clockMs) {
     return new Stretch(
-        start, from, nowMs, head, log, new Scan(List.of(), marker, clockMs), damaged);
+        start, from, nowMs, head, log, new Scan(List.of(), marker, clockMs), damaged, hasRescued);
   }
 
   public Stretch logged(Head newHead, List<LogFile> newLog) {
@@ -105,11 +108,15 @@ public record Stretch(
             .distinct()
             .toList();
     var next = new Head(newHead.through(), newHead.place(), newHead.nextId(), newHead.term(), gaps);
-    return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged);
+    return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged, hasRescued);
   }
 
   Stretch withDamage() {
-    return new Stretch(start, wholeFrom, scannedMs, head, log, scan, true);
+    return new Stretch(start, wholeFrom, scannedMs, head, log, scan, true, hasRescued);
+  }
+
+  Stretch withRescued() {
+    return new Stretch(start, wholeFrom, scannedMs, head, log, scan, damaged, true);
   }
 
   /** The scan lists no id that was reclaimed after this TID. Format 1 has only the time of day. */
@@ -147,6 +154,10 @@ public record Stretch(
 
   public String reclaimedFile() {
     return folder() + "/reclaimed";
+  }
+
+  String rescuedFile() {
+    return folder() + "/rescued";
   }
 
   public String logFile(int number) {

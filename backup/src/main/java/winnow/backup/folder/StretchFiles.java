@@ -1,34 +1,59 @@
 package winnow.backup.folder;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import winnow.model.Ids;
+import winnow.platform.Folders;
 import winnow.store.BulkCalls;
 
 /** Checks the files that the catalog lists for a stretch. A flaw is a {@link BadFile}. */
 record StretchFiles(Path folder, Stretch stretch, int partitions) {
   /** Each is there, with its label and its length. */
   void glance() {
-    stretch.scanFiles(partitions).forEach(name -> FrameReader.requireEnded(folder, name));
-    RescuedBodies.glance(folder, stretch);
+    endedFiles().forEach(name -> FrameReader.requireEnded(folder, name));
     for (int i = 0; i < stretch.log().size(); i++) {
       FrameReader.requireLength(folder, stretch.logFile(i), stretch.log().get(i).durable());
     }
   }
 
-  /** Every frame is sound on the disk itself. {@code scanned} gets the pieces of the scan. */
+  /**
+   * Every frame is sound on the disk itself. {@code scanned} gets the pieces of the scan. The files
+   * are read in random order, so that readings which are cut short do not all miss the same ones.
+   */
   void readBack(Consumer<Piece> scanned, Runnable goOn) {
-    for (String name : stretch.scanFiles(partitions)) {
-      String actual = LocalDigits.find(folder, name);
-      FrameReader.readBack(folder.resolve(actual), actual, scanned.andThen(_ -> goOn.run()));
+    List<Runnable> readings = new ArrayList<>();
+    for (String name : endedFiles()) {
+      readings.add(() -> readBack(name, scanned.andThen(_ -> goOn.run())));
     }
-    for (int i = 0; i < stretch.log().size(); i++) {
-      String name = stretch.logFile(i);
-      FrameReader.dropFromPageCache(folder.resolve(LocalDigits.find(folder, name)));
-      FrameReader.readBackwards(folder, name, stretch.log().get(i).durable(), _ -> goOn.run());
+    IntStream.range(0, stretch.log().size())
+        .forEach(number -> readings.add(() -> readLogBack(number, goOn)));
+    Collections.shuffle(readings);
+    readings.forEach(Runnable::run);
+  }
+
+  private void readBack(String name, Consumer<Piece> receiver) {
+    String actual = LocalDigits.find(folder, name);
+    FrameReader.readBack(folder.resolve(actual), actual, receiver);
+  }
+
+  private void readLogBack(int number, Runnable goOn) {
+    String name = stretch.logFile(number);
+    FrameReader.dropFromPageCache(folder.resolve(LocalDigits.find(folder, name)));
+    FrameReader.readBackwards(folder, name, stretch.log().get(number).durable(), _ -> goOn.run());
+  }
+
+  /** All but the log. */
+  private List<String> endedFiles() {
+    List<String> names = new ArrayList<>(stretch.scanFiles(partitions));
+    if (stretch.hasRescued() || Folders.exists(folder.resolve(stretch.rescuedFile()))) {
+      names.add(stretch.rescuedFile());
     }
+    return names;
   }
 
   /** Hands over all pieces, in no order, and passes over the rest of a file that is damaged. */

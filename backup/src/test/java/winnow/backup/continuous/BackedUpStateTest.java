@@ -228,6 +228,31 @@ class BackedUpStateTest {
   }
 
   @Test
+  void aFileOfRescuedBodiesIsMissedOnceItIsRemoved() throws IOException {
+    scanWithTheDraftLost(30);
+    folder.expire(_ -> true, () -> {});
+    Files.delete(path.resolve(folder.catalog().stretches().getFirst().folder() + "/rescued"));
+
+    folder.inspect();
+
+    assertThat(folder.catalog().coverage()).isEmpty();
+    assertThat(lostAt(30)).as("all else can still be restored").isEqualTo(IdSet.of(DRAFT));
+  }
+
+  @Test
+  void soIsOneThatAnEarlierReleaseDidNotList() throws IOException {
+    scan(1, 30, 30, false);
+    String name = folder.catalog().stretches().getLast().folder() + "/rescued";
+    publish(name, draftAt(20));
+    folder.inspect();
+    Files.delete(path.resolve(name));
+
+    folder.inspect();
+
+    assertThat(folder.catalog().stretches().getLast().damaged()).isTrue();
+  }
+
+  @Test
   void aLostBodyThatWasMendedWithAnEmptyOneIsNotLost() {
     var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
     var versions =

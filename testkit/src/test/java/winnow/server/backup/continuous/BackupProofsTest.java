@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,6 +111,60 @@ class BackupProofsTest {
       assertThat(notes).anyMatch(note -> note.startsWith(file + " is missing"));
       assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(tid);
     }
+  }
+
+  @Test
+  void oneRunFindsAFlippedBitAndTakesANewBase() throws IOException {
+    Path file = flipABit(catalog().stretches().getFirst().objectsFile(0));
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(notes).anyMatch(note -> note.startsWith(file + " is damaged"));
+    assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(newest().lastCommit());
+  }
+
+  @Test
+  void aRunningBackupFindsAFlippedBitInItsLogAndTakesANewBase() throws Exception {
+    try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
+      long tid = commit();
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+      Path file = flipABit(catalog().stretches().getLast().logFile(0));
+
+      for (int i = 0; i < 600 && backup.catalog().stretches().size() == 1; i++) {
+        Thread.sleep(100);
+      }
+
+      assertThat(notes).anyMatch(note -> note.startsWith(file + " is damaged"));
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+      assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(tid);
+    }
+  }
+
+  @Test
+  void damageInAnOlderBaseTakesOnlyItsTidsFromTheCoverage() throws IOException {
+    long first = catalog().coverage().getFirst().from();
+    long tid = commit();
+    runOnce(new Backup.Retention(Duration.ofDays(7), Duration.ZERO));
+    flipABit(catalog().stretches().getFirst().objectsFile(0));
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(catalog().coverage()).noneMatch(it -> it.has(first)).anyMatch(it -> it.has(tid));
+    assertThat(catalog().stretches()).map(Stretch::damaged).containsExactly(true, false);
+  }
+
+  /** In the first frame after the label, which a look at the file's two ends does not read. */
+  private Path flipABit(String name) throws IOException {
+    Path path = this.path.resolve(name);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(15);
+      long offset = 15 + 8 + file.readInt() + 8L;
+      file.seek(offset);
+      int sound = file.read();
+      file.seek(offset);
+      file.write(sound ^ 1);
+    }
+    return path;
   }
 
   @Test
