@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import winnow.cli.operator.AbortCommand;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
@@ -56,6 +57,7 @@ import winnow.server.node.GivenPaths;
       GraceCommand.class,
       SweepCommand.class,
       DrainCommand.class,
+      AbortCommand.class,
       ForceRecoveryCommand.class,
       BackupCommand.class,
       ForgetBackupsCommand.class,

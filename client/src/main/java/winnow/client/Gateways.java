@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.FinishRequest;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 
@@ -252,7 +254,11 @@ final class Gateways {
     /** A refusal that is not about a commit's content says nothing of its earlier attempts. */
     private WinnowException verdict(Failure failure) {
       boolean aboutThisAttempt = failure.getError() == Failure.Error.UNAUTHENTICATED;
-      if (failures > 0 && aboutThisAttempt && request instanceof CommitRequest) {
+      boolean mayHaveActed =
+          request instanceof CommitRequest
+              || request instanceof PrepareRequest
+              || request instanceof FinishRequest;
+      if (failures > 0 && aboutThisAttempt && mayHaveActed) {
         return new WinnowException(
             Failure.Error.UNAVAILABLE,
             "an attempt went unanswered, and its repeat got %s: %s"

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.ReadReply;
@@ -76,9 +77,11 @@ public final class Transaction {
 
   /** Returns the commit's TID, or the snapshot's if nothing was written. */
   long commit() {
-    if (writes.isEmpty()) {
-      return snapshot;
-    }
+    return writes.isEmpty() ? snapshot : submit(client::commit);
+  }
+
+  /** Gives {@code call} what was written and read, as a request that has no id yet. */
+  <R> R submit(Function<CommitRequest, R> call) {
     CommitRequest.Builder request = CommitRequest.newBuilder().addAllWrites(writes.values());
     for (StoredObject object : seen.values()) {
       if (isChecked(object.getId())) {
@@ -86,7 +89,7 @@ public final class Transaction {
       }
     }
     try {
-      return client.commit(request.build());
+      return call.apply(request.build());
     } catch (WinnowException e) {
       if (e.error() == Failure.Error.RECLAIMED
           && e.failure().getIdsList().stream().anyMatch(this::isChecked)) {

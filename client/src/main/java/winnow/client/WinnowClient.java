@@ -4,20 +4,25 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.v1.AbortRequest;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.PrepareReply;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -119,13 +124,49 @@ public final class WinnowClient implements AutoCloseable {
   public CompletableFuture<CommitReply> commitAsync(CommitRequest request) {
     CommitRequest named =
         request.getRequestId().isEmpty()
-            ? request.toBuilder().setRequestId(requestPrefix + requests.incrementAndGet()).build()
+            ? request.toBuilder().setRequestId(newRequestId()).build()
             : request;
     return gateways.commit(named);
   }
 
   public long commit(CommitRequest request) {
     return Gateways.await(commitAsync(request)).getTid();
+  }
+
+  /** A request id that no other call has. */
+  public String newRequestId() {
+    return requestPrefix + requests.incrementAndGet();
+  }
+
+  /** Checks a transaction and locks its objects, or renews its lease. It needs a request id. */
+  public PrepareReply prepare(PrepareRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getPrepareMethod(), request));
+  }
+
+  /**
+   * Like {@link #transact}, but only prepares what the work wrote. Even if it wrote nothing, what
+   * it read stays locked against writers.
+   */
+  public <T> PreparedTransaction<T> prepare(Duration lease, Function<Transaction, T> work) {
+    return Conflicts.retry(gateways.timeout(), () -> PreparedTransaction.of(this, lease, work));
+  }
+
+  /**
+   * Commits a prepared transaction and gives its TID, or fails as {@code EXPIRED}. It may be
+   * repeated.
+   */
+  public long finish(String requestId) {
+    FinishRequest request = FinishRequest.newBuilder().setRequestId(requestId).build();
+    return Gateways.await(gateways.call(WinnowGrpc.getFinishMethod(), request)).getTid();
+  }
+
+  /**
+   * Ends a transaction and bars its request id. If it has committed already, this gives its TID.
+   */
+  public OptionalLong abort(String requestId) {
+    AbortRequest request = AbortRequest.newBuilder().setRequestId(requestId).build();
+    long tid = Gateways.await(gateways.call(WinnowGrpc.getAbortMethod(), request)).getTid();
+    return tid == 0 ? OptionalLong.empty() : OptionalLong.of(tid);
   }
 
   public CompletableFuture<ReferrersReply> referrersAsync(ReferrersRequest request) {

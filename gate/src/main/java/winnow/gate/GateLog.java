@@ -32,6 +32,11 @@ public interface GateLog {
   /** How much memory the sets that are not yet due may take together. */
   long earlyBytes();
 
+  /** A new set of the members that prepared transactions name. */
+  default IdSet preparedAmong(OpenSet set) {
+    return new IdSet();
+  }
+
   /** These ids are reclaimed by the record that was just appended. The set will not change. */
   void reclaimed(IdSet ids);
 

@@ -36,6 +36,9 @@ import winnow.runtime.Promise;
  *
  * <p>No open set holds a top of a question to the operator that stands. Every referrer of a member
  * must be a member, so that also keeps all that those tops reach.
+ *
+ * <p>In the same way, no sealed set holds an object that a prepared transaction names. Those are
+ * spared before each seal, and a transaction waits for seals before it is prepared.
  */
 public final class SweepGate {
   /**
@@ -293,6 +296,10 @@ public final class SweepGate {
     }
     if (!log.terms().allows(close.get().handover().approval(), sweep.set.members())) {
       return refuse(Reason.AWAITS_APPROVAL);
+    }
+    IdSet prepared = log.preparedAmong(sweep.set);
+    if (!prepared.isEmpty()) {
+      spare(sweep, prepared);
     }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
     sealed.add(sweep);

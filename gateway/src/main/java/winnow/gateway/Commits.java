@@ -7,9 +7,11 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
+import winnow.ledger.PrepareCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls.Newest;
@@ -44,6 +46,34 @@ final class Commits {
   }
 
   long commit(Api.Transaction transaction) {
+    return ((Api.Finished) submit(transaction, new Purpose.Commit())).tid();
+  }
+
+  Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    RequestChecks.atMost(lease.ms(), Api.MAX_LEASE_MS, "ms of lease");
+    return submit(transaction, new Purpose.Prepare(transaction, lease));
+  }
+
+  long finish(String requestId) {
+    return end(new PrepareCalls.Finish(keyOf(requestId))).orElseThrow(Refusal::expired);
+  }
+
+  OptionalLong abort(String requestId) {
+    return end(new PrepareCalls.Abort(keyOf(requestId)));
+  }
+
+  /** The TID at which the request id has committed, or nothing if it is aborted. */
+  private OptionalLong end(Request<CommitCalls.Verdict> request) {
+    CommitCalls.Verdict verdict = cluster.askLedger(request);
+    if (verdict instanceof CommitCalls.Overloaded overloaded) {
+      throw new Unavailable(overloaded.reason());
+    }
+    OptionalLong tid = tidIn(verdict);
+    tid.ifPresent(newestPosition::heardOf);
+    return tid;
+  }
+
+  private Api.Vote submit(Api.Transaction transaction, Purpose purpose) {
     RequestChecks.checkCommit(transaction);
     RequestKey key = keyOf(transaction);
     long deadline = loop.millis() + tuning.commitMs();
@@ -51,12 +81,12 @@ final class Commits {
         loop,
         transaction,
         cluster.topology().partitions(),
-        maxRefs -> commit(transaction, key, deadline, maxRefs));
+        maxRefs -> submit(transaction, purpose, key, deadline, maxRefs));
   }
 
   /** Empty if the versions that it replaces have more than {@code maxRefs} references. */
-  private OptionalLong commit(
-      Api.Transaction transaction, RequestKey key, long deadline, long maxRefs) {
+  private Optional<Api.Vote> submit(
+      Api.Transaction transaction, Purpose purpose, RequestKey key, long deadline, long maxRefs) {
     Newest fresh = null;
     Runnable watch =
         () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
@@ -70,33 +100,43 @@ final class Commits {
       Refusal refusal = null;
       Request<CommitCalls.Verdict> request;
       try {
-        request = validation.run(key);
+        request = purpose.ifValid(validation.run(key));
       } catch (Refusal e) {
         if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
-          return OptionalLong.empty();
+          return Optional.empty();
         }
         // The fault may be a stale answer, or the work of this very request, sent before.
         refusal = fresh == null ? null : e;
-        request =
-            fresh == null ? new CommitCalls.Recall(key) : lastWord(transaction, key, e, fresh);
+        request = fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
       }
-      switch (verdict(request, key)) {
+      CommitCalls.Verdict verdict = verdict(request, key);
+      if (verdict instanceof CommitCalls.PreparedBefore) {
+        verdict = verdict(purpose.ifPrepared(key), key);
+      }
+      switch (verdict) {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
           noteWritten(transaction.writes(), committed.tid(), term);
-          return OptionalLong.of(committed.tid());
+          return Optional.of(new Api.Finished(committed.tid()));
         }
+        case CommitCalls.Leased leased -> {
+          return Optional.of(new Api.Prepared(leased.remainingMs()));
+        }
+        case CommitCalls.PreparedBefore _ ->
+            throw new Unavailable("the transaction is being prepared");
+        case CommitCalls.Aborted _ -> throw Refusal.expired();
+        case CommitCalls.Locked locked -> throw Refusal.locked(locked.ids());
         case CommitCalls.NotCommitted answer -> {
           // In another term, what the stores said may be of a history that the ledger has lost.
           if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
-            throw refusal;
+            return Optional.of(purpose.ifRefused(refusal));
           }
           fresh = answer.newest();
         }
         case CommitCalls.IdReused reused ->
             throw new Refusal(
                 Refusal.Code.INVALID,
-                "this requestId committed at "
+                "this requestId was committed or prepared at "
                     + reused.tid()
                     + " with other content; give each commit its own");
         case CommitCalls.RefusedBefore before -> throw Refusal.repeated(before.ground());
@@ -128,7 +168,7 @@ final class Commits {
           case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
           case CONFLICT ->
               expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
-          case RECLAIMED, SNAPSHOT_TOO_OLD, TOO_LARGE, UNAVAILABLE -> null;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, TOO_LARGE, UNAVAILABLE, EXPIRED -> null;
         };
     return ground == null
         ? new CommitCalls.Recall(key)
@@ -142,8 +182,11 @@ final class Commits {
 
   /** In a fiber. */
   OptionalLong committedAt(String requestId) {
-    RequestKey anyContent = keyOf(new Api.Transaction(requestId, List.of(), List.of()));
-    return switch (cluster.askLedger(new CommitCalls.Recall(anyContent))) {
+    return tidIn(cluster.askLedger(new CommitCalls.Recall(keyOf(requestId))));
+  }
+
+  private static OptionalLong tidIn(CommitCalls.Verdict verdict) {
+    return switch (verdict) {
       case CommitCalls.Committed(long tid) -> OptionalLong.of(tid);
       case CommitCalls.IdReused(long tid) -> OptionalLong.of(tid);
       default -> OptionalLong.empty();
@@ -186,6 +229,12 @@ final class Commits {
         sightings.note(new RecentReadCache.Sighting(put.id(), tid, term, head, true));
       }
     }
+  }
+
+  /** For a question about the request id, whatever its content. */
+  private static RequestKey keyOf(String requestId) {
+    RequestChecks.checkRequestId(requestId);
+    return keyOf(new Api.Transaction(requestId, List.of(), List.of()));
   }
 
   private static RequestKey keyOf(Api.Transaction transaction) {

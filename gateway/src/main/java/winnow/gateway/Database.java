@@ -40,7 +40,19 @@ public interface Database {
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 
-  /** The TID of the commit with this request id, whatever its content, if one is remembered. */
+  /** Checks the transaction and locks its objects, or renews its lease. */
+  Api.Vote prepare(Api.Transaction transaction, Api.Lease lease);
+
+  /** Commits a prepared transaction, and returns its TID. */
+  long finish(String requestId);
+
+  /** Bars the request id. If it has committed, that stands, and this returns its TID. */
+  OptionalLong abort(String requestId);
+
+  /**
+   * The TID at which this request id, whatever its content, is prepared or is remembered to have
+   * committed.
+   */
   OptionalLong committedAt(String requestId);
 
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */

@@ -80,6 +80,21 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    return refusing(() -> commits.prepare(transaction, lease));
+  }
+
+  @Override
+  public long finish(String requestId) {
+    return refusing(() -> commits.finish(requestId));
+  }
+
+  @Override
+  public OptionalLong abort(String requestId) {
+    return refusing(() -> commits.abort(requestId));
+  }
+
+  @Override
   public OptionalLong committedAt(String requestId) {
     return refusing(() -> commits.committedAt(requestId));
   }

@@ -14,7 +14,8 @@ public final class Refusal extends RuntimeException {
     RECLAIMED,
     SNAPSHOT_TOO_OLD,
     TOO_LARGE,
-    UNAVAILABLE
+    UNAVAILABLE,
+    EXPIRED
   }
 
   private final Code code;
@@ -45,13 +46,28 @@ public final class Refusal extends RuntimeException {
             + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
   }
 
+  static Refusal expired() {
+    return new Refusal(
+        Code.EXPIRED,
+        "this requestId was aborted, or its lease ended, or it was finished without being prepared; nothing was stored. Begin again with a new requestId");
+  }
+
+  static Refusal locked(long[] ids) {
+    return new Refusal(
+        Code.CONFLICT,
+        "object "
+            + ids[0]
+            + " stayed locked by another transaction, which the status lists; read it again, and use a new requestId",
+        ids);
+  }
+
   /** For a commit that would pass now, had an attempt at it not been refused. */
   static Refusal repeated(CommitCalls.Ground ground) {
     return new Refusal(
         switch (ground) {
           case ID_NOT_GIVEN, ID_REUSED -> Code.INVALID;
           case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
-          case FUTURE_VERSION -> Code.CONFLICT;
+          case FUTURE_VERSION, LOCKED -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;
         },
         "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");

@@ -1,6 +1,6 @@
 package winnow.gateway;
 
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import winnow.model.message.Api;
 import winnow.replica.partition.MemoryTurns;
@@ -36,19 +36,19 @@ public final class ReplacedRefs {
   }
 
   /**
-   * In a fiber: returns the commit's TID.
+   * In a fiber: returns the commit's outcome.
    *
    * @param commit is given how many references it may fetch, and is empty if those are too few
    */
-  long commit(
-      Loop loop, Api.Transaction transaction, int partitions, LongFunction<OptionalLong> commit) {
+  <T> T commit(
+      Loop loop, Api.Transaction transaction, int partitions, LongFunction<Optional<T>> commit) {
     for (long refs = guess(transaction, partitions); ; refs *= GROWTH) {
       long most = Math.min(refs, Api.MAX_REPLACED_REFS);
-      OptionalLong tid =
+      Optional<T> outcome =
           (most < MANY_REFS ? few : many)
               .inTurn(loop, BYTES_A_REF * most, () -> commit.apply(most));
-      if (tid.isPresent()) {
-        return tid.getAsLong();
+      if (outcome.isPresent()) {
+        return outcome.get();
       }
     }
   }

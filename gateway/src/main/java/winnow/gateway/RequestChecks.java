@@ -38,15 +38,16 @@ public final class RequestChecks {
     atMost(waitMs, Api.MAX_WAIT_MS, "ms to wait for changes");
   }
 
-  static void checkCommit(Api.Transaction transaction) {
-    if (transaction.requestId().isEmpty()) {
+  static void checkRequestId(String requestId) {
+    if (requestId.isEmpty()) {
       throw invalid(
           "requestId is missing: give each commit a unique text, and the same one when you send it again");
     }
-    atMost(
-        transaction.requestId().codePoints().count(),
-        Api.MAX_REQUEST_ID_CHARS,
-        "characters in a requestId");
+    atMost(requestId.codePoints().count(), Api.MAX_REQUEST_ID_CHARS, "characters in a requestId");
+  }
+
+  static void checkCommit(Api.Transaction transaction) {
+    checkRequestId(transaction.requestId());
     atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
     atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());

@@ -72,7 +72,8 @@ public final class CommitCalls {
     DANGLING_REFERENCE,
     FUTURE_VERSION,
     TOO_LARGE,
-    ID_REUSED
+    ID_REUSED,
+    LOCKED
   }
 
   /** The ledger's answer about a request. */
@@ -85,7 +86,7 @@ public final class CommitCalls {
   @Tag(1)
   public record NotCommitted(LedgerCalls.Newest newest) implements Verdict {}
 
-  /** Its request id has committed with other content. */
+  /** Its request id has committed, or is prepared, with other content. */
   @Tag(2)
   public record IdReused(long tid) implements Verdict {}
 
@@ -100,6 +101,22 @@ public final class CommitCalls {
   /** An attempt at this very request was refused for good. */
   @Tag(5)
   public record RefusedBefore(Ground ground) implements Verdict {}
+
+  /** It is prepared, and its lease has just been given or renewed. */
+  @Tag(10)
+  public record Leased(long remainingMs) implements Verdict {}
+
+  /** An earlier attempt at this very request is prepared. */
+  @Tag(11)
+  public record PreparedBefore() implements Verdict {}
+
+  /** Its request id was aborted. */
+  @Tag(12)
+  public record Aborted() implements Verdict {}
+
+  /** It is refused for good, having waited too long for the locks on these objects. */
+  @Tag(13)
+  public record Locked(long[] ids) implements Verdict {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)

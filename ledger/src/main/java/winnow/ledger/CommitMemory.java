@@ -82,18 +82,26 @@ public final class CommitMemory {
 
   /** Counts a commit until {@link #giveBack}, unless there is no room for it now. */
   public boolean take(long weight, long heapBytes) {
+    boolean fits = fits(weight, heapBytes);
+    if (fits) {
+      add(weight);
+    }
+    return fits;
+  }
+
+  public boolean fits(long weight, long heapBytes) {
+    return weight < LARGE_BYTES
+        ? small <= heapBytes / 12
+        : large == 0 || large + weight <= heapBytes / 16;
+  }
+
+  /** Counts a commit until {@link #giveBack}, whether there is room or not. */
+  public void add(long weight) {
     if (weight < LARGE_BYTES) {
-      if (small > heapBytes / 12) {
-        return false;
-      }
       small += weight;
     } else {
-      if (large > 0 && large + weight > heapBytes / 16) {
-        return false;
-      }
       large += weight;
     }
-    return true;
   }
 
   public void giveBack(long weight) {

@@ -51,7 +51,28 @@ public final class StatusCommand extends ClusterCommand {
     if (status.getSweepsCount() > 0) {
       printSweeps(status.getSweepsList(), screen);
     }
+    if (status.getPreparedCount() > 0) {
+      printPrepared(status, screen);
+    }
     printNodes(status, screen);
+  }
+
+  private static void printPrepared(StatusReply status, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("TRANSACTION", "LOCKS", "AGE", "LEASE LEFT", "STATE"));
+    for (StatusReply.Prepared prepared : status.getPreparedList()) {
+      rows.add(
+          List.of(
+              prepared.getRequestId(),
+              Figures.count(prepared.getLocks()),
+              Figures.time(prepared.getAgeMs()),
+              Figures.time(prepared.getRemainingMs()),
+              prepared.getResolving() ? "resolving a conflict" : "prepared"));
+    }
+    screen.table(rows);
+    if (status.getPreparedInAll() > status.getPreparedCount()) {
+      screen.line("These are the oldest of " + status.getPreparedInAll() + ".");
+    }
   }
 
   private static String backupLag(StatusReply status) {

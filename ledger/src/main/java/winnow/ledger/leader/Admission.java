@@ -3,11 +3,17 @@ package winnow.ledger.leader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.PrepareCalls.Prepare;
 import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.PreparedRecords;
 import winnow.ledger.state.RecentRequests;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
@@ -19,8 +25,8 @@ import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
- * Admits commits to the log. Nothing waits between the last check and the append: whatever had to
- * wait is checked again from the top.
+ * Admits commits and prepared transactions to the log. Nothing waits between the last check and the
+ * append: whatever had to wait is checked again from the top.
  */
 final class Admission {
 
@@ -37,6 +43,8 @@ final class Admission {
   private final RecentChanges recent;
   private final OpenSweeps sweeps;
   private final Backpressure backpressure;
+  private final LockHolders holders;
+  private final LongSupplier clockMs;
   private final Set<RequestId> inFlight = new HashSet<>();
   private final Set<RequestKey> justRefused = new HashSet<>();
   private long justRefusedSinceMs;
@@ -52,7 +60,11 @@ final class Admission {
       LedgerState state,
       RecentChanges recent,
       OpenSweeps sweeps,
-      Backpressure backpressure) {
+      Backpressure backpressure,
+      LockHolders holders,
+      LongSupplier clockMs) {
+    this.holders = holders;
+    this.clockMs = clockMs;
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -65,7 +77,8 @@ final class Admission {
 
   /** Stops taking commits for an import, unless it has taken any but the root's, or given ids. */
   boolean closeIfNew() {
-    importing = state.totals().commits() == 1 && inFlight.isEmpty() && nextId == 0;
+    importing =
+        state.totals().commits() == 1 && inFlight.isEmpty() && holders.isEmpty() && nextId == 0;
     return importing;
   }
 
@@ -101,10 +114,17 @@ final class Admission {
   }
 
   Verdict propose(Propose proposal) {
-    return backpressure.withinMemory(proposal, () -> decide(proposal));
+    return backpressure.withinMemory(proposal, () -> decide(proposal, null));
   }
 
-  private Verdict decide(Propose proposal) {
+  Verdict prepare(Prepare request) {
+    long weight =
+        CommitMemory.weigh(request.proposal()) + (long) Long.BYTES * request.kept().length;
+    return backpressure.withinMemory(weight, () -> decide(request.proposal(), request));
+  }
+
+  /** Commits the proposal, or with {@code prepare} prepares it. */
+  private Verdict decide(Propose proposal, @Nullable Prepare prepare) {
     String delay = backpressure.awaitTurn();
     if (!delay.isEmpty()) {
       return new CommitCalls.Overloaded(delay);
@@ -112,11 +132,26 @@ final class Admission {
     RequestKey key = proposal.commit().request();
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
-    do {
-      sweeps.awaitUnsealed(proposal);
-    } while (earlier.readRows(loop) || refusal.readRows(loop));
+    BooleanSupplier mayPass = () -> isNew(key, earlier) && isUnused(key.ofRefusal(), refusal);
+    LockAttempt locks = new LockAttempt(holders, proposal, prepare);
+    try {
+      do {
+        sweeps.awaitUnsealed(proposal);
+      } while ((prepare != null && sweeps.awaitSealChange(prepare.kept()))
+          || earlier.readRows(loop)
+          || refusal.readRows(loop)
+          || (mayPass.getAsBoolean() && locks.await(() -> stillValid(proposal))));
+    } finally {
+      locks.leaveAfterThisTurn(loop);
+    }
     refuseWhileImporting();
-    if (inFlight.contains(idOf(key)) || earlier.known() != null || !stillValid(proposal)) {
+    if (!isNew(key, earlier)) {
+      return recall(key, earlier);
+    }
+    if (!stillValid(proposal) && !(locks.areKept() && locks.areDenied())) {
+      if (mayPass.getAsBoolean()) {
+        locks.keepIfAsked(clockMs.getAsLong());
+      }
       return recall(key, earlier);
     }
     String excess = backpressure.excess(proposal);
@@ -131,8 +166,50 @@ final class Admission {
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
     }
+    if (locks.areDenied()) {
+      return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
+    }
     String objection = backpressure.objectionTo(proposal);
-    return objection.isEmpty() ? admit(proposal.commit()) : new CommitCalls.Overloaded(objection);
+    if (!objection.isEmpty()) {
+      return new CommitCalls.Overloaded(objection);
+    }
+    return prepare == null ? admit(proposal.commit()) : admitPrepared(prepare, locks.claim());
+  }
+
+  /** Whether nothing has been committed, prepared or aborted under this request's id. */
+  private boolean isNew(RequestKey key, RecentRequests.Lookup earlier) {
+    return isUnused(key, earlier) && holders.find(key).isEmpty();
+  }
+
+  /** Whether the log has no outcome under this key, nor is about to. */
+  boolean isUnused(RequestKey key, RecentRequests.Lookup earlier) {
+    return !inFlight.contains(idOf(key)) && earlier.known() == null;
+  }
+
+  private Verdict admitPrepared(Prepare request, Locks.Claim claim) {
+    Propose proposal = request.proposal();
+    long nowMs = clockMs.getAsLong();
+    var record =
+        new LedgerRecord.Prepared(
+            request.requestId(),
+            proposal.commit(),
+            proposal.expected(),
+            request.kept(),
+            nowMs,
+            nowMs + request.lease().ms());
+    if (!holders.add(record, claim)) {
+      return new CommitCalls.Overloaded(
+          "the ledger has no memory for more prepared transactions of this size");
+    }
+    backpressure.admitted(proposal.commit());
+    sequencer.append(record).await();
+    return new CommitCalls.Leased(Math.max(1, record.untilMs() - clockMs.getAsLong()));
+  }
+
+  /** Appends an abort, for a request id that {@link #isUnused}. */
+  void abort(RequestKey key) {
+    appendInFlight(key, new LedgerRecord.Aborted(key));
+    holders.end(key);
   }
 
   /** In a fiber. An attempt that was admitted first still counts, and is found by the recall. */
@@ -184,11 +261,24 @@ final class Admission {
     }
     RecentRequests.Known known = earlier.known();
     if (known == null) {
-      return new CommitCalls.NotCommitted(state.newest());
+      return state
+          .prepared()
+          .find(key)
+          .map(open -> asPrepared(key, open))
+          .orElseGet(() -> new CommitCalls.NotCommitted(state.newest()));
+    }
+    if (known.aborted()) {
+      return new CommitCalls.Aborted();
     }
     return known.content() == key.content()
         ? new CommitCalls.Committed(known.tid())
         : new CommitCalls.IdReused(known.tid());
+  }
+
+  private static Verdict asPrepared(RequestKey key, PreparedRecords.Open open) {
+    return open.record().commit().request().equals(key)
+        ? new CommitCalls.PreparedBefore()
+        : new CommitCalls.IdReused(open.tid());
   }
 
   private boolean stillValid(Propose proposal) {
@@ -203,12 +293,14 @@ final class Admission {
         && recent.stillValid(proposal);
   }
 
-  private Verdict admit(Commit commit) {
+  /** In a fiber. The commit must be valid, and have its locks. */
+  Verdict admit(Commit commit) {
     Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
     for (Write write : commit.writes()) {
       recent.written(write.id(), appended.tid());
     }
+    holders.end(commit.request());
     return new CommitCalls.Committed(appended.await());
   }
 

@@ -54,7 +54,10 @@ final class Backpressure {
 
   /** In a fiber: decides on the commit, unless those being decided or logged take too much. */
   Verdict withinMemory(Propose proposal, Supplier<Verdict> decision) {
-    long weight = CommitMemory.weigh(proposal);
+    return withinMemory(CommitMemory.weigh(proposal), decision);
+  }
+
+  Verdict withinMemory(long weight, Supplier<Verdict> decision) {
     if (!memory.take(weight, heap.bytes())) {
       return new CommitCalls.Overloaded("the ledger has no memory for more commits of this size");
     }
@@ -95,6 +98,15 @@ final class Backpressure {
     return disks
         .objectionTo(proposal)
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+  }
+
+  /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */
+  void reserveRoom(Commit commit) {
+    disks.reserve(commit);
+  }
+
+  void releaseRoom(Commit commit) {
+    disks.release(commit);
   }
 
   void admitted(Commit commit) {

@@ -55,6 +55,10 @@ final class DiskRoom {
 
   private final Map<Kind, Limit> limits = new TreeMap<>();
   private long admitted;
+
+  /** What prepared transactions will take when they finish. */
+  private long reserved;
+
   private String fullNode = "";
 
   /** Takes the heartbeats of the nodes that are up, and the newest TID given. */
@@ -77,6 +81,14 @@ final class DiskRoom {
     admitted += bytesOnDisk(commit);
   }
 
+  void reserve(Commit commit) {
+    reserved += bytesOnDisk(commit);
+  }
+
+  void release(Commit commit) {
+    reserved -= bytesOnDisk(commit);
+  }
+
   /** Why there is no room for the commit. */
   Optional<String> objectionTo(Propose proposal) {
     if (proposal.grows() && !fullNode.isEmpty()) {
@@ -87,7 +99,7 @@ final class DiskRoom {
     }
     long bytes = bytesOnDisk(proposal.commit());
     Limit limit = limits.get(Kind.of(proposal));
-    return limit == null || admitted + 2 * bytes <= limit.until()
+    return limit == null || admitted + reserved + 2 * bytes <= limit.until()
         ? Optional.empty()
         : Optional.of(
             "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"

@@ -73,8 +73,7 @@ final class Lags {
    */
   long logErasureMs() {
     long cut = state.cut().stores();
-    long ageMs =
-        state.newest().lastCommit() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
+    long ageMs = state.lastBodies() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
     long writtenMs = state.clockMs() - Math.max(ageMs, slowestMemberMs());
     return Math.max(0, sinceMs(writtenMs + state.clock().graceMs()));
   }

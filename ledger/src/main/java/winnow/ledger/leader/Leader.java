@@ -9,6 +9,7 @@ import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
 import winnow.ledger.ImportCalls;
+import winnow.ledger.PrepareCalls;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Ids;
@@ -54,6 +55,8 @@ public final class Leader {
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
   private final Admission admission;
+  private final LockHolders holders;
+  private final PreparedOutcomes prepared;
   private final ReadAnswers reads;
   private final ClusterController controller;
   private final Lags lags;
@@ -76,6 +79,10 @@ public final class Leader {
     router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
     router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
+    router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
+    router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
+    router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request()));
+    router.serve(PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request()));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
@@ -156,6 +163,7 @@ public final class Leader {
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
+    holders = new LockHolders(state, new Locks(loop, host.counters()), backpressure);
     sweeps =
         new OpenSweeps(
             loop,
@@ -166,6 +174,7 @@ public final class Leader {
               backups.reclaimed(ids);
             },
             new SealWaits(host.counters()),
+            holders,
             backpressure::heapBytes);
     if (forced) {
       sweeps.pause(
@@ -176,7 +185,19 @@ public final class Leader {
 
     relinks = new RelinkWatch(state, roster, backpressure);
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
-    admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
+    admission =
+        new Admission(
+            loop, sequencer, state, recent, sweeps, backpressure, holders, timekeeper::nowMs);
+    prepared =
+        new PreparedOutcomes(
+            loop,
+            sequencer,
+            state,
+            admission,
+            holders,
+            backpressure,
+            timekeeper::nowMs,
+            host.counters());
     LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
     lags = new Lags(state, roster);
@@ -189,7 +210,12 @@ public final class Leader {
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    every(Timekeeper.TICK_MS, sweeps.gate()::expire);
+    every(
+        Timekeeper.TICK_MS,
+        () -> {
+          sweeps.gate().expire();
+          prepared.expire();
+        });
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
     every(
         Heartbeat.INTERVAL_MS,
@@ -356,7 +382,7 @@ public final class Leader {
     controller.recordAnalysis();
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
-    return new StatusReport(state, roster, peers, listed)
+    return new StatusReport(state, roster, peers, listed, holders.describe(state.clockMs()))
         .build(unconfirmed, lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
   }
 }

@@ -29,6 +29,7 @@ final class OpenSweeps implements GateLog {
   private final LedgerState state;
   private final Consumer<IdSet> onReclaimed;
   private final SealWaits waits;
+  private final LockHolders holders;
   private final LongSupplier heapBytes;
   private final SweepGate gate;
   private final Pauses pauses;
@@ -42,7 +43,9 @@ final class OpenSweeps implements GateLog {
       LedgerState state,
       Consumer<IdSet> onReclaimed,
       SealWaits waits,
+      LockHolders holders,
       LongSupplier heapBytes) {
+    this.holders = holders;
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -73,6 +76,11 @@ final class OpenSweeps implements GateLog {
       } while (sealsAny(proposal));
       waits.count(loop.millis() - startMs);
     }
+  }
+
+  /** In a fiber: if one of these is sealed, waits for some seal to change, and returns true. */
+  boolean awaitSealChange(long[] ids) {
+    return anySealed(ids) && gate.sealChange().await();
   }
 
   private boolean sealsAny(CommitCalls.Propose proposal) {
@@ -186,6 +194,11 @@ final class OpenSweeps implements GateLog {
   @Override
   public long earlyBytes() {
     return heapBytes.getAsLong() / HEAP_PER_EARLY_BYTE;
+  }
+
+  @Override
+  public IdSet preparedAmong(OpenSet set) {
+    return holders.preparedAmong(set);
   }
 
   @Override

@@ -190,6 +190,7 @@ public final class Sequencer {
     return 64
         + switch (record) {
           case Commit commit -> commit.bytes();
+          case LedgerRecord.Prepared prepared -> prepared.bytes();
           case SweepRecord.Condemn condemn -> condemn.ids().bytes();
           case SweepRecord.Spare spare -> spare.ids().bytes();
           case CollectorRecord _ -> 16 << 10;

@@ -1,5 +1,6 @@
 package winnow.ledger.leader;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -32,15 +33,23 @@ final class StatusReport {
   private static final long LATE_ERASURE_MS = 60_000;
   private static final long SLOW_SYNC_MS = 100;
   private static final int MAX_NAMED = 8;
+  private static final int MAX_QUOTED_CHARS = 60;
 
   private final LedgerState state;
   private final Topology topology;
   private final NodeReports roster;
   private final Peers peers;
   private final List<Status.Sweep> sweeps;
+  private final Status.Transactions prepared;
   private final List<String> blockers = new ArrayList<>();
 
-  StatusReport(LedgerState state, NodeReports roster, Peers peers, List<Status.Sweep> sweeps) {
+  StatusReport(
+      LedgerState state,
+      NodeReports roster,
+      Peers peers,
+      List<Status.Sweep> sweeps,
+      Status.Transactions prepared) {
+    this.prepared = prepared;
     this.state = state;
     this.roster = roster;
     this.peers = peers;
@@ -126,7 +135,8 @@ final class StatusReport {
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
         inUse.size(),
-        backup);
+        backup,
+        prepared);
   }
 
   private void findUnhealthy() {
@@ -209,6 +219,11 @@ final class StatusReport {
       blockers.add("the index was built anew, which started every orphan's window again");
     }
     note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
+    note(
+        "transactions that have held their locks for over 10 s",
+        prepared.oldest().stream()
+            .filter(it -> it.ageMs() > NOTEWORTHY_LAG_MS)
+            .map(it -> "'" + Ascii.truncate(it.requestId(), MAX_QUOTED_CHARS, "...") + "'"));
     note("nodes whose disk is slow", nodesWith(Heartbeat.DISK_SYNC_MS, SLOW_SYNC_MS));
     findStoresAhead();
     note(

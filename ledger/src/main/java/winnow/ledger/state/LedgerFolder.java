@@ -101,6 +101,9 @@ public final class LedgerFolder implements History {
     LedgerTable saving = table;
     try {
       if (!copies.pinsLog()) {
+        saving.state().prepared().erase(loop, saving.state().clockMs());
+      }
+      if (!copies.pinsLog()) {
         LedgerRecord.Cut cut = saving.state().cut();
         loop.awaitOffloaded(() -> saving.log().cut(cut));
       }

@@ -123,6 +123,7 @@ public final class LedgerState {
 
   private final RecentRequests requests;
   private final OpenSets openSets;
+  private final PreparedRecords prepared;
   private final GraceClock clock;
   private final SweepLimit sweepLimit;
   private final Handovers handovers;
@@ -153,7 +154,8 @@ public final class LedgerState {
   private IndexStanding index;
   private List<InUseCalls.Seen> setsInUse;
 
-  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
+  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets, PreparedRecords prepared) {
+    this.prepared = prepared;
     this.openSets = openSets;
     this.requests = requests;
     clock = new GraceClock(saved.clock());
@@ -237,6 +239,7 @@ public final class LedgerState {
           totals =
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
+          prepared.end(commit.request());
         }
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
@@ -300,6 +303,12 @@ public final class LedgerState {
       }
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
+      case LedgerRecord.Prepared transaction -> prepared.add(position, transaction);
+      case LedgerRecord.Renewed lease -> prepared.renew(lease.request(), lease.untilMs());
+      case LedgerRecord.Aborted(RequestKey request) -> {
+        requests.addAbort(request, position);
+        prepared.end(request);
+      }
       case LedgerRecord.SkipIds skip -> {
         lastSkip = skip;
         nextId = skip.nextId();
@@ -421,6 +430,15 @@ public final class LedgerState {
 
   public OpenSets openSets() {
     return openSets;
+  }
+
+  public PreparedRecords prepared() {
+    return prepared;
+  }
+
+  /** The TID of the last record with bodies, whether they were committed or only prepared. */
+  public long lastBodies() {
+    return Math.max(lastCommit, prepared.newest());
   }
 
   public RecentRequests requests() {

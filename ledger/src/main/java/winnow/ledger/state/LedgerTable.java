@@ -16,8 +16,8 @@ import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
- * A member's state and the table that it is saved in: one head row, the open sets, the change feed,
- * and the request ids. A table without a head is an unfinished copy.
+ * A member's state and the table that it is saved in: one head row, the open sets, the prepared
+ * transactions, the change feed, and the request ids. A table without a head is an unfinished copy.
  */
 public final class LedgerTable {
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -69,7 +69,12 @@ public final class LedgerTable {
     this.table = table;
     place = head.place();
     heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
-    state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
+    state =
+        new LedgerState(
+            head.state(),
+            new RecentRequests(table, damage),
+            OpenSets.load(table),
+            new PreparedRecords(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     log = new RetainedLog(consensus, table, head.log());
@@ -93,9 +98,9 @@ public final class LedgerTable {
   /** The log's clock at the oldest commit that its files may hold, or else the present. */
   public long oldestHeldMs() {
     long nowMs = state.clockMs();
-    return state.newest().lastCommit() <= heldAfter
-        ? nowMs
-        : nowMs - state.history().ageMs(heldAfter, nowMs);
+    long inLogMs =
+        state.lastBodies() <= heldAfter ? nowMs : nowMs - state.history().ageMs(heldAfter, nowMs);
+    return Math.min(inLogMs, state.prepared().unerasedSinceMs());
   }
 
   public ChangeHistory changes() {
@@ -125,6 +130,7 @@ public final class LedgerTable {
     List<KeyValues.Change> rows = new ArrayList<>();
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
+    state.prepared().save(state.clockMs(), rows::add);
     changes.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());

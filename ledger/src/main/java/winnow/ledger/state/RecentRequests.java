@@ -41,7 +41,12 @@ public final class RecentRequests {
   private static final int WIDTH = 4;
 
   /** How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground. */
-  public record Known(long content, long tid) {}
+  public record Known(long content, long tid) {
+    /** Whether the id was aborted, and so has no commit. */
+    public boolean aborted() {
+      return tid == 0;
+    }
+  }
 
   /** A row as it is saved, under a TID that is at or after its last. */
   private record Stored(long clockMs, long[] entries) {}
@@ -152,14 +157,23 @@ public final class RecentRequests {
     add(new RequestKey(key.high(), key.low(), ground), tid);
   }
 
+  void addAbort(RequestKey request, long tid) {
+    add(request, 0, tid);
+  }
+
   void add(RequestKey key, long tid) {
+    add(key, tid, tid);
+  }
+
+  private void add(RequestKey key, long committedAt, long tid) {
     if (unsaved.isEmpty() || unsaved.getLast().ids == IDS_A_ROW) {
       unsaved.add(startRow());
       unsaved.getLast().entries = new LongArrayList();
     }
     Row row = unsaved.getLast();
     Objects.requireNonNull(row.entries)
-        .addElements(row.ids * WIDTH, new long[] {key.high(), key.low(), key.content(), tid});
+        .addElements(
+            row.ids * WIDTH, new long[] {key.high(), key.low(), key.content(), committedAt});
     row.tid = tid;
     addToNewestRow(row, key.high(), key.low());
   }

@@ -66,9 +66,12 @@ public record Batch(long previous, List<Entry> entries) {
         entries.stream()
             .map(
                 entry ->
-                    entry.record() instanceof Commit commit
-                        ? new Entry(entry.tid(), commit.withoutBodies())
-                        : entry)
+                    switch (entry.record()) {
+                      case Commit commit -> new Entry(entry.tid(), commit.withoutBodies());
+                      case LedgerRecord.Prepared prepared ->
+                          new Entry(entry.tid(), prepared.withoutBodies());
+                      default -> entry;
+                    })
             .toList());
   }
 }

@@ -21,6 +21,37 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(61)
   record Refused(RequestKey request, int ground) implements LedgerRecord {}
 
+  /**
+   * A transaction that is checked and holds its locks. It ends with an {@link Aborted}, or with its
+   * {@code commit} as a record of its own. Times are on the log's clock.
+   *
+   * @param locked the written ids, and then the checked
+   * @param kept ascending: all that it writes, checks, links or unlinks. No sweep may seal them
+   */
+  @Tag(64)
+  record Prepared(
+      String requestId, Commit commit, long[] locked, long[] kept, long sinceMs, long untilMs)
+      implements LedgerRecord {
+    Prepared withoutBodies() {
+      return new Prepared(requestId, commit.withoutBodies(), locked, kept, sinceMs, untilMs);
+    }
+
+    /** About as many bytes as its record takes. */
+    public long bytes() {
+      return 2L * requestId.length()
+          + commit.bytes()
+          + (long) Long.BYTES * (locked.length + kept.length);
+    }
+  }
+
+  /** A prepared transaction's lease now ends at this reading of the log's clock. */
+  @Tag(65)
+  record Renewed(RequestKey request, long untilMs) implements LedgerRecord {}
+
+  /** Nothing commits under this request id any more, whether it was prepared or not. */
+  @Tag(66)
+  record Aborted(RequestKey request) implements LedgerRecord {}
+
   /** Some node has been in a part of this term that the log lacks, and reclaiming was paused. */
   @Tag(62)
   record LostTerm(long id) implements LedgerRecord {}

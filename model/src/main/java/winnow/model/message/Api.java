@@ -25,6 +25,11 @@ public final class Api {
   public static final int MAX_CHANGES = 100_000;
   public static final int MAX_WAIT_MS = 60_000;
 
+  public static final int DEFAULT_LEASE_MS = 30_000;
+
+  /** A prepared transaction's whole life, with all renewals. */
+  public static final int MAX_LEASE_MS = 300_000;
+
   private Api() {}
 
   /** Replaces the object that has this version; version 0 creates it. */
@@ -37,6 +42,20 @@ public final class Api {
   public static final String RELINK_PREFIX = "relink/";
 
   public record Transaction(String requestId, List<Put> writes, List<Check> checks) {}
+
+  /** How long a transaction stays prepared, and whether its locks also outlast a conflict. */
+  public record Lease(long ms, boolean keepLocks) {}
+
+  /** The answer to a request to prepare. */
+  public sealed interface Vote {}
+
+  public record Prepared(long remainingMs) implements Vote {}
+
+  /** It has committed. */
+  public record Finished(long tid) implements Vote {}
+
+  /** It is not prepared, since these objects have other versions. It keeps its locks. */
+  public record Conflicts(long[] ids) implements Vote {}
 
   public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}
 }

@@ -52,7 +52,8 @@ public record Status(
     String auditFindings,
     String indexFault,
     int setsKeptByUse,
-    Backup backup) {
+    Backup backup,
+    Transactions prepared) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {
@@ -88,6 +89,15 @@ public record Status(
   public record Backup(long tid, long lagMs, long founded) {
     public static final Backup NONE = new Backup(0, 0, 0);
   }
+
+  /** The transactions that hold locks: how many, and the oldest of them. */
+  public record Transactions(int count, List<Prepared> oldest) {
+    public static final Transactions NONE = new Transactions(0, List.of());
+  }
+
+  /** One that is {@code resolving} is not prepared. It has kept its locks after a conflict. */
+  public record Prepared(
+      String requestId, int locks, long ageMs, long remainingMs, boolean resolving) {}
 
   /** One reason why reclaiming is paused. */
   public record Pause(long id, String reason) {}

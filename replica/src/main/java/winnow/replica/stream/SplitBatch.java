@@ -10,6 +10,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -119,6 +120,8 @@ final class SplitBatch {
           weight += 8L * (write.refs().length + write.undo().middle().length);
         }
       }
+      case LedgerRecord.Prepared prepared ->
+          weight += prepared.bytes() + 120L * prepared.locked().length;
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
       case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();

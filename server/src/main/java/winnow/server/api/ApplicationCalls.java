@@ -2,6 +2,7 @@ package winnow.server.api;
 
 import static winnow.gateway.RequestChecks.inRange;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.HttpResponse;
 import java.util.ArrayList;
@@ -12,18 +13,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import winnow.gateway.Database;
+import winnow.gateway.Refusal;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
+import winnow.v1.AbortReply;
+import winnow.v1.AbortRequest;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.Failure;
+import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.PrepareReply;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -61,6 +69,9 @@ final class ApplicationCalls {
             WinnowGrpc.getVersionsMethod(),
             (request, exchange) -> read(request, false, exchange::encode)),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
+        Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
+        Call.of(WinnowGrpc.getFinishMethod(), this::finish),
+        Call.of(WinnowGrpc.getAbortMethod(), this::abort),
         Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
         Call.holding(
@@ -80,7 +91,9 @@ final class ApplicationCalls {
   }
 
   private static long bytesOf(Status status) {
-    return 1024L * status.nodes().size() + 256L * (status.holds().size() + status.sweeps().size());
+    return 1024L * status.nodes().size()
+        + 256L
+            * (status.holds().size() + status.sweeps().size() + status.prepared().oldest().size());
   }
 
   private CompletableFuture<IdsReply> ids(IdsRequest request) {
@@ -125,6 +138,78 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
+    Api.Transaction transaction = transactionOf(request);
+    return lanes
+        .run(database -> database.commit(transaction))
+        .thenApply(ApplicationCalls::committed);
+  }
+
+  private CompletableFuture<HttpResponse> prepare(PrepareRequest request, Call.Exchange exchange) {
+    CommitRequest content =
+        CommitRequest.newBuilder()
+            .setRequestId(request.getRequestId())
+            .addAllWrites(request.getWritesList())
+            .addAllChecks(request.getChecksList())
+            .build();
+    long leaseMs = Integer.toUnsignedLong(request.getLeaseMs());
+    var lease =
+        new Api.Lease(leaseMs == 0 ? Api.DEFAULT_LEASE_MS : leaseMs, request.getKeepLocks());
+    return largeCommits
+        .admit(
+            content,
+            () -> {
+              Api.Transaction transaction = transactionOf(content);
+              return lanes.run(database -> database.prepare(transaction, lease));
+            })
+        .thenCompose(vote -> reply(vote, exchange));
+  }
+
+  private CompletableFuture<HttpResponse> reply(Api.Vote vote, Call.Exchange exchange) {
+    PrepareReply.Builder reply = PrepareReply.newBuilder();
+    return switch (vote) {
+      case Api.Prepared(long remainingMs) ->
+          exchange.encode(reply.setLeaseMs((int) remainingMs).build());
+      case Api.Finished(long tid) -> exchange.encode(reply.setTid(tid).build());
+      case Api.Conflicts(long[] ids) -> conflicts(ids, exchange);
+    };
+  }
+
+  /** If the objects are too large for one read, the client is told only their ids. */
+  private CompletableFuture<HttpResponse> conflicts(long[] ids, Call.Exchange exchange) {
+    return read(
+            ReadRequest.newBuilder().addAllIds(Longs.asList(ids)).build(),
+            found ->
+                exchange.encode(
+                    PrepareReply.newBuilder().addAllConflicts(found.getObjectsList()).build()))
+        .exceptionally(
+            thrown -> {
+              Rejection rejection = Rejection.of(thrown);
+              throw rejection.failure().getError() == Failure.Error.TOO_LARGE
+                  ? new Refusal(
+                      Refusal.Code.CONFLICT,
+                      "these objects have other versions, and are too large for one reply; read them again",
+                      ids)
+                  : rejection;
+            });
+  }
+
+  private CompletableFuture<CommitReply> finish(FinishRequest request) {
+    return lanes
+        .run(database -> database.finish(request.getRequestId()))
+        .thenApply(ApplicationCalls::committed);
+  }
+
+  private CompletableFuture<AbortReply> abort(AbortRequest request) {
+    return lanes
+        .run(database -> database.abort(request.getRequestId()))
+        .thenApply(tid -> AbortReply.newBuilder().setTid(tid.orElse(0)).build());
+  }
+
+  private static CommitReply committed(long tid) {
+    return CommitReply.newBuilder().setTid(tid).build();
+  }
+
+  private static Api.Transaction transactionOf(CommitRequest request) {
     List<Api.Put> puts = new ArrayList<>(request.getWritesCount());
     for (Write write : request.getWritesList()) {
       puts.add(
@@ -138,10 +223,7 @@ final class ApplicationCalls {
     for (Check check : request.getChecksList()) {
       checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
-    Api.Transaction transaction = new Api.Transaction(request.getRequestId(), puts, checks);
-    return lanes
-        .run(database -> database.commit(transaction))
-        .thenApply(tid -> CommitReply.newBuilder().setTid(tid).build());
+    return new Api.Transaction(request.getRequestId(), puts, checks);
   }
 
   private CompletableFuture<HttpResponse> referrers(

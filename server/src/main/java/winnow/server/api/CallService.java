@@ -18,6 +18,7 @@ import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.PrepareRequest;
 
 /**
  * The one way that every call takes, in either encoding: authenticate, admit, receive, decode,
@@ -136,7 +137,7 @@ final class CallService implements HttpService {
             context,
             request,
             encoding.maxRequestBytes(),
-            call.prototype() instanceof CommitRequest,
+            call.prototype() instanceof CommitRequest || call.prototype() instanceof PrepareRequest,
             share);
     return upload
         .whenReceived()

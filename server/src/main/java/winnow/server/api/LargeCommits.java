@@ -61,7 +61,7 @@ final class LargeCommits {
       Database database, String requestId, CommitMemory.Size size, String excess) {
     if (database.committedAt(requestId).isPresent()) {
       return Rejection.unavailable(
-          "this requestId has committed, but only a gateway with more memory can compare its content and give the TID");
+          "this requestId has committed or is prepared, but only a gateway with more memory can compare its content and give the TID");
     }
     for (Status.Node node : database.status().nodes()) {
       if (node.member().role() == Role.GATEWAY && mayHaveMemoryFor(size, node)) {

@@ -82,7 +82,7 @@ final class Rejection extends RuntimeException {
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpStatus.FORBIDDEN;
       case CONFLICT, DANGLING_REFERENCE, RECLAIMED -> HttpStatus.CONFLICT;
-      case SNAPSHOT_TOO_OLD -> HttpStatus.GONE;
+      case SNAPSHOT_TOO_OLD, EXPIRED -> HttpStatus.GONE;
       case TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
     };

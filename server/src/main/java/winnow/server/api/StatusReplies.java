@@ -70,6 +70,16 @@ final class StatusReplies {
           .setTop(sweep.top())
           .setAwaitsApproval(sweep.awaitsApproval());
     }
+    reply.setPreparedInAll(status.prepared().count());
+    for (Status.Prepared prepared : status.prepared().oldest()) {
+      reply
+          .addPreparedBuilder()
+          .setRequestId(prepared.requestId())
+          .setLocks(prepared.locks())
+          .setAgeMs(prepared.ageMs())
+          .setRemainingMs(prepared.remainingMs())
+          .setResolving(prepared.resolving());
+    }
     judge(status, reply);
     return reply.build();
   }

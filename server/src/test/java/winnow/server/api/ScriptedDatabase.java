@@ -124,7 +124,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         auditFindings,
         "",
         0,
-        Status.Backup.NONE);
+        Status.Backup.NONE,
+        Status.Transactions.NONE);
   }
 
   /** Calls wait, until {@link #release}. */
@@ -213,6 +214,21 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
           new StoreCalls.Stored(put.id(), StoreCalls.State.PRESENT, tid, put.refs(), put.body()));
     }
     return tid;
+  }
+
+  @Override
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    throw new UnsupportedOperationException("tested on a real cluster");
+  }
+
+  @Override
+  public long finish(String requestId) {
+    throw new UnsupportedOperationException("tested on a real cluster");
+  }
+
+  @Override
+  public OptionalLong abort(String requestId) {
+    throw new UnsupportedOperationException("tested on a real cluster");
   }
 
   @Override

@@ -94,7 +94,7 @@ final class JsonGateway implements Gateway {
       case UNAUTHENTICATED -> 401;
       case FORBIDDEN -> 403;
       case CONFLICT, DANGLING_REFERENCE, RECLAIMED -> 409;
-      case SNAPSHOT_TOO_OLD -> 410;
+      case SNAPSHOT_TOO_OLD, EXPIRED -> 410;
       case TOO_LARGE -> 413;
       case UNAVAILABLE -> 503;
       case ERROR_UNSPECIFIED, UNRECOGNIZED -> 0;

@@ -1,0 +1,79 @@
+package winnow.client;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import winnow.v1.PrepareRequest;
+
+/**
+ * A transaction that is checked and holds its locks, so that only the end of its lease or an abort
+ * can keep it from committing. For one thread.
+ */
+public final class PreparedTransaction<T> implements AutoCloseable {
+  private final WinnowClient client;
+  private final PrepareRequest request;
+  private final T value;
+  private boolean decided;
+
+  private PreparedTransaction(WinnowClient client, PrepareRequest request, T value) {
+    this.client = client;
+    this.request = request;
+    this.value = value;
+  }
+
+  static <T> PreparedTransaction<T> of(
+      WinnowClient client, Duration lease, Function<Transaction, T> work) {
+    if (lease.toMillis() < 1) {
+      throw new IllegalArgumentException("a lease must be at least 1 ms");
+    }
+    Transaction transaction = new Transaction(client);
+    T value = work.apply(transaction);
+    return transaction.submit(
+        content -> {
+          PrepareRequest request =
+              PrepareRequest.newBuilder()
+                  .setRequestId(client.newRequestId())
+                  .addAllWrites(content.getWritesList())
+                  .addAllChecks(content.getChecksList())
+                  .setLeaseMs((int) Math.min(lease.toMillis(), Integer.MAX_VALUE))
+                  .build();
+          client.prepare(request);
+          return new PreparedTransaction<>(client, request, value);
+        });
+  }
+
+  /** What the work returned. */
+  public T value() {
+    return value;
+  }
+
+  /** With it, any client can finish or abort the transaction. */
+  public String requestId() {
+    return request.getRequestId();
+  }
+
+  /** Starts the lease again, up to 5 minutes in all. Returns how long it now lasts. */
+  public Duration renew() {
+    return Duration.ofMillis(client.prepare(request).getLeaseMs());
+  }
+
+  /** Commits and gives the TID. After {@code UNAVAILABLE} the outcome is open: call it again. */
+  public long finish() {
+    decided = true;
+    return client.finish(requestId());
+  }
+
+  /** Gives the TID if the transaction has committed already. */
+  public OptionalLong abort() {
+    decided = true;
+    return client.abort(requestId());
+  }
+
+  /** Aborts, unless {@link #finish} or {@link #abort} has been called. */
+  @Override
+  public void close() {
+    if (!decided) {
+      abort();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package winnow.ledger;
+
+import java.util.List;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+
+/** What gateways ask the ledger's leader about transactions that commit in two steps. */
+public final class PrepareCalls {
+  private PrepareCalls() {}
+
+  /**
+   * Takes the locks and, if the proposal is still valid then, logs it as prepared.
+   *
+   * @param written how many of the proposal's expected ids are written. The others are checked
+   * @param kept as in the log's record
+   */
+  @RequestId(0x7f7b80d008600f8aL)
+  public record Prepare(
+      String requestId, Api.Lease lease, Propose proposal, int written, long[] kept)
+      implements Request<Verdict> {
+    /**
+     * For a transaction that has met a conflict. It was never valid, so it only takes the locks.
+     */
+    public static Prepare locksOnly(
+        String requestId, Api.Lease lease, RequestKey key, long[] expected, int written) {
+      long[] none = {};
+      var invalid = new Propose(new Commit(key, List.of()), 0, 0, expected, none, none, false);
+      return new Prepare(requestId, lease, invalid, written, none);
+    }
+  }
+
+  @RequestId(0x04efc33744073e9eL)
+  public record Renew(RequestKey request, long leaseMs) implements Request<Verdict> {}
+
+  /** Commits what is prepared under the request's id. If nothing is, it acts as an abort. */
+  @RequestId(0xc384fdb3514bdd4dL)
+  public record Finish(RequestKey request) implements Request<Verdict> {}
+
+  /** Bars the request's id, unless something has committed under it. */
+  @RequestId(0x5287af8d22b09020L)
+  public record Abort(RequestKey request) implements Request<Verdict> {}
+}
