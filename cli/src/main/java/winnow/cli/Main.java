@@ -28,6 +28,7 @@ import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
+import winnow.cli.operator.UndoCommand;
 import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
 import winnow.server.node.GivenPaths;
@@ -49,6 +50,7 @@ import winnow.server.node.GivenPaths;
       AuditCommand.class,
       ExplainCommand.class,
       PreviewCommand.class,
+      UndoCommand.class,
       RelinkCommand.class,
       PauseCommand.class,
       ResumeCommand.class,

@@ -52,6 +52,36 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void undoGivesBackTheBodyAndOrderOrElseTheLinks() {
+    long folder = cluster.publish();
+    StoredObject before = cluster.client.read(folder);
+    long document = before.getRefs(0);
+    long emptied =
+        cluster.client.update(it -> it.write(folder, List.of(), ByteString.copyFromUtf8("empty")));
+
+    assertThat(succeeds("undo", emptied)).contains("is undone", "1 object");
+    assertThat(cluster.client.read(folder).getData()).isEqualTo(before.getData());
+    assertThat(cluster.client.read(folder).getRefsList()).containsExactly(document);
+
+    long again = cluster.client.update(it -> it.unlink(folder, document));
+    cluster.client.update(it -> it.write(folder, List.of(), ByteString.copyFromUtf8("edited")));
+    Output refused = cluster.winnow("undo", again);
+    assertThat(refused.exitCode()).isOne();
+    assertThat(refused.err()).contains("written again: " + folder, "--links-only");
+    assertThat(cluster.post("undo", "{\"tid\": %d, \"linksOnly\": true}".formatted(again)))
+        .contains("needs a ticket");
+
+    long detach = cluster.detach(folder);
+    Output belowADetach = cluster.winnow("undo", again, "--links-only");
+    assertThat(belowADetach.exitCode()).isOne();
+    assertThat(belowADetach.err()).contains("STILL DETACHED", String.valueOf(detach));
+
+    succeeds("undo", detach);
+    assertThat(cluster.client.read(folder).getData().toStringUtf8()).isEqualTo("edited");
+    assertThat(succeeds("explain", document)).contains("root -> " + folder + " -> " + document);
+  }
+
+  @Test
   void theAdviceForTheEndOfALongChainNamesItsFirstLink() {
     long folder = cluster.publish();
     long[] chain = new long[1_200];

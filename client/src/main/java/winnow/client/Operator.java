@@ -3,6 +3,8 @@ package winnow.client;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
@@ -23,6 +25,8 @@ import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketRequest;
+import winnow.v1.UndoReply;
+import winnow.v1.UndoRequest;
 
 /**
  * The calls that need the operator's token. All block, and fail with {@link WinnowException}. An
@@ -30,6 +34,7 @@ import winnow.v1.TicketRequest;
  */
 public final class Operator {
   private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
+  private static final Duration AT_ONCE = Duration.ofSeconds(1);
 
   private final Gateways gateways;
 
@@ -131,7 +136,7 @@ public final class Operator {
     return order(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
   }
 
-  /** Undoes a detach. Returns the TID of a version of the parent that refers to the object. */
+  /** Appends a reference, and leaves the body. Returns a version of the parent that has it. */
   public long relink(long id, long parent) {
     return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent));
   }
@@ -141,11 +146,48 @@ public final class Operator {
     return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent).setOnlyCopyOf(original));
   }
 
-  /** A gateway gives up on a busy parent after some tries. */
-  private long relink(RelinkRequest.Builder link) {
-    RelinkRequest request = withTicket(link.build());
+  /**
+   * Gives each object that the commit at this TID rewrote its earlier body and references, in one
+   * commit. If some have been written since, it changes nothing, and a {@code CONFLICT} names them.
+   */
+  public UndoReply undo(long tid) {
+    return call(
+        OperatorGrpc.getUndoMethod(), withTicket(UndoRequest.newBuilder().setTid(tid).build()));
+  }
+
+  /**
+   * Puts back just the references that the commit dropped, and keeps all that was written since.
+   */
+  public UndoReply undoLinks(long tid) {
+    return link(
+        OperatorGrpc.getUndoMethod(),
+        UndoRequest.newBuilder().setTid(tid).setLinksOnly(true).build());
+  }
+
+  private long relink(RelinkRequest.Builder request) {
+    return link(OperatorGrpc.getRelinkMethod(), request.build()).getTid();
+  }
+
+  /**
+   * A gateway gives up on a busy parent after some tries, and refuses if a reference to the object
+   * has been dropped since the ticket. For a much shared object that happens all the time, so a
+   * call that was refused at once gets a new ticket. A call that was held up keeps its own.
+   */
+  private <Q extends Message, R> R link(MethodDescriptor<Q, R> method, Q request) {
+    List<Q> heldUp = new ArrayList<>();
     return Conflicts.retry(
-        gateways.timeout(), () -> call(OperatorGrpc.getRelinkMethod(), request).getTid());
+        gateways.timeout(),
+        () -> {
+          Q attempt = heldUp.isEmpty() ? withTicket(request) : heldUp.get(0);
+          long start = System.nanoTime();
+          try {
+            return call(method, attempt);
+          } finally {
+            if (System.nanoTime() - start > AT_ONCE.toNanos()) {
+              heldUp.add(attempt);
+            }
+          }
+        });
   }
 
   private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {

@@ -16,6 +16,7 @@ import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.DeclareRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.FinishRequest;
@@ -189,6 +190,16 @@ public final class WinnowClient implements AutoCloseable {
   public ExplainReply explain(long id) {
     ExplainRequest request = ExplainRequest.newBuilder().setId(id).build();
     return Gateways.await(gateways.call(WinnowGrpc.getExplainMethod(), request));
+  }
+
+  /**
+   * Tells the database, for good, that bodies name objects by id, and that each save takes its
+   * references from them. It then refuses an operator's commands that change references or ids
+   * alone.
+   */
+  public void declareBodiesHoldIds() {
+    DeclareRequest request = DeclareRequest.newBuilder().setBodiesHoldIds(true).build();
+    Gateways.await(gateways.call(WinnowGrpc.getDeclareMethod(), request));
   }
 
   /**

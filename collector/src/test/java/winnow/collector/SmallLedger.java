@@ -20,6 +20,7 @@ import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.Keeping;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
@@ -180,7 +181,7 @@ final class SmallLedger implements GateLog {
     long now = world.millis();
     floor = Math.max(0, (now - GRACE_MS) * 1_000);
     long earlyFloor = early ? Math.max(0, (now - GRACE_MS / 10) * 1_000) : floor;
-    append(new Notice.Tick(now, floor, 0, 1_000, 0, 0, false, earlyFloor, 0, 0));
+    append(new Notice.Tick(now, floor, 0, 1_000, 0, 0, false, earlyFloor, 0, 0, Keeping.NOTHING));
     world.after(100, this::tick);
   }
 

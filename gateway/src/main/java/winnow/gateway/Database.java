@@ -1,8 +1,10 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -10,6 +12,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.UndoCalls;
 import winnow.runtime.Loop;
 
 /**
@@ -80,6 +83,32 @@ public interface Database {
 
   /** Carries out an operator's order, durably. Returns the TID at which it took effect. */
   long order(Optional<Order.Ticket> ticket, Order order);
+
+  /** A ticket for a call that brought none, dated as early as the call can have been sent. */
+  Order.Ticket backdatedTicket();
+
+  /**
+   * One for each object that the commit at this TID rewrote, unless it has been reclaimed.
+   *
+   * @param whole whether to fetch bodies and whole lists, which is a conflict if an object has been
+   *     written since. Otherwise it gives what was dropped
+   */
+  List<UndoCalls.Earlier> replacedBy(long tid, boolean whole);
+
+  /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
+  long[] writtenBy(long tid);
+
+  /**
+   * Those of the objects to which a commit may have dropped a reference, after a position of the
+   * last ten minutes.
+   */
+  IdSet droppedSince(long position, IdSet ids);
+
+  /**
+   * Declares for good that bodies hold ids or, with false, only asks. Returns the TID of that
+   * declaration, or 0.
+   */
+  long declare(boolean bodiesHoldIds);
 
   /** Runs a full audit and waits for it. */
   AuditCalls.Findings audit();

@@ -1,11 +1,13 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedTuning;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -13,6 +15,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -28,6 +31,7 @@ public final class Gateway implements Database {
   private final ChangeFeed feed;
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
+  private final PastCommits past;
 
   public Gateway(
       Loop loop,
@@ -44,6 +48,7 @@ public final class Gateway implements Database {
     commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
+    past = new PastCommits(loop, cluster, newestPosition);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
 
@@ -147,6 +152,32 @@ public final class Gateway implements Database {
   @Override
   public long order(Optional<Order.Ticket> ticket, Order order) {
     return refusing(() -> orders.give(ticket, order));
+  }
+
+  @Override
+  public Order.Ticket backdatedTicket() {
+    return refusing(orders::backdatedTicket);
+  }
+
+  @Override
+  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole) {
+    return refusing(() -> past.replacedBy(tid, whole));
+  }
+
+  @Override
+  public long[] writtenBy(long tid) {
+    return refusing(() -> cluster.askLedger(new UndoCalls.GetWritten(tid, tid)).ids());
+  }
+
+  @Override
+  public IdSet droppedSince(long position, IdSet ids) {
+    return refusing(() -> past.droppedSince(position, ids));
+  }
+
+  @Override
+  public long declare(boolean bodiesHoldIds) {
+    return refusing(
+        () -> cluster.askLedger(new UndoCalls.Declare(bodiesHoldIds)).bodiesHoldIdsAt());
   }
 
   @Override

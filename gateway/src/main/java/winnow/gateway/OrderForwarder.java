@@ -54,7 +54,8 @@ final class OrderForwarder {
     };
   }
 
-  private Order.Ticket backdatedTicket() {
+  /** In a fiber: for a caller that brought none. */
+  Order.Ticket backdatedTicket() {
     watchForStalls();
     long sentMs = loop.millis() < backlogUntilMs ? stallStartMs : loop.millis();
     Moment now = cluster.askLedger(GetMoment.NOW);

@@ -24,7 +24,7 @@ import winnow.model.message.StoreCalls.State;
  * here is final only if all its answers are as new as the newest acknowledged TID.
  */
 final class Validation {
-  private static final int MAX_IDS_NAMED = 1_000;
+  static final int MAX_IDS_NAMED = 1_000;
 
   private final HeadLookup inspector;
   private final Api.Transaction transaction;

@@ -74,6 +74,7 @@ public final class LedgerMember implements Consensus.Listener {
     host.addressing()
         .guard(FeedCalls.FindRecord.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.FindRecord.class, member::findRecord);
+    UndoAnswers.serve(host, loop, member::leader, folder::table);
     LeadershipCheck.serve(network, peers, consensus);
     if (peers.ledgers().size() > 1) {
       CutOffWatch watch = new CutOffWatch(consensus);

@@ -5,6 +5,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Position;
+import winnow.model.log.DroppedLinks;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -124,7 +125,7 @@ public final class BulkCalls {
 
   /**
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
-   * replaced and are still readable, ascending from a key.
+   * replaced and may still be wanted, ascending from a key.
    *
    * @param onlySmall as in {@link GetObjects}
    */
@@ -135,7 +136,13 @@ public final class BulkCalls {
 
   /** {@code refs} turns the references of the version that replaced it into its own. */
   public record OldVersion(
-      long id, long version, long replacedAt, Write.Splice refs, int checksum, byte[] body) {}
+      long id,
+      long version,
+      long replacedAt,
+      Write.Splice refs,
+      DroppedLinks dropped,
+      int checksum,
+      byte[] body) {}
 
   /** {@code next} is empty at the end. */
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}

@@ -44,5 +44,8 @@ public final class Kinds {
   public static final char TO_REPACK = 'o';
   public static final char TO_PRUNE_COPIED = 'u';
 
+  /** By the TID that replaced it and id: a version that may have to outlast the window. */
+  public static final char KEPT = 'k';
+
   private Kinds() {}
 }

@@ -5,6 +5,7 @@ import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.UndoCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
@@ -69,6 +70,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
     Network network = replica.network();
     network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
+    network.serve(
+        UndoCalls.GetReplaced.class,
+        replica.partition(),
+        new ReplacedReads(replica, contents, bodies)::read);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
     Rescue rescue = new Rescue(replica, contents, bodies);
     network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);
@@ -133,6 +138,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public void reclaim(long tid, long clockMs, IdSet ids) {
     if (!importReceiver.isUnderWay()) {
       purge.add(ids);
+      contents.oldVersions().kept().noteReclaims();
     }
   }
 

@@ -9,7 +9,10 @@ import winnow.client.WinnowException;
 import winnow.v1.CommitReply;
 import winnow.v1.ExplainReply;
 
-@Command(name = "relink", description = "Undoes a detach: links an object under a parent.")
+@Command(
+    name = "relink",
+    description =
+        "Appends a reference to a parent. Unlike 'undo', it restores no body and no order.")
 public final class RelinkCommand extends ClusterCommand {
   @Parameters(paramLabel = "ID", converter = WholeNumber.class)
   long id;
@@ -27,7 +30,11 @@ public final class RelinkCommand extends ClusterCommand {
     long tid = client.operator().relink(id, parent);
     screen.result(
         CommitReply.newBuilder().setTid(tid).build(),
-        () -> screen.line("Object " + parent + " refers to " + id + ", as of TID " + tid + "."));
+        () -> {
+          screen.line("Object " + parent + " refers to " + id + ", as of TID " + tid + ".");
+          screen.line(
+              "Its body and the order of its references were not restored; 'winnow undo' does that.");
+        });
     return isReached(client, screen, id, parent) ? 0 : 1;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
+import winnow.model.log.Keeping;
 import winnow.model.log.Notice;
 import winnow.replica.Replica;
 
@@ -71,7 +72,7 @@ class CandidateQueueTest {
   }
 
   private static CandidateQueue queueOn(Unbuffered rows) {
-    var time = new Notice.Tick(NOW_MS, 0, 0, 0, 0, 0, false, 0, 0, 0);
+    var time = new Notice.Tick(NOW_MS, 0, 0, 0, 0, 0, false, 0, 0, 0, Keeping.NOTHING);
     var replica =
         (Replica)
             Proxy.newProxyInstance(

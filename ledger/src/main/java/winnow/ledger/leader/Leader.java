@@ -33,6 +33,7 @@ import winnow.model.message.ReachCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Peers;
 import winnow.runtime.Addressing;
 import winnow.runtime.Host;
@@ -101,6 +102,7 @@ public final class Leader {
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
+    router.serve(UndoCalls.Declare.class, Leader::declare);
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
     router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
@@ -348,6 +350,15 @@ public final class Leader {
         .forEach(roster::hear);
     request.heartbeats().forEach(beat -> beat.seen().forEach(histories::hear));
     return new Request.Done();
+  }
+
+  private UndoCalls.Declared declare(UndoCalls.Declare request) {
+    if (request.bodiesHoldIds() && state.bodiesHoldIdsAt() == 0) {
+      sequencer.append(new LedgerRecord.BodiesHoldIds()).await();
+    } else {
+      sequencer.confirm();
+    }
+    return new UndoCalls.Declared(state.bodiesHoldIdsAt());
   }
 
   private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {

@@ -134,6 +134,7 @@ final class StatusReport {
         sweeps,
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
+        state.bodiesHoldIdsAt() != 0,
         inUse.size(),
         backup,
         prepared);
@@ -215,6 +216,7 @@ final class StatusReport {
 
   private void findWhatHoldsBackReclaiming() {
     state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
+    blockers.addAll(VersionKeeper.describe(state));
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
       blockers.add("the index was built anew, which started every orphan's window again");
     }

@@ -2,6 +2,7 @@ package winnow.ledger.leader;
 
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
+import winnow.model.log.Notice;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -16,6 +17,7 @@ final class Timekeeper {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final RelinkWatch relinks;
+  private final VersionKeeper keeper;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
   private boolean ranAtLastTick;
@@ -26,6 +28,7 @@ final class Timekeeper {
   /** Time counts toward windows only while a re-link could commit. */
   Timekeeper(Loop loop, Sequencer sequencer, LedgerState state, RelinkWatch relinks, long unledMs) {
     this.relinks = relinks;
+    keeper = new VersionKeeper(state);
     this.unledMs = unledMs;
     this.loop = loop;
     this.sequencer = sequencer;
@@ -59,8 +62,8 @@ final class Timekeeper {
     unledMs = 0;
     lastTickMs = now;
     ranAtLastTick = runs;
-    endTurn(
-        sequencer.append(state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros())));
+    Notice.Tick tick = state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros());
+    endTurn(sequencer.append(tick.with(keeper.next(tick.oldestSnapshot()))));
   }
 
   /** In a fiber: has the state show the time that the log's clock has missed until now. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import winnow.model.codec.Since;
+import winnow.model.log.Keeping;
 import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice.Tick;
 
@@ -207,7 +208,8 @@ public final class GraceClock {
         holds.stream().anyMatch(hold -> !hold.fromTid()),
         earlyFloor(clockMs - stoppedMs),
         step.doubtMs(),
-        step.wallMs());
+        step.wallMs(),
+        Keeping.NOTHING);
   }
 
   private long earlyFloor(long nowMs) {

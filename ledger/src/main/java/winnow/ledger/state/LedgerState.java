@@ -91,6 +91,7 @@ public final class LedgerState {
       @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
       @Since(3) List<InUseCalls.Seen> setsInUse,
+      @Since(4) long bodiesHoldIdsAt,
       @Since(3) boolean gaveIds) {
     static final Saved START =
         new Saved(
@@ -118,6 +119,7 @@ public final class LedgerState {
             new LedgerRecord.SkipIds(0, 0),
             List.of(),
             List.of(),
+            0,
             false);
   }
 
@@ -141,6 +143,7 @@ public final class LedgerState {
   private long lastCommit;
   private long nextId;
   private boolean gaveIds;
+  private long bodiesHoldIdsAt;
   private LedgerRecord.SkipIds lastSkip;
   private long epochAbove;
 
@@ -165,6 +168,7 @@ public final class LedgerState {
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
     gaveIds = saved.gaveIds();
+    bodiesHoldIdsAt = saved.bodiesHoldIdsAt();
     lastSkip = saved.lastSkip();
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
@@ -214,6 +218,7 @@ public final class LedgerState {
         lastSkip,
         backups.save(),
         setsInUse,
+        bodiesHoldIdsAt,
         gaveIds);
   }
 
@@ -323,6 +328,7 @@ public final class LedgerState {
         noteWhoIsDown();
       }
       case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
+      case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case Cut next -> cut = next;
@@ -416,6 +422,11 @@ public final class LedgerState {
   /** Whether any client was ever given ids. */
   public boolean gaveIds() {
     return gaveIds;
+  }
+
+  /** Where an application declared that bodies hold ids, or 0. */
+  public long bodiesHoldIdsAt() {
+    return bodiesHoldIdsAt;
   }
 
   /** The TID that the last forced recovery started above, or 0. */

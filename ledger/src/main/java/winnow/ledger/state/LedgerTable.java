@@ -3,12 +3,16 @@ package winnow.ledger.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.ChangeHistory;
+import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.message.LimitCalls;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.KeyValues;
@@ -57,6 +61,7 @@ public final class LedgerTable {
   private final LedgerState state;
   private final RetainedLog log;
   private final ChangeHistory changes;
+  private final DropHistory drops;
 
   /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
   private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
@@ -77,6 +82,7 @@ public final class LedgerTable {
             new PreparedRecords(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
+    drops = new DropHistory(table);
     log = new RetainedLog(consensus, table, head.log());
   }
 
@@ -91,6 +97,7 @@ public final class LedgerTable {
   public void apply(Place at, Batch batch, int bytes) {
     state.apply(batch);
     changes.apply(batch);
+    drops.apply(batch);
     place = at;
     log.applied(state.position(), at.index(), bytes);
   }
@@ -105,6 +112,10 @@ public final class LedgerTable {
 
   public ChangeHistory changes() {
     return changes;
+  }
+
+  public DropHistory drops() {
+    return drops;
   }
 
   public ReadDamage damage() {
@@ -132,11 +143,21 @@ public final class LedgerTable {
     state.openSets().save(rows::add);
     state.prepared().save(state.clockMs(), rows::add);
     changes.save(rows::add);
+    drops.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
+    long dropsExpired =
+        Math.min(
+            state.history().at(state.clockMs() - DropHistory.LEAST_KEPT_MS).position(),
+            state.clock().time().detachesKeptAfter());
+    Set<Long> asked =
+        state.sweepTerms().questions().stream()
+            .map(LimitCalls.Question::commit)
+            .collect(Collectors.toSet());
     loop.awaitOffloaded(
         () -> {
           changes.dropThrough(expired, rows::add);
+          drops.dropThrough(dropsExpired, asked, rows::add);
           rows.add(head.toRow());
           table.write(rows);
         });

@@ -164,6 +164,12 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(97)
   record BackedUp(long backup, long tid, long position) implements LedgerRecord {}
 
+  /**
+   * An application has declared that bodies name objects by id, so references never change alone.
+   */
+  @Tag(79)
+  record BodiesHoldIds() implements LedgerRecord {}
+
   /** Drops every backup's last report. */
   @Tag(104)
   record ForgetBackups() implements LedgerRecord {}

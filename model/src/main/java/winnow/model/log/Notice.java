@@ -36,13 +36,39 @@ public sealed interface Notice extends LogRecord {
       @Since(2) boolean held,
       @Since(2) long earlyFloor,
       @Since(3) long doubtMs,
-      @Since(3) long wallMs)
+      @Since(3) long wallMs,
+      @Since(4) Keeping keeping)
       implements Notice {
     public static final Tick START = new Tick(0, 0, 0, 0);
 
     /** A tick of a clock that has never stopped, under no hold. */
     public Tick(long clockMs, long floor, long oldestSnapshot, long commitMicros) {
-      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false, floor, 0, 0);
+      this(clockMs, floor, oldestSnapshot, commitMicros, 0, 0, false, floor, 0, 0, Keeping.NOTHING);
+    }
+
+    public Tick with(Keeping kept) {
+      return new Tick(
+          clockMs,
+          floor,
+          oldestSnapshot,
+          commitMicros,
+          stoppedMs,
+          lostMs,
+          held,
+          earlyFloor,
+          doubtMs,
+          wallMs,
+          kept);
+    }
+
+    /** Every detach after this TID can be undone, inside the window or not. */
+    public long detachesKeptAfter() {
+      return keeping.after() == 0 ? oldestSnapshot : keeping.after();
+    }
+
+    /** Whether a snapshot or an undo may still want the versions that this commit replaced. */
+    public boolean mayWantReplacedAt(long commit) {
+      return commit > oldestSnapshot || keeping.mayKeep(commit);
     }
 
     /** The time that has counted toward windows. */

@@ -58,4 +58,11 @@ public final class Api {
   public record Conflicts(long[] ids) implements Vote {}
 
   public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}
+
+  /**
+   * The commit that undid another, and the objects that it wrote.
+   *
+   * @param reclaimed those that the other wrote, and that are past restoring
+   */
+  public record Undone(long tid, long[] written, long[] reclaimed) {}
 }

@@ -51,6 +51,7 @@ public record Status(
     List<Sweep> sweeps,
     String auditFindings,
     String indexFault,
+    boolean bodiesHoldIds,
     int setsKeptByUse,
     Backup backup,
     Transactions prepared) {

@@ -24,6 +24,7 @@ import winnow.v1.AbortRequest;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
@@ -74,6 +75,14 @@ final class ApplicationCalls {
         Call.of(WinnowGrpc.getAbortMethod(), this::abort),
         Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
+        Call.of(
+            WinnowGrpc.getDeclareMethod(),
+            request ->
+                lanes.run(
+                    database ->
+                        Done.newBuilder()
+                            .setTid(database.declare(request.getBodiesHoldIds()))
+                            .build())),
         Call.holding(
             WinnowGrpc.getStatusMethod(),
             (_, exchange) ->

@@ -2,17 +2,22 @@ package winnow.server.api;
 
 import static winnow.gateway.RequestChecks.inRange;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
+import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
 import winnow.transfer.CopyMark;
 import winnow.v1.AuditReply;
@@ -24,6 +29,8 @@ import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.TicketReply;
+import winnow.v1.UndoReply;
+import winnow.v1.UndoRequest;
 
 /** Translates the calls of the service {@code Operator} for the database. */
 final class OperatorCalls {
@@ -33,9 +40,10 @@ final class OperatorCalls {
   private final Lanes lanes;
 
   /**
-   * A relink holds a parent of any size several times over, so each is charged as the largest read.
+   * A relink or an undo holds objects of any size several times over, so each is charged as the
+   * largest read.
    */
-  private final ReadMemory relinkMemory =
+  private final ReadMemory rescueMemory =
       new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
   OperatorCalls(Lanes lanes) {
@@ -48,6 +56,7 @@ final class OperatorCalls {
             .withoutTimeout(),
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
+        Call.of(OperatorGrpc.getUndoMethod(), this::undo),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
         order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
@@ -158,13 +167,49 @@ final class OperatorCalls {
             ? Optional.of(new CopyMark(inRange(request.getOnlyCopyOf(), "onlyCopyOf")))
             : Optional.empty();
     Optional<Order.Ticket> ticket = ticketOf(request);
-    return relinkMemory.reserve(
-        Api.MAX_READ_BYTES,
-        () ->
-            lanes.run(
-                database ->
-                    CommitReply.newBuilder()
-                        .setTid(Relinks.link(database, ticket, id, parent, onlyCopy))
-                        .build()));
+    return rescue(
+        database -> {
+          long tid =
+              new Rescues(database)
+                  .relink(
+                      ticket,
+                      id,
+                      parent,
+                      read -> onlyCopy.ifPresent(mark -> requireNoCopy(database, read, mark)));
+          return CommitReply.newBuilder().setTid(tid).build();
+        });
+  }
+
+  private CompletableFuture<UndoReply> undo(UndoRequest request) {
+    long tid = inRange(request.getTid(), "tid");
+    Optional<Order.Ticket> ticket = ticketOf(request);
+    return rescue(
+        database -> {
+          Api.Undone undone = new Rescues(database).undo(ticket, tid, request.getLinksOnly());
+          return UndoReply.newBuilder()
+              .setTid(undone.tid())
+              .addAllWritten(Longs.asList(undone.written()))
+              .addAllReclaimed(Longs.asList(undone.reclaimed()))
+              .build();
+        });
+  }
+
+  private <R> CompletableFuture<R> rescue(Function<Database, R> work) {
+    return rescueMemory.reserve(Api.MAX_READ_BYTES, () -> lanes.run(work));
+  }
+
+  private static void requireNoCopy(Database database, StoreCalls.Stored parent, CopyMark mark) {
+    OptionalLong copy =
+        mark.findAmong(
+            parent.refs(),
+            ids ->
+                database.versions(ids, 0).objects().stream()
+                    .allMatch(object -> object.state() == StoreCalls.State.ABSENT));
+    if (copy.isPresent()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "%d already refers to another copy, %d".formatted(parent.id(), copy.getAsLong()),
+          copy.getAsLong());
+    }
   }
 }

@@ -39,6 +39,7 @@ final class StatusReplies {
             .setAuditFindings(status.auditFindings())
             .setIndexFault(status.indexFault())
             .setSetsKeptByUse(status.setsKeptByUse())
+            .setBodiesHoldIds(status.bodiesHoldIds())
             .setBackupTid(status.backup().tid())
             .setBackupLagMs(status.backup().lagMs())
             .setFounded(status.backup().founded())

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import winnow.gateway.Rescues;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 
@@ -42,7 +43,7 @@ class RelinksTest {
   }
 
   private long link() {
-    return Relinks.link(database, Optional.of(ticket), CHILD, PARENT, Optional.empty());
+    return new Rescues(database).relink(Optional.of(ticket), CHILD, PARENT, _ -> {});
   }
 
   private long saveParent(long... refs) {

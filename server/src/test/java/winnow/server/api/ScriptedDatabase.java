@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -32,6 +33,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.UndoCalls;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -123,6 +125,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         sweeps,
         auditFindings,
         "",
+        false,
         0,
         Status.Backup.NONE,
         Status.Transactions.NONE);
@@ -235,6 +238,31 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   public OptionalLong committedAt(String requestId) {
     Long made = tids.get(requestId);
     return made == null ? OptionalLong.empty() : OptionalLong.of(made);
+  }
+
+  @Override
+  public Order.Ticket backdatedTicket() {
+    return newTicket();
+  }
+
+  @Override
+  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole) {
+    throw new UnsupportedOperationException("tested on a cluster");
+  }
+
+  @Override
+  public long[] writtenBy(long tid) {
+    throw new UnsupportedOperationException("tested on a cluster");
+  }
+
+  @Override
+  public IdSet droppedSince(long position, IdSet ids) {
+    return new IdSet();
+  }
+
+  @Override
+  public long declare(boolean bodiesHoldIds) {
+    return 0;
   }
 
   /** Echoes its arguments. */

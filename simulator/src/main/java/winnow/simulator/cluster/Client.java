@@ -5,6 +5,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -142,6 +143,35 @@ public final class Client {
   public long order(Optional<Order.Ticket> ticket, Order order) {
     fleet.trace().note(() -> "an operator orders " + order);
     return call(TIMEOUT_MS, database -> database.order(ticket, order));
+  }
+
+  /** An undo, which is sent again with this ticket each time that the result is asked for. */
+  public Supplier<Api.Undone> undo(Order.Ticket ticket, long tid, boolean linksOnly) {
+    fleet.oracle().undos().undoAsked(tid, linksOnly, ticket.position());
+    return () -> {
+      fleet.trace().note(() -> "an operator undoes " + (linksOnly ? "the links of " : "") + tid);
+      try {
+        return call(
+            TIMEOUT_MS,
+            database -> new Rescues(database).undo(Optional.of(ticket), tid, linksOnly));
+      } catch (Refusal refusal) {
+        fleet.oracle().undos().refused(tid, refusal);
+        throw refusal;
+      }
+    };
+  }
+
+  /** The same for a relink. */
+  public Supplier<Long> relink(Order.Ticket ticket, long id, long parent) {
+    fleet.oracle().undos().relinkAsked(id, parent, ticket.position());
+    return () ->
+        call(
+            TIMEOUT_MS,
+            database -> new Rescues(database).relink(Optional.of(ticket), id, parent, _ -> {}));
+  }
+
+  public long declare(boolean bodiesHoldIds) {
+    return call(TIMEOUT_MS, database -> database.declare(bodiesHoldIds));
   }
 
   /** Runs an audit, which must be clean. */

@@ -40,6 +40,7 @@ public final class Oracle {
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Changes changes = new Changes();
+  private final Undos undos = new Undos(graph);
   private final Window window;
   private final Lag lag;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
@@ -88,6 +89,10 @@ public final class Oracle {
 
   public Graph graph() {
     return graph;
+  }
+
+  public Undos undos() {
+    return undos;
   }
 
   public Window window() {
@@ -172,12 +177,13 @@ public final class Oracle {
   }
 
   private void judgeCommit(Commit commit) {
-    if (lastCommit() != 0) {
+    if (lastCommit() != 0 && !undos.explains(commit)) {
       requests.committed(position, commit);
     }
     changes.committed(position, commit);
     window.commit(position);
     Set<Long> candidates = graph.commit(position, commit.writes());
+    undos.committed(position, commit);
     candidates.forEach(id -> coverage.queue(id, position, position));
     detaches.committed(position, candidates);
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());
@@ -185,6 +191,7 @@ public final class Oracle {
   }
 
   private void judgeNotice(Notice notice) {
+    undos.notice(notice);
     switch (notice) {
       case Notice.Genesis genesis -> {
         partitions = genesis.partitions();

@@ -2,6 +2,7 @@ package winnow.simulator.workload;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import winnow.gateway.Refusal;
 import winnow.model.log.Entry;
@@ -48,6 +49,7 @@ public final class Workload {
     keepDoing(600, this::look);
     keepDoing(1_000, client::status);
     keepDoing(500, this::follow);
+    keepDoing(2_000, this::undo);
     oracle.watch(this::react);
   }
 
@@ -158,6 +160,23 @@ public final class Workload {
             snapshots.get(
                 dice.below(dice.chance(0.5) ? snapshots.size() : Math.min(4, snapshots.size()))));
       }
+    }
+  }
+
+  /** Mostly of a detach. A copy of the call may come much later. */
+  private void undo() {
+    List<Long> detaches = oracle.undos().undoable();
+    long tid =
+        dice.among(
+            detaches.isEmpty() || dice.chance(0.2) ? oracle.window().recentCommits() : detaches);
+    Supplier<Api.Undone> call = client.undo(client.newTicket(), tid, dice.chance(0.6));
+    Runnable send =
+        () -> {
+          var _ = call.get();
+        };
+    later(dice.spread(3_000), send);
+    if (dice.chance(0.8)) {
+      send.run();
     }
   }
 

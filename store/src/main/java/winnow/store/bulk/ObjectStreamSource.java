@@ -156,7 +156,7 @@ public final class ObjectStreamSource {
     Answer<OldRow> answer = new Answer<>(request.onlySmall());
     for (OldRow old : page.rows()) {
       if (old.header().version() <= request.at()
-          && old.replacedAt() > replica.time().oldestSnapshot()
+          && replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.header().id())
           && !answer.add(old, old.decodedBytes())) {
         break;
@@ -179,6 +179,7 @@ public final class ObjectStreamSource {
               header.version(),
               old.replacedAt(),
               old.splice(),
+              old.dropped(),
               header.body().checksum(),
               bytes[i]));
     }

@@ -120,12 +120,13 @@ public final class ReplicaBackfill {
     long bytes = 0;
     for (BulkCalls.OldVersion old : answer.versions()) {
       bytes += new BulkCalls.Item(old.id(), old.refs().middle(), old.body()).bytes();
-      if (old.replacedAt() > replica.time().oldestSnapshot()
+      if (replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.id())
           && !kept.has(old.id(), old.replacedAt())) {
         Body body = append(old.id(), old.version(), old.body(), old.checksum());
         var header = new Header(old.id(), old.version(), body, null);
-        kept.keepCopied(new OldVersions.Listed(header, old.replacedAt(), old.refs()));
+        kept.keepCopied(
+            new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.dropped()));
       }
     }
     filling.took(bytes);

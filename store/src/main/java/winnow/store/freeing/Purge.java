@@ -20,7 +20,8 @@ import winnow.store.segments.Ranges;
 /**
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
  * nothing here: an object is reclaimed a window after its last write, when those are due for
- * pruning anyway. A {@link Plan} may have freed a body already, and freeing it again does nothing.
+ * pruning anyway, and those that are kept for an undo are reviewed. A {@link Plan} may have freed a
+ * body already, and freeing it again does nothing.
  *
  * <p>Removing a few headers from a page writes all the others again, and the table grows until it
  * is compacted. After a burst that is most of the table. So where a plan has erased the bodies,

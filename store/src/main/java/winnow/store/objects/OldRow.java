@@ -2,6 +2,8 @@ package winnow.store.objects;
 
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.model.log.DroppedLinks;
 import winnow.model.log.Write;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -12,7 +14,10 @@ import winnow.store.Kinds;
  * are asked for.
  */
 public final class OldRow {
-  /** {@code refs} turns the references of the version that replaced this one into its own. */
+  /**
+   * {@code refs} turns the references of the version that replaced this one into its own. Its
+   * {@link DroppedLinks} follow, unless an earlier release wrote the row.
+   */
   record Whole(long version, Body body, Write.Splice refs) {}
 
   /** The fields with which a {@link Whole} begins. */
@@ -20,6 +25,7 @@ public final class OldRow {
 
   private static final Codec<Whole> WHOLE = Codec.of(Whole.class);
   private static final Codec<Start> START = Codec.of(Start.class);
+  private static final Codec<DroppedLinks> DROPPED = Codec.of(DroppedLinks.class);
 
   private final long id;
   private final long replacedAt;
@@ -47,8 +53,11 @@ public final class OldRow {
     return rows.scan(key(id, replacedFrom), key(id, Long.MAX_VALUE));
   }
 
-  static byte[] encode(Header header, Write.Splice refs) {
-    return WHOLE.encode(new Whole(header.version(), header.body(), refs));
+  static byte[] encode(Header header, Write.Splice refs, DroppedLinks dropped) {
+    Encoder out = new Encoder();
+    WHOLE.write(out, new Whole(header.version(), header.body(), refs));
+    DROPPED.write(out, dropped);
+    return out.toArray();
   }
 
   public byte[] key() {
@@ -74,7 +83,15 @@ public final class OldRow {
   }
 
   public Write.Splice splice() {
-    return WHOLE.decode(bytes).refs();
+    return WHOLE.read(new Decoder(bytes)).refs();
+  }
+
+  /** What the commit that replaced it dropped. With the splice, it needs no other version. */
+  public DroppedLinks dropped() {
+    Decoder in = atMiddle();
+    in.skipNumbers();
+    in.signed();
+    return in.remaining() == 0 ? DroppedLinks.UNKNOWN : DROPPED.read(in);
   }
 
   int rowBytes() {
@@ -85,7 +102,7 @@ public final class OldRow {
     return start.head();
   }
 
-  int middleLength() {
+  public int middleLength() {
     return atMiddle().count();
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import winnow.model.log.DroppedLinks;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
@@ -28,7 +29,8 @@ import winnow.store.segments.Ranges;
  * Replaced versions, for as long as a snapshot may read them.
  *
  * <p>A wide object's old references are kept as a splice of the next version's, so a hot folder
- * costs its edits, not its width. Versions go oldest first, which never breaks such a chain.
+ * costs its edits, not its width. Versions go oldest first, which never breaks such a chain. The
+ * exceptions are {@link KeptVersions}.
  */
 public final class OldVersions {
   private static final long POLL_MS = 200;
@@ -40,7 +42,7 @@ public final class OldVersions {
   record Group(List<Replaced> versions) {}
 
   /** A version, the TID that replaced it, and its references as its row has them. */
-  public record Listed(Header header, long replacedAt, Write.Splice refs) {}
+  public record Listed(Header header, long replacedAt, Write.Splice refs, DroppedLinks dropped) {}
 
   /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
   public record Page(List<OldRow> rows, Optional<byte[]> next) {}
@@ -52,7 +54,13 @@ public final class OldVersions {
   private final StoreTuning.Purging tuning;
   private final Backlog<Group> toPrune;
   private final List<Replaced> recent = new ArrayList<>();
-  private final CopiedVersions copied;
+
+  /**
+   * Those from a peer arrive by id, so they cannot join {@link #toPrune}, which is in TID order.
+   */
+  private final VersionQueue copied;
+
+  private final KeptVersions kept;
   private final Wakeup wakeup = new Wakeup();
   private final LongAdder pruned;
 
@@ -70,13 +78,20 @@ public final class OldVersions {
     this.totals = totals;
     this.deaths = deaths;
     toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
-    copied = new CopiedVersions(rows);
+    copied = new VersionQueue(rows, Kinds.TO_PRUNE_COPIED);
     pruned = replica.counters().get("store_pruned_versions");
     prunedThroughMs = deaths.newestDueMs(replica.time().clockMs());
+    kept = new KeptVersions(replica, tuning.versionsAnItem(), prunedThroughMs, this::free);
     deaths.comeFrom(this::settledMs);
+    deaths.comeFrom(kept::settledMs);
+  }
+
+  public KeptVersions kept() {
+    return kept;
   }
 
   public void start() {
+    kept.start();
     replica
         .loop()
         .repeat(
@@ -94,7 +109,7 @@ public final class OldVersions {
     boolean whole =
         previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
     Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
-    recent.add(put(new Listed(previous, tid, refs)));
+    recent.add(put(new Listed(previous, tid, refs, DroppedLinks.of(write))));
     if (recent.size() == tuning.versionsAnItem()) {
       flush();
     }
@@ -108,6 +123,13 @@ public final class OldVersions {
 
   public boolean has(long id, long replacedAt) {
     return rows.get(key(id, replacedAt)) != null;
+  }
+
+  /** The row of the version that a commit replaced, unless it is pruned or there was none. */
+  public Optional<OldRow> replacedAt(long id, long tid) {
+    try (KeyValueReader.Scan scan = rows.scan(key(id, tid), key(id, tid + 1))) {
+      return scan.next() ? Optional.of(new OldRow(scan)) : Optional.empty();
+    }
   }
 
   /**
@@ -177,7 +199,7 @@ public final class OldVersions {
 
   private Replaced put(Listed version) {
     Header header = version.header();
-    byte[] row = OldRow.encode(header, version.refs());
+    byte[] row = OldRow.encode(header, version.refs(), version.dropped());
     rows.put(key(header.id(), version.replacedAt()), row);
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
@@ -186,7 +208,7 @@ public final class OldVersions {
   }
 
   private boolean isEmpty() {
-    return toPrune.size() == 0 && copied.oldest() == CopiedVersions.NONE;
+    return toPrune.size() == 0 && copied.oldest() == VersionQueue.NONE;
   }
 
   /** Before something is added. */
@@ -209,18 +231,31 @@ public final class OldVersions {
         replica.loop().sleep(POLL_MS);
         continue;
       }
-      List<Replaced> versions = takeOldest(start);
-      Ranges.Builder bodies = new Ranges.Builder();
-      for (Replaced version : versions) {
-        rows.delete(key(version.id(), version.tid()));
-        bodies.add(version.address(), version.address() + version.size());
+      List<Replaced> unwanted = new ArrayList<>();
+      for (Replaced version : takeOldest(start)) {
+        if (replica.time().keeping().mayKeep(version.tid())) {
+          kept.add(version);
+        } else {
+          unwanted.add(version);
+        }
       }
-      deaths.add(bodies.build(), prunedThroughMs);
-      countRemoved(versions.size());
-      pruned.add(versions.size());
+      if (!unwanted.isEmpty()) {
+        free(unwanted, prunedThroughMs);
+      }
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);
+  }
+
+  private void free(List<Replaced> versions, long dueMs) {
+    Ranges.Builder bodies = new Ranges.Builder();
+    for (Replaced version : versions) {
+      rows.delete(key(version.id(), version.tid()));
+      bodies.add(version.address(), version.address() + version.size());
+    }
+    deaths.add(bodies.build(), dueMs);
+    countRemoved(versions.size());
+    pruned.add(versions.size());
   }
 
   private List<Replaced> takeOldest(Notice.Tick time) {

@@ -107,7 +107,7 @@ public final class Bodies {
   }
 
   private Job<StoreCalls.Fetched> lookUp(StoreCalls.FetchBody request) {
-    Header header = readable(request.id(), request.version()).orElse(null);
+    Header header = wanted(request.id(), request.version()).orElse(null);
     return header == null
         ? Job.of(new StoreCalls.Fetched(true, new byte[0]))
         : new Job<>(
@@ -120,6 +120,16 @@ public final class Bodies {
     long snapshot = Math.max(version, replica.time().oldestSnapshot());
     return Optional.ofNullable(replica.reclaimed().contains(id) ? null : contents.at(id, snapshot))
         .filter(header -> header.version() == version);
+  }
+
+  /** The same, or that of a version which is kept for an undo. It may not give its references. */
+  Optional<Header> wanted(long id, long version) {
+    return Optional.ofNullable(replica.reclaimed().contains(id) ? null : contents.at(id, version))
+        .filter(header -> header.version() == version)
+        .filter(
+            header ->
+                header.replaced() == null
+                    || replica.time().mayWantReplacedAt(header.replaced().at()));
   }
 
   /** In a fiber: asks every copy for these damaged bodies, and writes back those that it gets. */

@@ -33,7 +33,7 @@ public final class Rescue {
             .damage()
             .list(request.from().id(), request.from().version(), tuning.streamObjects())) {
       wanted.add(new RescueCalls.Wanted(entry.id(), entry.version()));
-      bytes += bodies.readable(entry.id(), entry.version()).map(it -> it.body().size()).orElse(0);
+      bytes += bodies.wanted(entry.id(), entry.version()).map(it -> it.body().size()).orElse(0);
       if (bytes >= tuning.streamBytes()) {
         break;
       }
@@ -46,7 +46,7 @@ public final class Rescue {
     List<Header> headers = new ArrayList<>();
     List<PeerBodies.Sound> sound = new ArrayList<>();
     for (RescueCalls.Found found : offer.bodies()) {
-      Optional<Header> header = bodies.readable(found.which().id(), found.which().version());
+      Optional<Header> header = bodies.wanted(found.which().id(), found.which().version());
       if (header.isPresent() && header.get().body().matches(found.body())) {
         headers.add(header.get());
         sound.add(new PeerBodies.Sound(found.body(), "the old data of " + offer.source()));
@@ -54,7 +54,7 @@ public final class Rescue {
     }
     bodies.restore(headers, sound);
     readBack(
-        headers.stream().flatMap(it -> bodies.readable(it.id(), it.version()).stream()).toList());
+        headers.stream().flatMap(it -> bodies.wanted(it.id(), it.version()).stream()).toList());
     return new Request.Done();
   }
 

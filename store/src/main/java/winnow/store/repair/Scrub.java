@@ -128,7 +128,7 @@ public final class Scrub {
     long bytes = 0;
     for (OldRow row : page.rows()) {
       Header header = row.header();
-      if (row.replacedAt() > replica.time().oldestSnapshot()
+      if (replica.time().mayWantReplacedAt(row.replacedAt())
           && !replica.reclaimed().contains(header.id())) {
         headers.add(header);
         bytes += header.body().size();
@@ -150,7 +150,7 @@ public final class Scrub {
     }
   }
 
-  /** It forgets those that no snapshot can read any longer. */
+  /** It forgets those that no snapshot or undo can read any longer. */
   private Batch damagedBodies(byte[] from) {
     List<Header> wanted = new ArrayList<>();
     Optional<byte[]> next = Optional.empty();
@@ -158,7 +158,7 @@ public final class Scrub {
     for (Damage.Entry entry :
         damage.list(Keys.number(from, 0), Keys.number(from, 1), tuning.repairsAtOnce())) {
       next = Optional.of(Keys.of(Kinds.DAMAGED, entry.id(), entry.version() + 1));
-      Optional<Header> header = bodies.readable(entry.id(), entry.version());
+      Optional<Header> header = bodies.wanted(entry.id(), entry.version());
       if (header.isPresent()) {
         wanted.add(header.get());
         bytes += header.get().body().size();

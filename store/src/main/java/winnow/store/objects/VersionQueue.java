@@ -6,23 +6,22 @@ import winnow.model.codec.Codec;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
-import winnow.store.Kinds;
 import winnow.store.objects.OldVersions.Replaced;
 
 /**
- * When to prune the old versions that came from a peer. They arrive by id, so they cannot join the
- * queue of those that the log replaced, which is in TID order. Their keys sort them instead.
+ * Old versions that may be added in any order. Their keys sort them by the TID that replaced them.
  */
-final class CopiedVersions {
+final class VersionQueue {
   static final long NONE = Long.MAX_VALUE;
-
   private static final Codec<Replaced> CODEC = Codec.of(Replaced.class);
 
   private final Rows rows;
+  private final char kind;
   private long oldest;
 
-  CopiedVersions(Rows rows) {
+  VersionQueue(Rows rows, char kind) {
     this.rows = rows;
+    this.kind = kind;
     findOldest();
   }
 
@@ -38,19 +37,20 @@ final class CopiedVersions {
 
   /** Removes and returns the oldest of those that were replaced by this TID. */
   List<Replaced> take(long throughTid, int limit) {
-    List<Replaced> taken = list(throughTid, limit);
-    taken.forEach(version -> rows.delete(key(version.tid(), version.id())));
-    findOldest();
+    List<Replaced> taken = list(oldest, 0, throughTid, limit);
+    remove(taken);
     return taken;
   }
 
-  private void findOldest() {
-    oldest = list(NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
+  void remove(List<Replaced> versions) {
+    versions.forEach(version -> rows.delete(key(version.tid(), version.id())));
+    findOldest();
   }
 
-  private List<Replaced> list(long throughTid, int limit) {
+  /** Ascending from one TID and id. */
+  List<Replaced> list(long fromTid, long fromId, long throughTid, int limit) {
     List<Replaced> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = rows.scan(key(oldest, 0), key(throughTid + 1, 0))) {
+    try (KeyValueReader.Scan scan = rows.scan(key(fromTid, fromId), key(throughTid + 1, 0))) {
       while (found.size() < limit && scan.next()) {
         found.add(CODEC.decode(scan.value()));
       }
@@ -58,7 +58,11 @@ final class CopiedVersions {
     return found;
   }
 
-  private static byte[] key(long replacedAt, long id) {
-    return Keys.of(Kinds.TO_PRUNE_COPIED, replacedAt, id);
+  private void findOldest() {
+    oldest = list(oldest, 0, NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
+  }
+
+  private byte[] key(long replacedAt, long id) {
+    return Keys.of(kind, replacedAt, id);
   }
 }

@@ -1,0 +1,108 @@
+package winnow.cli.operator;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.model.IdSet;
+import winnow.transfer.TransferFailure;
+import winnow.v1.ExplainReply;
+import winnow.v1.Failure;
+import winnow.v1.UndoReply;
+
+@Command(
+    name = "undo",
+    description = "Gives each object that a commit rewrote its earlier body and references.")
+public final class UndoCommand extends ClusterCommand {
+  /** The first so many of the written objects are looked up afterwards. */
+  private static final int MOST_EXPLAINED = 100;
+
+  @Parameters(
+      paramLabel = "TID",
+      converter = WholeNumber.class,
+      description = "The commit, as 'preview' and 'explain' name it.")
+  long tid;
+
+  @Option(
+      names = "--links-only",
+      description = "Puts back just the references that it dropped, and keeps all later edits.")
+  boolean linksOnly;
+
+  @Override
+  int run(WinnowClient client, Screen screen) {
+    UndoReply reply;
+    try {
+      reply = linksOnly ? client.operator().undoLinks(tid) : client.operator().undo(tid);
+    } catch (WinnowException e) {
+      screen.failure(e.failure());
+      if (!linksOnly && e.error() == Failure.Error.CONFLICT) {
+        screen.note(
+            "winnow: 'winnow undo "
+                + tid
+                + " --links-only' keeps those edits, and puts back just the dropped references.");
+      }
+      return 1;
+    }
+    screen.result(reply, () -> screen.line(describe(reply)));
+    if (reply.getReclaimedCount() > 0) {
+      screen.note(
+          "winnow: the commit also wrote objects that have been reclaimed since, and are NOT RESTORED: "
+              + TransferFailure.some(IdSet.of(Longs.toArray(reply.getReclaimedList()))));
+    }
+    return areReached(client, screen, reply.getWrittenList()) && reply.getReclaimedCount() == 0
+        ? 0
+        : 1;
+  }
+
+  private String describe(UndoReply reply) {
+    String objects = Figures.objects(reply.getWrittenCount());
+    if (!linksOnly) {
+      return "Commit %d is undone as of TID %d: %s got back the earlier body and references."
+          .formatted(tid, reply.getTid(), objects);
+    }
+    return reply.getWrittenCount() == 0
+        ? "Every reference that commit %d dropped is there as of TID %d."
+            .formatted(tid, reply.getTid())
+        : "The references that commit %d dropped are back in %s as of TID %d. No body was restored."
+            .formatted(tid, objects, reply.getTid());
+  }
+
+  /**
+   * A parent that another commit has detached keeps nothing, and the operator must not think it
+   * does.
+   */
+  private static boolean areReached(WinnowClient client, Screen screen, List<Long> written) {
+    for (long id : Iterables.limit(written, MOST_EXPLAINED)) {
+      String doubt;
+      try {
+        ExplainReply reply = client.explain(id);
+        if (reply.getFate() == ExplainReply.Fate.REACHABLE) {
+          continue;
+        }
+        doubt =
+            (reply.getFate() == ExplainReply.Fate.UNDECIDED
+                    ? "NOT KNOWN to be reachable. "
+                    : "STILL DETACHED. ")
+                + reply.getSummary();
+      } catch (WinnowException e) {
+        screen.note(
+            "winnow: the undo is made. The index cannot say now whether other commits have detached the same objects, so run 'winnow preview' before you resume: "
+                + e.getMessage());
+        return true;
+      }
+      screen.note("winnow: the undo is made, but object " + id + ", which it wrote, is " + doubt);
+      return false;
+    }
+    if (written.size() > MOST_EXPLAINED) {
+      screen.note(
+          "winnow: the root reaches the first "
+              + MOST_EXPLAINED
+              + " of them. 'winnow preview' lists whatever is still detached.");
+    }
+    return true;
+  }
+}

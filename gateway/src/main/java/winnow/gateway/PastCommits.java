@@ -1,0 +1,134 @@
+package winnow.gateway;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.UndoCalls;
+import winnow.model.message.UndoCalls.Earlier;
+import winnow.model.message.UndoCalls.Finding;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+
+/**
+ * Finds what earlier commits did. The ledger has the ids, and the stores have the versions. The
+ * index is never asked.
+ */
+final class PastCommits {
+  private static final int IDS_A_CALL = 1_000;
+  private static final int IDS_A_QUESTION = 100_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+
+  PastCommits(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+  }
+
+  /** In a fiber. See {@link Database#droppedSince}. */
+  IdSet droppedSince(long position, IdSet ids) {
+    long need = newestPosition.ask().position();
+    IdSet dropped = new IdSet();
+    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
+      dropped.addAll(
+          cluster
+              .askLedger(new UndoCalls.GetDropped(need, position, rest.take(IDS_A_QUESTION)))
+              .ids());
+    }
+    return dropped;
+  }
+
+  /** In a fiber. See {@link Database#replacedBy}. */
+  List<Earlier> replacedBy(long tid, boolean whole) {
+    long need = newestPosition.ask().position();
+    long[] ids = written(tid, need);
+    int partitions = cluster.topology().partitions();
+    Allowance bytes =
+        new Allowance(
+            Api.MAX_COMMIT_BYTES,
+            Math.clamp(ids.length, 1, partitions),
+            () -> tooLarge(tid, whole));
+    Scatter.Question<Earlier> question =
+        (partition, own, _) ->
+            bytes.fetch(
+                most ->
+                    cluster
+                        .askCopy(
+                            Role.STORE,
+                            new UndoCalls.GetReplaced(partition, need, tid, own, whole, most))
+                        .versions(),
+                answer ->
+                    answer.isEmpty()
+                        ? Allowance.EXCEEDED
+                        : answer.stream().mapToLong(Earlier::bytes).sum());
+    List<Earlier> versions =
+        Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
+    if (idsWith(Finding.EXPIRED, versions).length > 0) {
+      // If the window ended during the call, the ledger now leaves out what the commit created.
+      throw written(tid, newestPosition.ask().position()).length < ids.length
+          ? new Refusal(
+              Refusal.Code.UNAVAILABLE, "the commit's window ended during the call; try again")
+          : expired(tid);
+    }
+    refuseIfAny(
+        Refusal.Code.CONFLICT,
+        idsWith(Finding.WRITTEN_SINCE, versions),
+        "nothing was undone, since commit "
+            + tid
+            + " rewrote objects that have been written again");
+    return versions.stream().filter(version -> version.finding() == Finding.FOUND).toList();
+  }
+
+  /** Throws unless there are no ids. The message gets the first few. */
+  static void refuseIfAny(Refusal.Code code, long[] ids, String message) {
+    if (ids.length > 0) {
+      String some = Longs.join(", ", Arrays.copyOf(ids, Math.min(ids.length, 8)));
+      throw new Refusal(
+          code,
+          message + ": " + some + (ids.length > 8 ? " and " + (ids.length - 8) + " more" : ""),
+          Arrays.copyOf(ids, Math.min(ids.length, Validation.MAX_IDS_NAMED)));
+    }
+  }
+
+  private long[] written(long tid, long need) {
+    if (tid >= 1 && tid <= need) {
+      UndoCalls.Written written = cluster.askLedger(new UndoCalls.GetWritten(need, tid));
+      if (written.expired()) {
+        throw expired(tid);
+      }
+      if (written.found()) {
+        return written.ids();
+      }
+    }
+    throw new Refusal(Refusal.Code.INVALID, "this database has no commit with the TID " + tid);
+  }
+
+  private static long[] idsWith(Finding finding, List<Earlier> versions) {
+    return versions.stream()
+        .filter(it -> it.finding() == finding)
+        .mapToLong(Earlier::id)
+        .sorted()
+        .toArray();
+  }
+
+  private static Refusal expired(long tid) {
+    return new Refusal(
+        Refusal.Code.SNAPSHOT_TOO_OLD,
+        "TID "
+            + tid
+            + " has left the grace window, and no pause or question has kept what it replaced. Its orphans can be relinked until they are reclaimed, and a backup has the rest");
+  }
+
+  private static Refusal tooLarge(long tid, boolean whole) {
+    return new Refusal(
+        Refusal.Code.TOO_LARGE,
+        "what commit %d replaced is over the %d MiB that one commit may have%s"
+            .formatted(
+                tid, Api.MAX_COMMIT_BYTES >> 20, whole ? "; undoing only its links may fit" : ""));
+  }
+}

@@ -1,0 +1,96 @@
+package winnow.ledger;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.DropHistory;
+import winnow.ledger.feed.FeedCalls;
+import winnow.ledger.leader.Leader;
+import winnow.ledger.leader.VersionKeeper;
+import winnow.ledger.state.LedgerTable;
+import winnow.model.IdSet;
+import winnow.model.message.Request;
+import winnow.model.message.UndoCalls;
+import winnow.runtime.Addressing;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
+
+/** Answers the {@link UndoCalls} that need a member's table. */
+final class UndoAnswers {
+  private final Loop loop;
+
+  private UndoAnswers(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** {@code leader} throws Unavailable unless this member leads. */
+  static void serve(Host host, Loop loop, Supplier<Leader> leader, Supplier<LedgerTable> current) {
+    UndoAnswers answers = new UndoAnswers(loop);
+    Router router = new Router(host.network(loop), host.addressing(), leader, current);
+    router.serve(UndoCalls.GetWritten.class, UndoCalls.GetWritten::need, answers::written);
+    router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
+    router.serve(UndoCalls.GetDropped.class, UndoCalls.GetDropped::need, answers::dropped);
+  }
+
+  private record Router(
+      Network network,
+      Addressing addressing,
+      Supplier<Leader> leader,
+      Supplier<LedgerTable> current) {
+    <Q extends Request<R>, R> void serve(
+        Class<Q> type, ToLongFunction<Q> need, BiFunction<LedgerTable, Q, R> answer) {
+      addressing.guard(type, (caller, _) -> leader.get().requireInformed(caller));
+      network.serve(
+          type,
+          request -> {
+            LedgerTable table = current.get();
+            if (table.state().position() < need.applyAsLong(request)) {
+              throw new Unavailable(
+                  "this member's log has not reached TID " + need.applyAsLong(request));
+            }
+            return table.damage().guard(() -> answer.apply(table, request));
+          });
+    }
+  }
+
+  private UndoCalls.Written written(LedgerTable table, UndoCalls.GetWritten request) {
+    long tid = request.tid();
+    Optional<long[]> ids = Optional.empty();
+    if (table.changes().after(tid - 1, loop) instanceof FeedCalls.Found(ChangePage page)) {
+      ids =
+          page.commits().stream()
+              .filter(commit -> commit.tid() == tid)
+              .map(ChangePage.Change::written)
+              .findAny();
+    }
+    if (tid > table.state().clock().time().oldestSnapshot()) {
+      return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]));
+    }
+    List<DropHistory.Drop> kept = keptAmong(table, new long[] {tid});
+    return kept.isEmpty()
+        ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]))
+        : new UndoCalls.Written(true, false, kept.getFirst().rewritten());
+  }
+
+  private UndoCalls.Subset kept(LedgerTable table, UndoCalls.GetKept request) {
+    return new UndoCalls.Subset(
+        IdSet.of(
+            keptAmong(table, request.tids()).stream().mapToLong(DropHistory.Drop::tid).toArray()));
+  }
+
+  private UndoCalls.Subset dropped(LedgerTable table, UndoCalls.GetDropped request) {
+    return new UndoCalls.Subset(table.drops().droppedAfter(request.since(), request.ids(), loop));
+  }
+
+  private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {
+    return table
+        .drops()
+        .among(Arrays.stream(tids).filter(VersionKeeper.kept(table.state())).toArray(), loop);
+  }
+}

@@ -1,0 +1,80 @@
+package winnow.ledger.leader;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
+import winnow.model.log.Keeping;
+import winnow.model.log.Notice;
+import winnow.model.message.LimitCalls;
+
+/**
+ * Decides which commits' replaced versions outlast the window. An operator who pauses, or who is
+ * asked about a large detach, must still be able to undo it. So a commit that detached something is
+ * kept if its window ends during a pause, or while the collector may yet ask about it, or while the
+ * question stands.
+ */
+public final class VersionKeeper {
+  private static final int MOST_NAMED = 8;
+
+  private final LedgerState state;
+  private final CollectorDecisions decisions;
+
+  VersionKeeper(LedgerState state) {
+    this.state = state;
+    decisions = new CollectorDecisions(state);
+  }
+
+  /** For the tick that follows the state's last one. */
+  Keeping next(long oldestSnapshot) {
+    long after = Math.max(1, state.clock().time().detachesKeptAfter());
+    if (state.pauses().isEmpty()) {
+      after =
+          state.sweepTerms().mayBind()
+              ? Math.max(after, decisions.decidedThrough())
+              : oldestSnapshot;
+    }
+    long[] asked = awaited(state).filter(commit -> commit <= oldestSnapshot).toArray();
+    return new Keeping(
+        after < oldestSnapshot ? after : 0,
+        Arrays.stream(asked).max().orElse(0),
+        Arrays.stream(asked).map(HashCommon::murmurHash3).sum() & Long.MAX_VALUE);
+  }
+
+  /** Whether a commit that dropped a reference is kept, once it has left the window. */
+  public static LongPredicate kept(LedgerState state) {
+    Keeping keeping = state.clock().time().keeping();
+    IdSet asked = IdSet.of(awaited(state).toArray());
+    return commit -> keeping.keepsDetachesAt(commit) || asked.contains(commit);
+  }
+
+  /** For the status. */
+  static List<String> describe(LedgerState state) {
+    Notice.Tick time = state.clock().time();
+    List<String> which = new ArrayList<>();
+    if (!state.pauses().isEmpty() && time.keeping().after() != 0) {
+      which.add("every detach after TID " + time.keeping().after());
+    }
+    long[] asked = awaited(state).filter(commit -> commit <= time.oldestSnapshot()).toArray();
+    Arrays.stream(asked).limit(MOST_NAMED).forEach(commit -> which.add("commit " + commit));
+    if (asked.length > MOST_NAMED) {
+      which.add((asked.length - MOST_NAMED) + " more");
+    }
+    return which.isEmpty()
+        ? List.of()
+        : List.of(
+            "replaced versions are kept past their window, and not erased, so that undo works for "
+                + String.join(", ", which));
+  }
+
+  /** The orphans of an approved commit still wait for a pause. */
+  private static LongStream awaited(LedgerState state) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    return (state.pauses().isEmpty() ? terms.standing() : terms.questions())
+        .stream().mapToLong(LimitCalls.Question::commit);
+  }
+}

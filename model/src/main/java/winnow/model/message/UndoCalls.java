@@ -1,0 +1,92 @@
+package winnow.model.message;
+
+import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.log.DroppedLinks;
+import winnow.model.log.Write;
+
+/**
+ * What is asked in order to undo a commit. Each is answered once the log is applied through {@code
+ * need}.
+ */
+public final class UndoCalls {
+  private UndoCalls() {}
+
+  /** Asks the ledger's leader which objects a commit wrote. */
+  @RequestId(0x8ad8232cf858288cL)
+  public record GetWritten(long need, long tid) implements Request<Written> {}
+
+  /**
+   * The answer to a {@link GetWritten}.
+   *
+   * @param found whether the leader remembers a commit with that TID
+   * @param expired whether the versions that were replaced at that TID have been let go
+   * @param ids once the commit has left the window, it may be only those that it did not create
+   */
+  public record Written(boolean found, boolean expired, long[] ids) {}
+
+  /**
+   * Asks the leader which of these ascending commits' replaced versions must outlast the window.
+   */
+  @RequestId(0xec3425819cb7286fL)
+  public record GetKept(long need, long[] tids) implements Request<Subset> {}
+
+  /**
+   * Asks the leader to which of the objects a commit after {@code since} may have dropped a
+   * reference.
+   */
+  @RequestId(0xc69292c753d6f68cL)
+  public record GetDropped(long need, long since, IdSet ids) implements Request<Subset> {}
+
+  /** Those of the ids or TIDs that were asked about. */
+  public record Subset(IdSet ids) {}
+
+  /**
+   * Asks a store for the versions that a commit replaced.
+   *
+   * @param whole whether to give bodies and whole lists, or only what was dropped
+   */
+  @RequestId(0xf6173c0412b44c2cL)
+  public record GetReplaced(
+      int partition, long need, long tid, long[] ids, boolean whole, long maxBytes)
+      implements Request<Replaced> {
+    @Override
+    public boolean needsSameTerm() {
+      return true;
+    }
+  }
+
+  /** In the order asked. It is empty if they have more than {@code maxBytes}. */
+  public record Replaced(List<Earlier> versions) {}
+
+  /** What a store has of one object, from before the commit. */
+  public record Earlier(
+      long id, Finding finding, Write.Splice refs, DroppedLinks dropped, byte[] body) {
+    public static Earlier without(long id, Finding finding) {
+      return new Earlier(
+          id, finding, new Write.Splice(0, new long[0], 0), DroppedLinks.UNKNOWN, new byte[0]);
+    }
+
+    public long bytes() {
+      return Write.bytes(refs.middle(), body.length);
+    }
+  }
+
+  /** Only {@code FOUND} comes with a version. */
+  public enum Finding {
+    FOUND,
+    /** The commit created the object. */
+    CREATED,
+    /** Only if a whole version is asked for. */
+    WRITTEN_SINCE,
+    RECLAIMED,
+    EXPIRED
+  }
+
+  /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
+  @RequestId(0x4a6b7fc1ee84af5dL)
+  public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}
+
+  /** The TID of that record, or 0 if there is none. */
+  public record Declared(long bodiesHoldIdsAt) {}
+}

@@ -1,0 +1,291 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static winnow.simulator.story.Story.ROOT;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+
+/** An operator takes a commit back. The oracle checks every undo's commit against the history. */
+class UndoStoriesTest {
+  private static final int SIZE = 1_000;
+  private static final long LONG_MS = 200_000;
+
+  private final Story story = new Story();
+
+  /** Too wide for its references to be inline, so its old versions form a chain. */
+  private final long[] folder = story.folder(40, SIZE);
+
+  private final long parent = folder[0];
+  private final Life.Version original = newest(parent);
+
+  @Test
+  void everyRewrittenObjectGetsItsBodyAndOrderBackWithNoCollector() {
+    Life.Version other = newest(folder[9]);
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    long created = story.newId();
+    long tid =
+        story.commit(
+            draft -> draft.unlink(parent, folder[5]).create(created).link(folder[9], created));
+
+    assertThat(undo(tid, false).written()).containsExactlyInAnyOrder(parent, folder[9]);
+
+    assertIsAgain(parent, original);
+    assertIsAgain(folder[9], other);
+  }
+
+  @Test
+  void aLaterWriteStopsItButNotTheLinks() {
+    long tid = story.commit(draft -> draft.unlink(parent, folder[5]).write(folder[9]));
+    long added = story.child(parent);
+    Life.Version edited = newest(parent);
+
+    assertThat(refusal(() -> undo(tid, false), Refusal.Code.CONFLICT).ids())
+        .containsExactly(parent);
+    assertThat(story.oracle.lastCommit()).isEqualTo(edited.tid());
+
+    assertThat(undo(tid, true).written()).containsExactly(parent);
+    assertThat(newest(parent).refs())
+        .startsWith(original.refs().toArray(Long[]::new))
+        .endsWith(added);
+    assertThat(newest(parent).body()).isEqualTo(edited.body());
+    assertThat(undo(tid, true).written()).isEmpty();
+  }
+
+  @Test
+  void aRepeatGivesTheSameAnswerAndAnUndoCanBeUndone() {
+    long tid = story.unlink(parent, folder[5]);
+    Life.Version detached = newest(parent);
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    Api.Undone first = story.ask(call);
+
+    undo(first.tid(), false);
+
+    assertThat(story.ask(call)).usingRecursiveComparison().isEqualTo(first);
+    assertIsAgain(parent, detached);
+  }
+
+  @Test
+  void whatIsNoCommitOrHasExpiredIsRefused() {
+    long tid = story.unlink(parent, folder[5]);
+    refusal(() -> undo(tid + 1, false), Refusal.Code.INVALID);
+    refusal(() -> undo(Long.MAX_VALUE, false), Refusal.Code.INVALID);
+    long creation = story.commit(draft -> draft.create(story.newId()));
+    refusal(() -> undo(creation, false), Refusal.Code.INVALID);
+    refusal(() -> undo(creation, true), Refusal.Code.INVALID);
+
+    story.runUntilFloorPasses(tid);
+
+    refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD);
+  }
+
+  @Test
+  void aPauseKeepsWhatADetachReplacedAndNothingElse() {
+    Life.Version saved = newest(folder[9]);
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    long save = story.commit(draft -> draft.write(folder[9]));
+    story.world.runFor(700_000);
+    story.restart(story.fleet.nodes());
+    story.world.runFor(20_000);
+
+    assertThat(isOnDisk(saved)).as("what a plain save replaced").isFalse();
+    refusal(() -> undo(save, false), Refusal.Code.SNAPSHOT_TOO_OLD);
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.contains("undo works for every detach"));
+    assertThat(story.status().erasureLagMs()).isLessThan(5_000);
+    undo(tid, false);
+    assertIsAgain(parent, original);
+  }
+
+  @Test
+  void theLinksComeBackAfterTheParentsLaterVersionsHaveGone() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.commit(draft -> draft.unlink(parent, folder[5]).unlink(parent, folder[30]));
+    long added = story.newId();
+    story.commit(draft -> draft.create(added).write(parent).addFirst(added));
+    story.commit(draft -> draft.write(parent));
+    story.world.runFor(LONG_MS);
+
+    undo(tid, true);
+
+    assertThat(newest(parent).refs())
+        .startsWith(added)
+        .endsWith(original.refs().toArray(Long[]::new))
+        .hasSize(41);
+  }
+
+  @Test
+  void whatWasKeptIsErasedAfterTheResume() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    story.world.runFor(LONG_MS);
+    assertThat(isOnDisk(original)).isTrue();
+
+    story.order(new Order.Resume());
+    story.world.runFor(20_000);
+
+    assertThat(isOnDisk(original)).isFalse();
+    refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD);
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void newCopiesTakeWhatIsKept() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    story.world.runFor(LONG_MS);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().crash();
+      store.machine().disk().wipe();
+      store.start();
+      story.world.runFor(5_000);
+      story.rest.await("a new copy", () -> story.client.status().healthy());
+    }
+
+    undo(tid, false);
+
+    assertIsAgain(parent, original);
+  }
+
+  @Test
+  void aQuestionKeepsItsOwnCommitAndNoOther() {
+    long[] small = story.folder(1, SIZE);
+    Life.Version other = newest(small[0]);
+    story.order(new Order.SetSweepLimit(10));
+    long tid = emptyTheFolder();
+    long smallDetach = story.unlink(small[0], small[1]);
+    story.world.runFor(900_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(20_000);
+
+    assertThat(isOnDisk(other)).as("what a small detach replaced").isFalse();
+    refusal(() -> undo(smallDetach, false), Refusal.Code.SNAPSHOT_TOO_OLD);
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.endsWith("undo works for commit " + tid));
+    undo(tid, false);
+    assertIsAgain(parent, original);
+    story.settle();
+  }
+
+  @Test
+  void anApprovalLetsItGo() {
+    story.order(new Order.SetSweepLimit(10));
+    long tid = emptyTheFolder();
+    story.world.runFor(2 * LONG_MS);
+    assertThat(isOnDisk(original)).isTrue();
+
+    story.order(new Order.Approve(tid));
+    story.world.runFor(20_000);
+
+    assertThat(isOnDisk(original)).isFalse();
+  }
+
+  @Test
+  void aKeptVersionGoesWithItsObject() {
+    long[] small = story.folder(1, SIZE);
+    Life.Version other = newest(small[1]);
+    story.order(new Order.SetSweepLimit(10));
+    long tid =
+        story.commit(
+            draft -> {
+              draft.write(parent).clear();
+              draft.write(small[1]);
+            });
+    story.world.runFor(2 * LONG_MS);
+    assertThat(isOnDisk(other)).isTrue();
+
+    story.unlink(small[0], small[1]);
+    story.world.runFor(60_000);
+
+    assertThat(isOnDisk(other)).isFalse();
+    assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
+    assertIsAgain(parent, original);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 300000", "false, 300000"})
+  void aLateCallDoesNotUndoALaterDetach(boolean sameParent, long lateMs) {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    Supplier<Long> relink = story.client.relink(ticket(), folder[5], parent);
+    Supplier<Api.Undone> undo = story.client.undo(ticket(), tid, true);
+    story.link(sameParent ? parent : ROOT, folder[5]);
+    story.unlink(sameParent ? parent : ROOT, folder[5]);
+    story.world.runFor(lateMs);
+
+    assertThat(refusal(() -> story.ask(relink), Refusal.Code.CONFLICT).ids())
+        .containsExactly(folder[5]);
+    refusal(() -> story.ask(undo), Refusal.Code.CONFLICT);
+
+    story.ask(story.client.relink(ticket(), folder[5], parent));
+    assertThat(newest(parent).refs()).endsWith(folder[5]);
+  }
+
+  @Test
+  void onceBodiesHoldIdsOnlyAWholeUndoIsMade() {
+    long declared = story.ask(() -> story.client.declare(true));
+    story.world.runFor(LONG_MS);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    assertThat(story.ask(() -> story.client.declare(true))).isEqualTo(declared);
+    assertThat(story.status().bodiesHoldIds()).isTrue();
+    long tid = story.unlink(parent, folder[5]);
+
+    refusal(
+        () -> story.ask(story.client.relink(ticket(), folder[5], parent)), Refusal.Code.INVALID);
+    refusal(() -> undo(tid, true), Refusal.Code.INVALID);
+
+    undo(tid, false);
+    assertIsAgain(parent, original);
+  }
+
+  private long emptyTheFolder() {
+    return story.commit(draft -> draft.write(parent).clear());
+  }
+
+  private Order.Ticket ticket() {
+    return story.ask(story.client::newTicket);
+  }
+
+  private Api.Undone undo(long tid, boolean linksOnly) {
+    return story.ask(story.client.undo(ticket(), tid, linksOnly));
+  }
+
+  private static Refusal refusal(Runnable call, Refusal.Code code) {
+    Refusal refusal = catchThrowableOfType(Refusal.class, call::run);
+    assertThat(refusal).as("a refusal").isNotNull();
+    assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(code);
+    return refusal;
+  }
+
+  private Life.Version newest(long id) {
+    return story.oracle.graph().get(id).newest();
+  }
+
+  private void assertIsAgain(long id, Life.Version earlier) {
+    assertThat(newest(id).tid()).isGreaterThan(earlier.tid());
+    assertThat(newest(id).refs()).isEqualTo(earlier.refs());
+    assertThat(newest(id).body()).isEqualTo(earlier.body());
+  }
+
+  private boolean isOnDisk(Life.Version version) {
+    byte[] start = Arrays.copyOf(version.body(), 16);
+    return story.fleet.nodes(Role.STORE).stream()
+        .map(store -> store.machine().disk())
+        .anyMatch(
+            disk ->
+                disk.files("").stream()
+                    .anyMatch(path -> Bytes.indexOf(disk.inspect(path), start) >= 0));
+  }
+}

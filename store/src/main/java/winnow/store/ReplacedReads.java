@@ -1,0 +1,99 @@
+package winnow.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import winnow.model.log.DroppedLinks;
+import winnow.model.log.Write;
+import winnow.model.message.UndoCalls;
+import winnow.model.message.UndoCalls.Earlier;
+import winnow.model.message.UndoCalls.Finding;
+import winnow.replica.MemoryUse;
+import winnow.replica.Replica;
+import winnow.store.Metering.Job;
+import winnow.store.objects.Header;
+import winnow.store.objects.OldRow;
+import winnow.store.repair.Bodies;
+
+/** Gives a gateway the versions that one commit replaced, so that it can undo that commit. */
+final class ReplacedReads {
+  private final Replica replica;
+  private final Contents contents;
+  private final Bodies bodies;
+
+  ReplacedReads(Replica replica, Contents contents, Bodies bodies) {
+    this.replica = replica;
+    this.contents = contents;
+    this.bodies = bodies;
+  }
+
+  UndoCalls.Replaced read(UndoCalls.GetReplaced request) {
+    replica.awaitPosition(request.need());
+    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+  }
+
+  private Job<UndoCalls.Replaced> lookUp(UndoCalls.GetReplaced request) {
+    List<Supplier<Earlier>> versions = new ArrayList<>();
+    List<Header> withBodies = new ArrayList<>();
+    long bytes = 0;
+    for (long id : request.ids()) {
+      Optional<OldRow> row = contents.oldVersions().replacedAt(id, request.tid());
+      Finding finding = find(request, id, row);
+      if (finding != Finding.FOUND) {
+        versions.add(() -> Earlier.without(id, finding));
+      } else if (request.whole()) {
+        Header header = requireNonNull(contents.at(id, request.tid() - 1));
+        withBodies.add(header);
+        bytes += header.bytes(replica.rows());
+        versions.add(
+            () ->
+                found(
+                    id, new Write.Splice(0, header.refs(replica.rows()), 0), DroppedLinks.UNKNOWN));
+      } else {
+        OldRow old = row.orElseThrow();
+        bytes += (long) Long.BYTES * old.middleLength();
+        versions.add(() -> found(id, old.splice(), old.dropped()));
+      }
+      if (bytes > request.maxBytes()) {
+        return Job.of(new UndoCalls.Replaced(List.of()));
+      }
+    }
+    return new Job<>(
+        bytes, () -> addBodies(versions.stream().map(Supplier::get).toList(), withBodies));
+  }
+
+  /** Past the window, the gateway asks only about objects that the commit did not create. */
+  private Finding find(UndoCalls.GetReplaced request, long id, Optional<OldRow> row) {
+    if (replica.reclaimed().contains(id)) {
+      return Finding.RECLAIMED;
+    }
+    if (row.isEmpty()) {
+      return request.tid() > replica.time().oldestSnapshot() ? Finding.CREATED : Finding.EXPIRED;
+    }
+    return request.whole() && requireNonNull(contents.headers().get(id)).version() != request.tid()
+        ? Finding.WRITTEN_SINCE
+        : Finding.FOUND;
+  }
+
+  private static Earlier found(long id, Write.Splice refs, DroppedLinks dropped) {
+    return new Earlier(id, Finding.FOUND, refs, dropped, new byte[0]);
+  }
+
+  /** In a fiber. There is a header for each version that was found, or none at all. */
+  private UndoCalls.Replaced addBodies(List<Earlier> versions, List<Header> headers) {
+    Iterator<byte[]> read = Arrays.asList(bodies.read(headers)).iterator();
+    return new UndoCalls.Replaced(
+        versions.stream()
+            .map(
+                it ->
+                    it.finding() == Finding.FOUND && read.hasNext()
+                        ? new Earlier(it.id(), it.finding(), it.refs(), it.dropped(), read.next())
+                        : it)
+            .toList());
+  }
+}
