@@ -21,12 +21,13 @@ import winnow.v1.Failure;
 import winnow.v1.PrepareRequest;
 
 /**
- * The one way that every call takes, in either encoding: authenticate, admit, receive, decode,
- * answer, encode. It also answers paths that nothing else serves.
+ * The one way that every call takes, in any encoding: authenticate, admit, receive, decode, answer,
+ * encode. It also answers paths that nothing else serves.
  */
 final class CallService implements HttpService {
   private static final Encoding JSON = new JsonEncoding();
   private static final Encoding GRPC = new GrpcEncoding();
+  private static final Encoding PROTOBUF = new ProtobufEncoding();
 
   private final Map<String, Call> byPath = new HashMap<>();
   private final Tokens tokens;
@@ -56,11 +57,14 @@ final class CallService implements HttpService {
   }
 
   static Encoding encodingOf(@Nullable RequestHeaders headers) {
-    boolean grpc =
-        headers != null
-            && !headers.path().startsWith("/v1/")
-            && headers.get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(GrpcEncoding.CONTENT_TYPE);
-    return grpc ? GRPC : JSON;
+    if (headers == null) {
+      return JSON;
+    }
+    String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
+    if (headers.path().startsWith("/v1/")) {
+      return type.equals(ProtobufEncoding.CONTENT_TYPE) ? PROTOBUF : JSON;
+    }
+    return type.startsWith(GrpcEncoding.CONTENT_TYPE) ? GRPC : JSON;
   }
 
   /** Most replies are whole, so their headers, body and trailers can leave in one write. */

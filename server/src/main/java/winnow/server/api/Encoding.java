@@ -4,8 +4,8 @@ import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpResponse;
 import winnow.model.message.Api;
 
-/** How requests and replies look on the wire. All else about a call is the same for both. */
-sealed interface Encoding permits JsonEncoding, GrpcEncoding {
+/** How requests and replies look on the wire. All else about a call is the same for each. */
+sealed interface Encoding permits JsonEncoding, GrpcEncoding, ProtobufEncoding {
   /**
    * The most messages that a request may hold: a commit's writes and checks. An empty one takes two
    * bytes on the wire and fifty in memory, so decoders count them before they build them.

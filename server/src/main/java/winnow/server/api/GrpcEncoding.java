@@ -1,11 +1,7 @@
 package winnow.server.api;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
-import com.google.protobuf.WireFormat;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -41,7 +37,7 @@ record GrpcEncoding() implements Encoding {
 
   @Override
   public int maxRequestBytes() {
-    return 48 << 20;
+    return ProtobufEncoding.MAX_REQUEST_BYTES;
   }
 
   @Override
@@ -53,19 +49,7 @@ record GrpcEncoding() implements Encoding {
     if (body[0] != 0) {
       throw Rejection.invalid("the message is compressed; turn gRPC compression off");
     }
-    try {
-      if (length > 2 * MAX_MESSAGES) {
-        countMessages(CodedInputStream.newInstance(body, PREFIX, length), prototype);
-      }
-      return DiscardUnknownFieldsParser.wrap(prototype.getParserForType())
-          .parseFrom(body, PREFIX, length);
-    } catch (IOException e) {
-      throw Rejection.invalid(
-          "the message is not a "
-              + prototype.getDescriptorForType().getName()
-              + ": "
-              + e.getMessage());
-    }
+    return ProtobufEncoding.parse(body, PREFIX, prototype);
   }
 
   @Override
@@ -109,19 +93,6 @@ record GrpcEncoding() implements Encoding {
         .setMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_CHARS)))
         .addAllIds(whole.getIdsList().stream().limit(MAX_FAILURE_IDS).toList())
         .build();
-  }
-
-  private static void countMessages(CodedInputStream in, Message prototype) throws IOException {
-    int messages = 0;
-    for (int tag = in.readTag(); tag != 0 && in.skipField(tag); tag = in.readTag()) {
-      FieldDescriptor field =
-          prototype.getDescriptorForType().findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      if (field != null
-          && field.getType() == FieldDescriptor.Type.MESSAGE
-          && ++messages > MAX_MESSAGES) {
-        throw Encoding.tooManyMessages();
-      }
-    }
   }
 
   private static Code codeOf(Rejection rejection) {

@@ -1,18 +1,15 @@
 package winnow.server.api;
 
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.stream.StreamMessage;
 import java.io.BufferedOutputStream;
-import winnow.v1.Failure;
 import winnow.v1.ReadReply;
 
-/** HTTP with protobuf's JSON mapping. The request's Content-Type is ignored. */
+/** HTTP with protobuf's JSON mapping. It serves every Content-Type but the other encodings'. */
 record JsonEncoding() implements Encoding {
   private static final long OBJECT_BYTES = 100;
 
@@ -76,10 +73,6 @@ record JsonEncoding() implements Encoding {
 
   @Override
   public HttpResponse refuse(Rejection rejection) {
-    var headers = ResponseHeaders.builder(rejection.status()).contentType(MediaType.JSON);
-    if (rejection.failure().getError() == Failure.Error.UNAUTHENTICATED) {
-      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    }
-    return HttpResponse.of(headers.build(), HttpData.wrap(JsonWriter.write(rejection.failure())));
+    return rejection.asHttp(MediaType.JSON, JsonWriter.write(rejection.failure()));
   }
 }

@@ -1,6 +1,11 @@
 package winnow.server.api;
 
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -86,5 +91,13 @@ final class Rejection extends RuntimeException {
       case TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
     };
+  }
+
+  HttpResponse asHttp(MediaType type, byte[] body) {
+    var headers = ResponseHeaders.builder(status()).contentType(type);
+    if (failure().getError() == Failure.Error.UNAUTHENTICATED) {
+      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return HttpResponse.of(headers.build(), HttpData.wrap(body));
   }
 }
