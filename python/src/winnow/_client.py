@@ -1,0 +1,159 @@
+"""The calls that applications make."""
+
+import os
+import re
+import ssl
+import uuid
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from winnow._attachments import Attachments
+from winnow._calls import Calls
+from winnow._gateway import Endpoint
+from winnow._ids import IdSupply
+from winnow._operator import Operator
+from winnow._per_process import PerProcess
+from winnow._snapshots import NEWEST, HasSnapshot
+from winnow._subscription import Subscription
+from winnow._transaction import Transaction
+from winnow.v1 import winnow_pb2 as api
+
+T = TypeVar("T")
+
+ROOT = 0
+
+# Well inside the 10 minutes for which the cluster recognises a repeated commit.
+_MAX_TIMEOUT = 8 * 60
+
+
+@dataclass(frozen=True)
+class Committed(Generic[T]):
+    """What a transaction's work returned, and the snapshot at which it took effect."""
+
+    value: T
+    tid: int
+    history: str
+
+
+class Client:
+    """A client of one cluster, for any number of threads. A forked child may go on using it.
+
+    A call that gets no verdict is sent again, unchanged, to another gateway. Every failure is a
+    `WinnowError`. Connections open on first use.
+
+    gateways: one URL or several, such as "http://127.0.0.1:7400".
+    timeout: for how many seconds a call is repeated, before it fails with `UnavailableError`.
+    attempt_timeout: for how many seconds a gateway may be silent. Each silence doubles it.
+    trust: the cluster's ca.pem or a whole TLS context, in place of the system's authorities.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Iterable[str],
+        token: str,
+        *,
+        timeout: float = 60,
+        attempt_timeout: float = 2,
+        trust: str | os.PathLike[str] | ssl.SSLContext | None = None,
+    ) -> None:
+        urls = [gateways] if isinstance(gateways, str) else gateways
+        endpoints = [Endpoint.parse(url) for url in urls]
+        if not endpoints:
+            raise ValueError("give at least one gateway's URL")
+        if not re.fullmatch("[!-~]+", token):
+            raise ValueError("a token is printable ASCII without spaces, and not empty")
+        if not 0 < timeout <= _MAX_TIMEOUT:
+            raise ValueError(
+                "the timeout must be above 0 and at most 480 s, or a commit may repeat"
+            )
+        if not attempt_timeout > 0:
+            raise ValueError("the attempt timeout must be above 0")
+        tls = trust if isinstance(trust, ssl.SSLContext) else None
+        if not isinstance(trust, ssl.SSLContext) and any(it.secure for it in endpoints):
+            tls = ssl.create_default_context(cafile=trust)
+        self._calls = Calls(endpoints, token, tls, timeout, attempt_timeout)
+        self._ids = PerProcess(lambda: IdSupply(self.allocate))
+        self.attachments = Attachments(self)
+        self.operator = Operator(self._calls)
+
+    def allocate(self, count: int) -> range:
+        """Consecutive unused ids."""
+        reply = self._calls.call("ids", api.IdsRequest(count=count), api.IdsReply)
+        return range(reply.first, reply.first + reply.count)
+
+    def new_id(self) -> int:
+        """One unused id, usually with no round trip."""
+        return self._ids.get().take()
+
+    def get(self, id: int, *, at: HasSnapshot = NEWEST) -> api.StoredObject:
+        """One object. Its `state` says whether it is present."""
+        return self.read((id,), at=at).objects[0]
+
+    def read(self, ids: Iterable[int], *, at: HasSnapshot = NEWEST) -> api.ReadReply:
+        """Objects of one snapshot, in the order asked. `at` may be an earlier reply."""
+        request = api.ReadRequest(ids=ids, at=at.tid, history=at.history)
+        return self._calls.call("read", request, api.ReadReply)
+
+    def versions(self, ids: Iterable[int], *, at: HasSnapshot = NEWEST) -> api.ReadReply:
+        """Like `read`, with no references and no bodies."""
+        request = api.ReadRequest(ids=ids, at=at.tid, history=at.history)
+        return self._calls.call("versions", request, api.ReadReply)
+
+    def commit(
+        self,
+        writes: Iterable[api.Write],
+        checks: Iterable[api.Check] = (),
+        *,
+        request_id: str = "",
+    ) -> api.CommitReply:
+        """Commits at most once. Without a request id, it gets a new one."""
+        request = api.CommitRequest(
+            request_id=request_id or str(uuid.uuid4()), writes=writes, checks=checks
+        )
+        return self._calls.call("commit", request, api.CommitReply, writes=True)
+
+    def transact(self, work: Callable[[Transaction], T]) -> Committed[T]:
+        """Runs the work and commits what it wrote. After a conflict it runs the work again on a
+        newer snapshot, until the timeout, so the work must have no other effect."""
+
+        def attempt() -> Committed[T]:
+            transaction = Transaction(self)
+            value = work(transaction)
+            at = transaction._commit()
+            return Committed(value, at.tid, at.history)
+
+        return self._calls.until_no_conflict(attempt)
+
+    def changes(self, after: HasSnapshot, *, limit: int = 0, wait: float = 0) -> api.ChangesReply:
+        """One page of the change feed. If there is no commit, it waits up to `wait` seconds."""
+        request = api.ChangesRequest(
+            after=after.tid, history=after.history, limit=limit, wait_ms=round(wait * 1000)
+        )
+        return self._calls.call("changes", request, api.ChangesReply, may_take=wait)
+
+    def subscribe(self, after: HasSnapshot) -> Subscription:
+        """Follows the change feed from the commit after this snapshot."""
+        return Subscription(self._calls, after)
+
+    def referrers(self, id: int, *, after: int | None = None, limit: int = 0) -> api.ReferrersReply:
+        """One page of the objects that refer to this one. An empty page is the end."""
+        request = api.ReferrersRequest(id=id, after=after, limit=limit)
+        return self._calls.call("referrers", request, api.ReferrersReply)
+
+    def status(self) -> api.StatusReply:
+        return self._calls.call("status", api.StatusRequest(), api.StatusReply)
+
+    def explain(self, id: int) -> api.ExplainReply:
+        """What keeps an object, or when and why it went."""
+        return self._calls.call("explain", api.ExplainRequest(id=id), api.ExplainReply)
+
+    def close(self) -> None:
+        """This process's calls that are under way fail with `UnavailableError`."""
+        self._calls.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

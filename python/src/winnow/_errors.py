@@ -1,0 +1,72 @@
+"""One exception for each error of the API."""
+
+from collections.abc import Iterable
+
+from winnow.v1.winnow_pb2 import Failure
+
+
+class WinnowError(Exception):
+    """A call failed. Nothing was stored, unless it is an `UnavailableError`."""
+
+    def __init__(self, message: str, ids: Iterable[int] = ()) -> None:
+        super().__init__(message)
+        self.ids = tuple(ids)
+        """The objects at fault."""
+
+
+class InvalidError(WinnowError):
+    """The request is malformed, or creates an id that was never handed out."""
+
+
+class UnauthenticatedError(WinnowError):
+    """The token is wrong."""
+
+
+class ForbiddenError(WinnowError):
+    """The call needs the operator's token."""
+
+
+class ConflictError(WinnowError):
+    """A version is stale, or a created id exists."""
+
+
+class DanglingReferenceError(WinnowError):
+    """A write refers to an object that was reclaimed or never created."""
+
+
+class ReclaimedError(WinnowError):
+    """A write or a check names a reclaimed object."""
+
+
+class SnapshotTooOldError(WinnowError):
+    """The TID is older than the grace window, or is not in this database's history."""
+
+
+class TooLargeError(WinnowError):
+    """The request or its reply is past a limit."""
+
+
+class UnavailableError(WinnowError):
+    """The outcome is unknown. To learn a commit's, send it again with the same `request_id`."""
+
+    request_id = ""
+    """The request's id, if it had one."""
+
+
+_BY_NUMBER: dict[int, type[WinnowError]] = {
+    Failure.INVALID: InvalidError,
+    Failure.UNAUTHENTICATED: UnauthenticatedError,
+    Failure.FORBIDDEN: ForbiddenError,
+    Failure.CONFLICT: ConflictError,
+    Failure.DANGLING_REFERENCE: DanglingReferenceError,
+    Failure.RECLAIMED: ReclaimedError,
+    Failure.SNAPSHOT_TOO_OLD: SnapshotTooOldError,
+    Failure.TOO_LARGE: TooLargeError,
+    Failure.UNAVAILABLE: UnavailableError,
+    Failure.ERROR_UNSPECIFIED: UnavailableError,
+}
+
+
+def error_of(failure: Failure) -> WinnowError:
+    """An error that is newer than this client is a plain `WinnowError`."""
+    return _BY_NUMBER.get(failure.error, WinnowError)(failure.message, failure.ids)

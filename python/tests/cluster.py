@@ -1,0 +1,113 @@
+"""A cluster of real processes."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import winnow
+
+CHECKOUT = Path(__file__).parents[2]
+GRACE_SECONDS = 5
+
+
+def run(*command: object, **options: Any) -> str:
+    words = [str(word) for word in command]
+    ended = subprocess.run(words, capture_output=True, text=True, **options)
+    assert ended.returncode == 0, ended.stdout + ended.stderr
+    return str(ended.stdout)
+
+
+def until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, "waited in vain"
+        time.sleep(0.05)
+
+
+def needs(present: object, what: str) -> None:
+    """Outside CI, a test that needs something which this machine lacks is skipped."""
+    if not present:
+        assert "CI" not in os.environ, f"CI lacks {what}"
+        pytest.skip(f"needs {what}")
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+
+    def __enter__(self) -> "Cluster":
+        sizes = "--ledgers=1", "--stores=1", "--collectors=1", "--partitions=4", "--memory-mib=768"
+        port = os.environ.get("WINNOW_TEST_PORT", 0)
+        self.command("up", f"--port={port}", f"--grace={GRACE_SECONDS}s", *sizes)
+        self.urls: list[str] = self._file()["gateways"]
+        self.ports = [int(url.rpartition(":")[2]) for url in self.urls]
+        self.token: str = self._file()["token"]
+        self.application_token: str = self._file()["applicationToken"]
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.command("down")
+
+    def command(self, *words: object) -> str:
+        return run(CHECKOUT / "winnow", *words, "--dir", self.folder)
+
+    def client(self, urls: str | list[str] | None = None, **settings: Any) -> winnow.Client:
+        return winnow.Client(urls or self.urls, self.token, **settings)
+
+    def node(self, name: str) -> Any:
+        return next(node for node in self._file()["nodes"] if node["name"] == name)
+
+    @contextlib.contextmanager
+    def killed(self, name: str) -> Iterator[None]:
+        os.kill(self.node(name)["pid"], signal.SIGKILL)
+        try:
+            yield
+        finally:
+            self.command("up")
+
+    @contextlib.contextmanager
+    def frozen(self, name: str) -> Iterator[None]:
+        pid = self.node(name)["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def java(self) -> list[str]:
+        """The command that runs a Java program on the nodes' own libraries."""
+        words = Path(f"/proc/{self.node('store-1')['pid']}/cmdline").read_text().split("\0")
+        return [words[0], "-cp", words[words.index("-cp") + 1]]
+
+    def _file(self) -> Any:
+        return json.loads((self.folder / "cluster.json").read_text())
+
+
+def publish(client: winnow.Client, data: bytes = b"", refs: tuple[int, ...] = ()) -> int:
+    """Creates an object under the root."""
+
+    def work(transaction: winnow.Transaction) -> int:
+        id = transaction.create(data, refs)
+        transaction.link(winnow.ROOT, id)
+        return id
+
+    return client.transact(work).value
+
+
+def increment(client: winnow.Client, counter: int) -> int:
+    """Returns the commit's TID."""
+    return client.transact(
+        lambda it: it.write(counter, b"%d" % (int(it.get(counter).data) + 1), [])
+    ).tid
+
+
+def await_reclaimed(client: winnow.Client, id: int) -> None:
+    until(lambda: client.get(id).state == winnow.api.StoredObject.RECLAIMED)

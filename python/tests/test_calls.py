@@ -1,0 +1,165 @@
+import pickle
+from datetime import timedelta
+from typing import Any
+
+import pytest
+from cluster import Cluster, await_reclaimed, increment, publish, until
+
+import winnow
+from winnow import ROOT, api
+
+
+def test_a_reply_names_a_snapshot_to_read_again(client: winnow.Client) -> None:
+    counter = publish(client, b"0")
+    before = client.read([counter, 2**62])
+    tid = increment(client, counter)
+
+    assert before.objects[1].state == api.StoredObject.ABSENT
+    assert client.get(counter, at=before).data == b"0"
+    assert client.get(counter, at=winnow.Snapshot(tid)).data == b"1"
+    assert [(it.version, it.data) for it in client.versions([counter]).objects] == [(tid, b"")]
+
+
+def test_a_large_commit_reads_back(client: winnow.Client) -> None:
+    body = bytes(range(256)) * (16 << 12)
+    id = client.new_id()
+    client.commit([api.Write(id=id, data=body)])
+
+    assert client.get(id).data == body
+
+
+def test_each_refusal_has_its_type_and_its_ids(client: winnow.Client) -> None:
+    id, orphan = publish(client), client.new_id()
+    old = client.commit([api.Write(id=orphan)])
+    version = client.get(id).version
+    publish(client)
+    await_reclaimed(client, orphan)
+
+    for write, kind, ids in [
+        (api.Write(id=id, version=1), winnow.ConflictError, (id,)),
+        (
+            api.Write(id=id, version=version, refs=[orphan]),
+            winnow.DanglingReferenceError,
+            (orphan,),
+        ),
+        (api.Write(id=orphan, version=old.tid), winnow.ReclaimedError, (orphan,)),
+        (api.Write(id=2**62), winnow.InvalidError, (2**62,)),
+    ]:
+        with pytest.raises(kind) as raised:
+            client.commit([write])
+        assert pickle.loads(pickle.dumps(raised.value)).ids == ids
+    with pytest.raises(winnow.TooLargeError):
+        client.commit([api.Write(id=client.new_id(), data=bytes(50 << 20))])
+    with pytest.raises(winnow.SnapshotTooOldError):
+        client.get(ROOT, at=winnow.Snapshot(1))
+
+
+def test_tokens_are_checked(cluster: Cluster) -> None:
+    with pytest.raises(winnow.UnauthenticatedError):
+        winnow.Client(cluster.urls, "%s").status()
+    with pytest.raises(winnow.ForbiddenError):
+        winnow.Client(cluster.urls, cluster.application_token).operator.pause("no")
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        {"gateways": []},
+        {"gateways": "127.0.0.1:7400"},
+        {"gateways": "http://127.0.0.1:7400/\r\nX: y"},
+        {"gateways": "http://127.0.0.1:99999"},
+        {"token": "a\n"},
+        {"timeout": 600},
+        {"attempt_timeout": 0},
+    ],
+)
+def test_a_wrong_setting_is_refused_at_once(wrong: dict[str, Any]) -> None:
+    settings: dict[str, Any] = {"gateways": "http://127.0.0.1:7400", "token": "a", **wrong}
+    with pytest.raises(ValueError, match=r"URL|Port|token|timeout"):
+        winnow.Client(**settings)
+
+
+def test_work_runs_again_if_what_it_only_read_has_changed(client: winnow.Client) -> None:
+    source, copy = publish(client, b"0"), publish(client)
+    seen = []
+
+    def work(transaction: winnow.Transaction) -> bytes:
+        seen.append(transaction.get(source).data)
+        if len(seen) == 1:
+            increment(client, source)
+        transaction.write(copy, seen[-1], [])
+        return transaction.get(copy).data
+
+    assert client.transact(work).value == client.get(copy).data == b"1"
+    assert seen == [b"0", b"1"]
+
+
+def test_a_transaction_reads_one_snapshot(client: winnow.Client) -> None:
+    counter = publish(client, b"0")
+
+    def work(transaction: winnow.Transaction) -> bytes:
+        transaction.get(ROOT)
+        increment(client, counter)
+        transaction.get(counter).data = b"only the caller's copy"
+        return transaction.get(counter).data
+
+    assert client.transact(work).value == b"0"
+
+
+def test_work_runs_again_if_what_it_only_read_was_reclaimed(client: winnow.Client) -> None:
+    orphan = client.transact(lambda it: it.create()).value
+    states = []
+
+    def work(transaction: winnow.Transaction) -> None:
+        states.append(transaction.get(orphan).state)
+        await_reclaimed(client, orphan)
+        transaction.create()
+
+    client.transact(work)
+    assert states == [api.StoredObject.PRESENT, api.StoredObject.RECLAIMED]
+
+
+def test_an_absent_object_cannot_be_a_parent(client: winnow.Client) -> None:
+    with pytest.raises(winnow.InvalidError, match="never created"):
+        client.transact(lambda it: it.link(client.new_id(), ROOT))
+
+
+def test_an_operator_finds_a_detach_and_undoes_it(client: winnow.Client) -> None:
+    operator = client.operator
+    id = publish(client)
+    pause = operator.pause("a test")
+    detach = client.transact(lambda it: it.unlink(ROOT, id))
+
+    assert client.status().pause_reason == "a test"
+    until(lambda: id in [it.top for it in operator.preview(since=detach.tid - 1).subtrees])
+    assert client.explain(id).fate == api.ExplainReply.DETACHED
+    assert id in client.get(ROOT, at=operator.relink(id, ROOT)).refs
+    operator.resume(pause)
+    assert not client.status().pauses
+    until(lambda: client.referrers(id).referrers == [ROOT])
+    assert not client.referrers(id, after=ROOT).referrers
+    assert operator.audit().reachable > 1
+
+
+def test_orders_take_effect(client: winnow.Client) -> None:
+    operator, before = client.operator, client.status()
+    operator.add_hold("h", timedelta(hours=1), start=before)
+    operator.add_hold("h", timedelta(minutes=1), start=before, shorten=True)
+    operator.set_grace(timedelta(minutes=1))
+    operator.set_sweep_limit(7)
+
+    (hold,) = operator.list_holds()
+    assert hold.from_tid
+    assert round(hold.remaining_ms / 60_000) == 1
+    assert (client.status().grace_ms, client.status().sweep_limit) == (60_000, 7)
+
+    operator.release_hold("h")
+    operator.set_grace(timedelta(milliseconds=before.grace_ms))
+    operator.set_sweep_limit(before.sweep_limit)
+    assert not operator.list_holds()
+    assert operator.forget_backups() < operator.rebuild()
+    until(lambda: client.status().healthy and client.status().analysed_tid >= before.tid)
+    with pytest.raises(winnow.InvalidError, match="nobody"):
+        operator.drain("nobody")
+    with pytest.raises(winnow.InvalidError, match="12345"):
+        operator.approve_sweep(12345)
