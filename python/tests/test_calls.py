@@ -1,12 +1,15 @@
 import pickle
+import socket
 from datetime import timedelta
 from typing import Any
 
 import pytest
 from cluster import Cluster, await_reclaimed, increment, publish, until
+from proxies import CONTENT_TYPE, response, serving
 
 import winnow
 from winnow import ROOT, api
+from winnow._errors import error_of
 
 
 def test_a_reply_names_a_snapshot_to_read_again(client: winnow.Client) -> None:
@@ -163,3 +166,39 @@ def test_orders_take_effect(client: winnow.Client) -> None:
         operator.drain("nobody")
     with pytest.raises(winnow.InvalidError, match="12345"):
         operator.approve_sweep(12345)
+
+
+def test_an_operator_undoes_a_commit_or_its_drops(client: winnow.Client) -> None:
+    child = publish(client)
+    id = publish(client, b"0", (child,))
+    client.operator.undo(increment(client, id))
+    assert (client.get(id).data, list(client.get(id).refs)) == (b"0", [child])
+
+    dropped = increment(client, id)
+    increment(client, id)
+    with pytest.raises(winnow.ConflictError) as raised:
+        client.operator.undo(dropped)
+    assert raised.value.ids == (id,)
+    client.operator.undo_links(dropped)
+    assert (client.get(id).data, list(client.get(id).refs)) == (b"2", [child])
+
+
+def test_every_error_of_the_api_has_a_type() -> None:
+    for name in api.Failure.Error.keys()[1:]:
+        kind = getattr(winnow, name.title().replace("_", "") + "Error")
+        assert type(error_of(api.Failure(error=name))) is kind
+
+
+def test_a_tid_travels_with_its_history() -> None:
+    requests = []
+
+    def record(connection: socket.socket) -> None:
+        while request := connection.recv(65536):
+            requests.append(request)
+            reply = api.ReadReply(tid=8, history=f"history {len(requests)}")
+            connection.sendall(response(200, reply.SerializeToString(), CONTENT_TYPE))
+
+    with serving(record) as url, winnow.Client(url, "token") as client:
+        feed = client.subscribe(client.changes(client.versions([], at=client.read([]))))
+        next(feed), next(feed)
+    assert [it[-9:] for it in requests[1:]] == [b"history %d" % it for it in (1, 2, 3, 4)]

@@ -23,6 +23,9 @@ def check(cluster: Cluster) -> None:
     with cluster.client(url, trust=authority) as client:
         data = bytes(range(256)) * 20_000
         assert client.get(publish(client, data)).data == data
+        # It lasts for good, so the cluster that other tests share must not get it.
+        client.declare_bodies_hold_ids()
+        assert client.status().bodies_hold_ids
     with pytest.raises(winnow.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
         cluster.client(url, timeout=3).status()
     with pytest.raises(winnow.UnavailableError, match="mismatch"):

@@ -7,6 +7,7 @@ from winnow._client import ROOT, Client, Committed
 from winnow._errors import (
     ConflictError,
     DanglingReferenceError,
+    ExpiredError,
     ForbiddenError,
     InvalidError,
     ReclaimedError,
@@ -17,6 +18,7 @@ from winnow._errors import (
     WinnowError,
 )
 from winnow._operator import Operator
+from winnow._prepared import Prepared
 from winnow._snapshots import HasSnapshot, Snapshot
 from winnow._subscription import Subscription
 from winnow._transaction import Transaction
@@ -32,10 +34,12 @@ __all__ = [
     "Committed",
     "ConflictError",
     "DanglingReferenceError",
+    "ExpiredError",
     "ForbiddenError",
     "HasSnapshot",
     "InvalidError",
     "Operator",
+    "Prepared",
     "ReclaimedError",
     "Snapshot",
     "SnapshotTooOldError",

@@ -6,14 +6,17 @@ import ssl
 import uuid
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from datetime import timedelta
+from functools import partial
 from typing import Generic, TypeVar
 
 from winnow._attachments import Attachments
 from winnow._calls import Calls
 from winnow._gateway import Endpoint
 from winnow._ids import IdSupply
-from winnow._operator import Operator
+from winnow._operator import Operator, milliseconds
 from winnow._per_process import PerProcess
+from winnow._prepared import Prepared
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow._subscription import Subscription
 from winnow._transaction import Transaction
@@ -22,6 +25,8 @@ from winnow.v1 import winnow_pb2 as api
 T = TypeVar("T")
 
 ROOT = 0
+
+_LEASE = timedelta(seconds=30)
 
 # Well inside the 10 minutes for which the cluster recognises a repeated commit.
 _MAX_TIMEOUT = 8 * 60
@@ -124,6 +129,66 @@ class Client:
             return Committed(value, at.tid, at.history)
 
         return self._calls.until_no_conflict(attempt)
+
+    def prepare(
+        self,
+        request_id: str,
+        writes: Iterable[api.Write],
+        checks: Iterable[api.Check] = (),
+        *,
+        lease: timedelta = _LEASE,
+        keep_locks: bool = False,
+    ) -> api.PrepareReply:
+        """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
+
+        With `keep_locks`, stale versions raise nothing: it is not prepared if the reply has
+        `conflicts`. Resolve those and prepare again under the same request id, or abort.
+        """
+        if not 0 < milliseconds(lease) < 2**32:
+            raise ValueError("a lease must be from 1 ms to 5 minutes")
+        request = api.PrepareRequest(
+            request_id=request_id,
+            writes=writes,
+            checks=checks,
+            lease_ms=milliseconds(lease),
+            keep_locks=keep_locks,
+        )
+        return self._calls.call("prepare", request, api.PrepareReply, writes=True)
+
+    def finish(self, request_id: str) -> api.CommitReply:
+        """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated."""
+        request = api.FinishRequest(request_id=request_id)
+        return self._calls.call("finish", request, api.CommitReply, writes=True)
+
+    def abort(self, request_id: str) -> int | None:
+        """Ends a transaction and bars its request id. Gives its TID if it has committed already."""
+        request = api.AbortRequest(request_id=request_id)
+        return self._calls.call("abort", request, api.AbortReply, writes=True).tid or None
+
+    def prepare_work(
+        self, work: Callable[[Transaction], T], *, lease: timedelta = _LEASE
+    ) -> Prepared[T]:
+        """Like `transact`, but only prepares. What the work only read is locked against writers."""
+
+        def attempt() -> Prepared[T]:
+            transaction = Transaction(self)
+            value = work(transaction)
+
+            def submit(writes: list[api.Write], checks: list[api.Check]) -> Prepared[T]:
+                request_id = str(uuid.uuid4())
+                prepare = partial(self.prepare, request_id, writes, checks, lease=lease)
+                prepare()
+                return Prepared(self, request_id, value, prepare)
+
+            return transaction._submit(submit)
+
+        return self._calls.until_no_conflict(attempt)
+
+    def declare_bodies_hold_ids(self) -> None:
+        """Tells the database, for good, that bodies name objects by id, as pickles do. It then
+        refuses the commands that would change references or ids without the bodies."""
+        request = api.DeclareRequest(bodies_hold_ids=True)
+        self._calls.call("declare", request, api.Done, writes=True)
 
     def changes(self, after: HasSnapshot, *, limit: int = 0, wait: float = 0) -> api.ChangesReply:
         """One page of the change feed. If there is no commit, it waits up to `wait` seconds."""

@@ -27,7 +27,7 @@ class ForbiddenError(WinnowError):
 
 
 class ConflictError(WinnowError):
-    """A version is stale, or a created id exists."""
+    """A version is stale, a created id exists, or an object stayed locked."""
 
 
 class DanglingReferenceError(WinnowError):
@@ -40,6 +40,10 @@ class ReclaimedError(WinnowError):
 
 class SnapshotTooOldError(WinnowError):
     """The TID is older than the grace window, or is not in this database's history."""
+
+
+class ExpiredError(WinnowError):
+    """The prepared transaction was aborted, or its lease ended."""
 
 
 class TooLargeError(WinnowError):
@@ -61,6 +65,7 @@ _BY_NUMBER: dict[int, type[WinnowError]] = {
     Failure.DANGLING_REFERENCE: DanglingReferenceError,
     Failure.RECLAIMED: ReclaimedError,
     Failure.SNAPSHOT_TOO_OLD: SnapshotTooOldError,
+    Failure.EXPIRED: ExpiredError,
     Failure.TOO_LARGE: TooLargeError,
     Failure.UNAVAILABLE: UnavailableError,
     Failure.ERROR_UNSPECIFIED: UnavailableError,

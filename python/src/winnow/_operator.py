@@ -1,14 +1,16 @@
 """The calls that need the operator's token."""
 
+import time
 from datetime import timedelta
 
 from google.protobuf.message import Message
 
-from winnow._calls import Calls
+from winnow._calls import Calls, R
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow.v1 import winnow_pb2 as api
 
 _SCAN_SECONDS = 24 * 3600
+_AT_ONCE_SECONDS = 1
 
 
 def milliseconds(time: timedelta) -> int:
@@ -93,14 +95,37 @@ class Operator:
         return self._order("forget-backups", api.ForgetBackupsRequest(ticket=self.ticket()))
 
     def relink(self, id: int, under: int, *, only_copy_of: int | None = None) -> api.CommitReply:
-        """Undoes a detach, by appending a reference to the parent unless it has one."""
-        request = api.RelinkRequest(
-            id=id, under=under, only_copy_of=only_copy_of, ticket=self.ticket()
-        )
-        # A gateway gives up on a busy parent after some tries.
-        return self._calls.until_no_conflict(
-            lambda: self._calls.call("relink", request, api.CommitReply, writes=True)
-        )
+        """Appends a reference to the parent unless it has one, and leaves its body."""
+        request = api.RelinkRequest(id=id, under=under, only_copy_of=only_copy_of)
+        return self._link("relink", request, api.CommitReply)
+
+    def undo(self, tid: int) -> api.UndoReply:
+        """Gives each object that this commit rewrote its earlier body and references. If some have
+        been written since, it changes nothing, and a `ConflictError` names them."""
+        request = api.UndoRequest(tid=tid, ticket=self.ticket())
+        return self._calls.call("undo", request, api.UndoReply, writes=True)
+
+    def undo_links(self, tid: int) -> api.UndoReply:
+        """Puts back just the references that it dropped, and keeps all that was written since."""
+        return self._link("undo", api.UndoRequest(tid=tid, links_only=True), api.UndoReply)
+
+    def _link(self, name: str, request: api.RelinkRequest | api.UndoRequest, reply: type[R]) -> R:
+        """A gateway gives up on a busy parent after some tries, and refuses if a reference to the
+        object was dropped after the ticket. For a much shared object that happens all the time, so
+        a call that was refused at once gets a new ticket. A call that was held up keeps its own."""
+        held_up = False
+
+        def attempt() -> R:
+            nonlocal held_up
+            if not held_up:
+                request.ticket = self.ticket()
+            start = time.monotonic()
+            try:
+                return self._calls.call(name, request, reply, writes=True)
+            finally:
+                held_up |= time.monotonic() - start > _AT_ONCE_SECONDS
+
+        return self._calls.until_no_conflict(attempt)
 
     def _order(self, name: str, request: Message) -> int:
         return self._calls.call(name, request, api.Done, writes=True).tid

@@ -1,7 +1,7 @@
 """One try at the work that is given to `Client.transact`."""
 
-from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, TypeVar
 
 from winnow._errors import ConflictError, InvalidError, ReclaimedError
 from winnow._snapshots import NEWEST, HasSnapshot, Snapshot
@@ -9,6 +9,8 @@ from winnow.v1.winnow_pb2 import Check, StoredObject, Write
 
 if TYPE_CHECKING:
     from winnow._client import Client
+
+R = TypeVar("R")
 
 
 class Transaction:
@@ -55,8 +57,9 @@ class Transaction:
         self.write(parent, stored.data, [ref for ref in stored.refs if ref != child])
 
     def _commit(self) -> HasSnapshot:
-        if not self._writes:
-            return self._snapshot
+        return self._submit(self._client.commit) if self._writes else self._snapshot
+
+    def _submit(self, call: Callable[[list[Write], list[Check]], R]) -> R:
         # A reclaimed object can never change, and a check of it would be refused.
         checks = {
             id: Check(id=id, version=stored.version)
@@ -64,7 +67,7 @@ class Transaction:
             if id not in self._writes and stored.state != StoredObject.RECLAIMED
         }
         try:
-            return self._client.commit(self._writes.values(), checks.values())
+            return call(list(self._writes.values()), list(checks.values()))
         except ReclaimedError as error:
             if checks.keys().isdisjoint(error.ids):
                 raise

@@ -1,0 +1,49 @@
+from datetime import timedelta
+
+import pytest
+from cluster import Cluster, increment, publish, until
+from proxies import forward, lose_reply, serving
+
+import winnow
+from winnow import api
+
+
+def test_it_shows_only_once_it_is_finished(cluster: Cluster, client: winnow.Client) -> None:
+    id = publish(client, b"old")
+    with client.prepare_work(lambda it: it.write(id, b"new", [])) as prepared:
+        assert prepared.renew() > timedelta(seconds=1)
+        assert client.get(id).data == b"old"
+        with serving(lose_reply(cluster.ports[0]), forward(cluster.ports[1])) as url:
+            finished = cluster.client(url).finish(prepared.request_id)
+        assert prepared.finish().tid == finished.tid == prepared.abort()
+    assert client.get(id, at=finished).data == b"new"
+
+
+def test_what_it_read_is_locked_until_its_block_ends(client: winnow.Client) -> None:
+    id = publish(client)
+    with client.prepare_work(lambda it: it.get(id).version, lease=timedelta(minutes=5)) as prepared:
+        writes = [api.Write(id=id, version=prepared.value)]
+        with pytest.raises(winnow.ConflictError):
+            client.commit(writes)
+    client.commit(writes)
+    assert prepared.abort() is None
+    with pytest.raises(winnow.ExpiredError):
+        prepared.finish()
+
+
+def test_a_lease_ends(client: winnow.Client) -> None:
+    prepared = client.prepare_work(lambda it: it.create(), lease=timedelta(seconds=1))
+    until(lambda: not client.status().prepared)
+    with pytest.raises(winnow.ExpiredError):
+        prepared.finish()
+
+
+def test_a_conflict_is_resolved_under_its_locks(client: winnow.Client) -> None:
+    id = publish(client, b"0")
+    stale = client.get(id).version
+    increment(client, id)
+
+    (now,) = client.prepare("r", [api.Write(id=id, version=stale)], keep_locks=True).conflicts
+    client.prepare("r", [api.Write(id=id, version=now.version, data=now.data + b"!")])
+
+    assert client.get(id, at=client.finish("r")).data == b"1!"
