@@ -1,10 +1,18 @@
-# Partly open: a TID that another cluster gave while this one ran
+# A TID that another cluster gave while this one ran
 
 - **Found by** an independent tester (a model), on real processes.
 - **How it showed.** A backup was restored beside the old cluster, which took one more commit. A consumer saved that TID and moved to the new cluster. The feed went on from it, and never said that every object had gone back. A read `at` it was answered too.
 - **Cause.** A TID is a time. [Those from before the founding or the import](restored-cluster-answered-an-old-tid.md) were refused, but any later number passed.
-- **Fixed: the feed.** It goes on only from a TID of its own log. Each page names the commit that it follows, so a commit's takes no further call. At first it [refused all others](feed-refused-an-export-tid.md).
-  Letting the request name its database would have protected only callers that were changed to do so.
-- **Cost.** A time of day no longer serves as `after`. A TID still passes if this cluster wrote a record in that microsecond, or committed in the next: at 4,000 commits/s on the new one, that is about one TID in 125.
-- **Open: a read `at` such a TID** gives this cluster's state at that time. Reads take any number, such as a time of day, so the same rule would refuse sound ones. A fix needs the request to name its database.
-- **Tests.** In `HistoryStoriesTest`: `norDoesItAfterATidThatAnotherClusterGaveWhileThisOneRan`, and `aReadAtSuchATidIsRefusedToo`, which is expected to fail.
+- **First fix, in 0.2.0.** The feed went on only from a TID of its own log. One foreign TID in 125 still passed at 4,000 commits/s, and reads, which take a time of day, were not covered.
+  To catch a restored ledger, every gap of over 5 s counted as lost. That refused sound reads and holds at a time inside an outage.
+- **Fix.** Replies carry a `history`: the founding TID, and the id of the term that gave the TID. A request that brings it back is judged by the list of terms, with no guess.
+  A bare number is a time of day, and a gap counts as lost only once a node is heard that was in it. The feed keeps its stricter rule for bare numbers.
+- **Options.**
+  - The founding alone does not tell a restored ledger, or a cluster started from copied folders.
+  - The term at the time of the reply would refuse a kept TID whenever that later term is lost.
+  - A flag in `Gap` would have changed the backup's catalog, which stores gaps with no version. So the topology lists the outages apart, and the gaps of 0.2.0 stay in doubt.
+- **A race.** A reply from a history that is lost a moment later must not get the new history's name. So a gateway repeats a call during which the term changed. That costs each call that spans an election one more round.
+  It also replaces the leader's own test of the feed's TID, which could not know the name.
+- **What is left.** A TID older than the last 64 terms is judged by its founding, and then as a bare number. An export's TID, a ticket and `preview --since` have no history.
+  After a restore of every node's folders, a bare lost TID now reads as a time of day, where 0.2.0 refused it.
+- **Tests.** `HistoryStoriesTest`, from `aTidThatNamesAnotherDatabaseIsRefusedEverywhere` on, and `HistoryFieldTest`. The simulator's client sends half of its TIDs with their history.

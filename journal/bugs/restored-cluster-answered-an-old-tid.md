@@ -9,4 +9,4 @@
 **Fix.** `Topology.doubts` covers TIDs from before the founding, and the end of an import puts all before its beginning in doubt. The second is needed since the new cluster may have been started before the backup ended.
 Raising the oldest snapshot instead would have left the feed and holds to be mended one by one. The imported objects' own version stays readable.
 
-**Test.** `TransferStoriesTest`: `aTidOfTheDatabaseThatWasRestoredIsRefused` and the one after it.
+**Test.** `TransferStoriesTest`: `aTidOfTheDatabaseThatWasRestoredIsRefused` and `aTidFromBeforeTheFoundingIsRefused`.

@@ -39,7 +39,7 @@ public final class ObjectCache implements AutoCloseable {
   }
 
   /** How far the cache has followed the feed, and how often it has started afresh. */
-  private record Cursor(long starts, long tid) {}
+  private record Cursor(long starts, long tid, String history) {}
 
   /** A question for the newest TID. A cache that has reached the answer was fresh when it asked. */
   private record Probe(long askedNanos, long cachedTid, CompletableFuture<ReadReply> newest) {}
@@ -49,7 +49,7 @@ public final class ObjectCache implements AutoCloseable {
   private final Thread follower = new Thread(this::follow, "winnow-cache");
   private final Map<Long, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
-  private Cursor cursor = new Cursor(0, 0);
+  private Cursor cursor = new Cursor(0, 0, "");
   private long heardAtNanos;
 
   private ObjectCache(WinnowClient client, long maxBytes) {
@@ -86,15 +86,20 @@ public final class ObjectCache implements AutoCloseable {
   private ReadReply readSnapshot(List<Long> ids) {
     Map<Long, StoredObject> found = new HashMap<>();
     Map<Long, Entry> missing = new LinkedHashMap<>();
-    long at = lookUp(ids, found, missing);
+    Cursor at = lookUp(ids, found, missing);
     if (!missing.isEmpty()) {
-      ReadRequest request = ReadRequest.newBuilder().addAllIds(missing.keySet()).setAt(at).build();
+      ReadRequest request =
+          ReadRequest.newBuilder()
+              .addAllIds(missing.keySet())
+              .setAt(at.tid())
+              .setHistory(at.history())
+              .build();
       for (StoredObject object : client.read(request).getObjectsList()) {
         found.put(object.getId(), object);
         fill(Objects.requireNonNull(missing.get(object.getId())), object);
       }
     }
-    ReadReply.Builder reply = ReadReply.newBuilder().setTid(at);
+    ReadReply.Builder reply = ReadReply.newBuilder().setTid(at.tid()).setHistory(at.history());
     ids.forEach(id -> reply.addObjects(Objects.requireNonNull(found.get(id))));
     return reply.build();
   }
@@ -110,14 +115,18 @@ public final class ObjectCache implements AutoCloseable {
   private boolean trySync() {
     long beganNanos = System.nanoTime();
     Cursor from = cursor();
-    long newest = newestTid();
+    long newest = newest().getTid();
     if (newest < from.tid()) {
       return startAfresh(from);
     }
     long starts = from.starts();
     try {
       do {
-        var request = ChangesRequest.newBuilder().setAfter(from.tid()).setLimit(SYNC_LIMIT);
+        var request =
+            ChangesRequest.newBuilder()
+                .setAfter(from.tid())
+                .setHistory(from.history())
+                .setLimit(SYNC_LIMIT);
         ChangesReply reply = client.changes(request.build());
         // With no news short of the newest commit, that commit has been lost.
         if (!apply(starts, from.tid(), reply)
@@ -157,7 +166,7 @@ public final class ObjectCache implements AutoCloseable {
   private void follow() {
     while (!Thread.currentThread().isInterrupted() && !client.isClosed()) {
       Cursor from = cursor();
-      try (Subscription subscription = client.subscribe(from.tid())) {
+      try (Subscription subscription = client.subscribe(from.tid(), from.history())) {
         Probe probe = probe();
         long after = from.tid();
         // Until the cache needs the feed from another TID.
@@ -212,21 +221,21 @@ public final class ObjectCache implements AutoCloseable {
     }
   }
 
-  private long newestTid() {
-    return client.read(ReadRequest.getDefaultInstance()).getTid();
+  private ReadReply newest() {
+    return client.read(ReadRequest.getDefaultInstance());
   }
 
   /** The new TID may be lower than the old. False if the cache has moved since {@code from}. */
   private boolean startAfresh(Cursor from) {
     long beganNanos = System.nanoTime();
-    long newest = newestTid();
+    ReadReply newest = newest();
     synchronized (this) {
       if (!cursor.equals(from)) {
         return false;
       }
       entries.clear();
       bytes = 0;
-      cursor = new Cursor(from.starts() + 1, newest);
+      cursor = new Cursor(from.starts() + 1, newest.getTid(), newest.getHistory());
       heardAtNanos = beganNanos;
       return true;
     }
@@ -249,7 +258,7 @@ public final class ObjectCache implements AutoCloseable {
           return false;
         }
         commit.getWrittenList().forEach(this::drop);
-        cursor = new Cursor(starts, commit.getTid());
+        cursor = new Cursor(starts, commit.getTid(), reply.getHistory());
       }
       previous = commit.getTid();
     }
@@ -270,7 +279,7 @@ public final class ObjectCache implements AutoCloseable {
     return System.nanoTime() - heardAtNanos > MOST_STALE_NANOS;
   }
 
-  private synchronized long lookUp(
+  private synchronized Cursor lookUp(
       List<Long> ids, Map<Long, StoredObject> found, Map<Long, Entry> missing) {
     for (long id : ids) {
       Entry entry = entries.get(id);
@@ -286,7 +295,7 @@ public final class ObjectCache implements AutoCloseable {
       }
     }
     evict();
-    return cursor.tid();
+    return cursor;
   }
 
   /** A recovery may lose a sweep and no commit, and the feed would not tell. */

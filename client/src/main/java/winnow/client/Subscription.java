@@ -29,11 +29,13 @@ public final class Subscription implements AutoCloseable {
   private boolean closed;
   private int gateway;
   private long tid;
+  private String history;
 
   /** It doubles whenever it runs out, since a long reply on a slow link looks like silence. */
   private long patienceMs = SILENCE_MS;
 
-  Subscription(Gateways gateways, long after) {
+  Subscription(Gateways gateways, long after, String history) {
+    this.history = history;
     this.gateways = gateways;
     gateway = gateways.nextTurn();
     tid = after;
@@ -43,8 +45,8 @@ public final class Subscription implements AutoCloseable {
    * Waits for the next commits. After a second without any, it returns a reply that has none.
    *
    * <p>It fails with {@code SNAPSHOT_TOO_OLD} once the caller is both a grace window and a minute
-   * behind, or has seen a commit that a recovery has undone. After {@code UNAVAILABLE} it may be
-   * called again, and loses nothing.
+   * behind, or has seen a commit that a recovery has undone or that another database made. After
+   * {@code UNAVAILABLE} it may be called again, and loses nothing.
    */
   public ChangesReply next() {
     long start = System.nanoTime();
@@ -57,6 +59,7 @@ public final class Subscription implements AutoCloseable {
           long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
           patienceMs = Math.max(SILENCE_MS, Math.min(2 * tookMs, patienceMs));
           tid = reply.getTid();
+          history = reply.getHistory();
           return reply;
         }
         failure = WinnowException.failureOf(Status.UNAVAILABLE, new Metadata());
@@ -92,7 +95,12 @@ public final class Subscription implements AutoCloseable {
     }
     Gateway.Feed current = feed;
     if (current == null) {
-      var request = ChangesRequest.newBuilder().setAfter(tid).setWaitMs(HEARTBEAT_MS).build();
+      var request =
+          ChangesRequest.newBuilder()
+              .setAfter(tid)
+              .setHistory(history)
+              .setWaitMs(HEARTBEAT_MS)
+              .build();
       // A caller that is itself a gRPC handler must not lend its deadline to the stream.
       Context callers = Context.ROOT.attach();
       try {

@@ -23,6 +23,7 @@ public final class Transaction {
   private final Map<Long, StoredObject> seen = new LinkedHashMap<>();
   private final Map<Long, Write> writes = new LinkedHashMap<>();
   private long snapshot;
+  private String history = "";
 
   Transaction(WinnowClient client) {
     this.client = client;
@@ -38,8 +39,14 @@ public final class Transaction {
         ids.stream().filter(id -> !seen.containsKey(id) && !writes.containsKey(id)).toList();
     if (!missing.isEmpty()) {
       ReadReply reply =
-          client.read(ReadRequest.newBuilder().addAllIds(missing).setAt(snapshot).build());
+          client.read(
+              ReadRequest.newBuilder()
+                  .addAllIds(missing)
+                  .setAt(snapshot)
+                  .setHistory(history)
+                  .build());
       snapshot = reply.getTid();
+      history = reply.getHistory();
       reply.getObjectsList().forEach(object -> seen.put(object.getId(), object));
     }
     return ids.stream().map(this::current).toList();

@@ -111,9 +111,14 @@ public final class WinnowClient implements AutoCloseable {
     return Gateways.await(gateways.callSlow(WinnowGrpc.getChangesMethod(), request, patience));
   }
 
-  /** Follows the change feed from the commit after this TID. */
+  /** Follows the change feed from the commit after a TID, given the history that came with it. */
+  public Subscription subscribe(long after, String history) {
+    return new Subscription(gateways, after, history);
+  }
+
+  /** The same for a TID that came with no history, such as an export's. */
   public Subscription subscribe(long after) {
-    return new Subscription(gateways, after);
+    return subscribe(after, "");
   }
 
   /** Starts a cache of about this size, with a thread that keeps it valid until it is closed. */

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.feed.FeedTuning;
+import winnow.model.HistoryId;
+import winnow.model.Topology;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -51,25 +53,27 @@ public final class ChangeFeed {
    * reaches every commit that was acknowledged before the call, unless the reply is full. With one,
    * it returns as soon as it has any.
    */
-  public ChangePage after(long tid, int limit, long waitMs) {
+  public ChangePage after(long tid, HistoryId history, int limit, long waitMs) {
     long deadline = loop.millis() + waitMs;
-    requireKept(tid);
-    long target = waitMs == 0 || tid > pages.newest() ? endFor(tid).lastCommit() : tid;
+    // This gateway may lack only the newest term, so the leader is asked before any refusal.
+    boolean mustAsk = waitMs == 0 || tid > pages.newest() || cluster.topology().lacks(tid, history);
+    long target = mustAsk ? endFor(tid, history).lastCommit() : tid;
+    requireKept(tid, history);
     boolean pastLastCommit = tid > target;
-    if (pastLastCommit) {
+    if (pastLastCommit && history.isNone()) {
       requireOwnRecord(tid);
     }
     while (true) {
       if (waitMs > 0) {
         awaitBeat();
       }
-      ChangePage reply = collect(tid, pastLastCommit, limit, target, waitMs > 0);
-      requireKept(tid);
-      requireKept(reply.through());
+      ChangePage reply =
+          collect(tid, pastLastCommit || !history.isNone(), limit, target, waitMs > 0);
+      requireKept(tid, history);
       boolean timeIsUp = loop.millis() >= deadline;
       if (reply.commits().isEmpty() && timeIsUp && pastLastCommit) {
         // The ledger forgets such a TID after a window, so an idle subscriber gets a fresh one.
-        LedgerCalls.Newest end = endFor(tid);
+        LedgerCalls.Newest end = endFor(tid, history);
         if (end.lastCommit() <= tid) {
           return new ChangePage(end.position(), List.of());
         }
@@ -80,8 +84,10 @@ public final class ChangeFeed {
     }
   }
 
-  private void requireKept(long tid) {
-    if (cluster.topology().doubts(tid)) {
+  /** A bare number must be the TID of a record, so it cannot lie in an outage. */
+  private void requireKept(long tid, HistoryId history) {
+    Topology topology = cluster.topology();
+    if (history.isNone() ? topology.doubts(tid) : topology.lacks(tid, history)) {
       throw Refusal.ofLostHistory(tid);
     }
   }
@@ -97,7 +103,7 @@ public final class ChangeFeed {
   }
 
   /**
-   * A TID between two commits may be another cluster's. Readers also use the one just below a
+   * A bare TID between two commits may be another cluster's. Readers also use the one just below a
    * commit.
    */
   private void requireOwn(long tid, ChangePage page) {
@@ -107,9 +113,9 @@ public final class ChangeFeed {
     }
   }
 
-  private LedgerCalls.Newest endFor(long tid) {
+  private LedgerCalls.Newest endFor(long tid, HistoryId history) {
     LedgerCalls.Newest end = newest.get();
-    requireKept(tid);
+    requireKept(tid, history);
     if (tid > end.position()) {
       throw new Refusal(
           Refusal.Code.INVALID,
@@ -151,7 +157,7 @@ public final class ChangeFeed {
     if (pages.get(tid) instanceof FeedCalls.Found(ChangePage page)) {
       return page;
     }
-    requireKept(tid);
+    requireKept(tid, HistoryId.NONE);
     throw new Refusal(
         Refusal.Code.SNAPSHOT_TOO_OLD,
         "TID "

@@ -3,7 +3,10 @@ package winnow.gateway;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
@@ -20,7 +23,16 @@ import winnow.runtime.Loop;
  * other methods. Each checks its input, and fails with a {@link Refusal} and nothing else.
  */
 public interface Database {
+  /** An answer, and the history that its TID belongs to. */
+  record Named<T>(T answer, HistoryId history) {}
+
   Loop loop();
+
+  /**
+   * Makes a call, and names the history of its answer's TID. The call is made again if the ledger's
+   * leader changed meanwhile, because the answer may then be of a history that has been lost.
+   */
+  <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid);
 
   /** The first of {@code count} consecutive unused ids. */
   long allocate(long count);
@@ -32,13 +44,27 @@ public interface Database {
   }
 
   /** The same, or nothing if the bodies, with 8 bytes for a reference, exceed {@code maxBytes}. */
-  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes);
+  default Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+    return readWithin(ids, at, HistoryId.NONE, maxBytes);
+  }
+
+  /** The same, for a TID that came with its history. */
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes);
 
   /** Like {@link #read}, with no references and no bodies. */
-  Api.Snapshot versions(long[] ids, long at);
+  Api.Snapshot versions(long[] ids, long at, HistoryId history);
+
+  default Api.Snapshot versions(long[] ids, long at) {
+    return versions(ids, at, HistoryId.NONE);
+  }
 
   /** See {@link ChangeFeed#after}. Subscribers share most if they all ask on the same loop. */
-  ChangePage changes(long after, long limit, long waitMs);
+  Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs);
+
+  /** The same, for a bare TID. */
+  default ChangePage changes(long after, long limit, long waitMs) {
+    return changes(after, HistoryId.NONE, limit, waitMs).answer();
+  }
 
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);

@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedTuning;
+import winnow.model.HistoryId;
 import winnow.model.IdSet;
+import winnow.model.Topology;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -58,25 +61,47 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid) {
+    return refusing(
+        () -> {
+          while (true) {
+            long term = cluster.topology().term();
+            T answer = repeatableCall.get();
+            Topology topology = cluster.topology();
+            if (topology.term() == term) {
+              return new Named<>(answer, topology.historyOf(tid.applyAsLong(answer)));
+            }
+          }
+        });
+  }
+
+  @Override
   public long allocate(long count) {
     RequestChecks.checkAllocation(count);
     return refusing(() -> cluster.askLedger(new CommitCalls.Allocate(count)).first());
   }
 
   @Override
-  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
-    return refusing(() -> reads.readWithin(ids, at, maxBytes, true));
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes) {
+    return refusing(() -> reads.readWithin(ids, at, history, maxBytes, true));
   }
 
   @Override
-  public Api.Snapshot versions(long[] ids, long at) {
-    return refusing(() -> reads.readWithin(ids, at, Api.MAX_READ_BYTES, false)).orElseThrow();
+  public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
+    return refusing(() -> reads.readWithin(ids, at, history, Api.MAX_READ_BYTES, false))
+        .orElseThrow();
   }
 
   @Override
-  public ChangePage changes(long after, long limit, long waitMs) {
+  public Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs) {
     RequestChecks.checkChanges(after, limit, waitMs);
-    return refusing(() -> feed.after(after, (int) limit, waitMs));
+    long endMs = loop.millis() + waitMs;
+    return named(
+        () -> {
+          long leftMs = Math.clamp(endMs - loop.millis(), Math.min(1, waitMs), waitMs);
+          return feed.after(after, history, (int) limit, leftMs);
+        },
+        ChangePage::through);
   }
 
   @Override

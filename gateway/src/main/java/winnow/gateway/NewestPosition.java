@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntToLongFunction;
 import winnow.ledger.CoalescedCall;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.state.LedgerState;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -17,7 +18,7 @@ final class NewestPosition {
    *
    * @param settled for each id asked about, a position since which it has not changed
    */
-  record Located(Newest newest, IntToLongFunction settled) {}
+  record Located(Newest newest, IntToLongFunction settled, LedgerState.Import lastImport) {}
 
   private final Cluster cluster;
   private final int maxIds;
@@ -40,12 +41,12 @@ final class NewestPosition {
   Located locate(long[] ids) {
     if (ids.length > maxIds) {
       CommitCalls.Changes end = rounds.await();
-      return new Located(end.newest(), _ -> end.appended());
+      return new Located(end.newest(), _ -> end.appended(), end.lastImport());
     }
     int first = unsentIds.size();
     unsentIds.addElements(first, ids);
     CommitCalls.Changes changes = rounds.await();
-    return new Located(changes.newest(), i -> changes.settled()[first + i]);
+    return new Located(changes.newest(), i -> changes.settled()[first + i], changes.lastImport());
   }
 
   /** The newest committed position that this loop has heard of. */

@@ -37,12 +37,11 @@ public final class Refusal extends RuntimeException {
                 maxBytes < Api.MAX_READ_BYTES ? ", or raise this gateway's memory-mib" : ""));
   }
 
-  /** For a TID that a forced recovery or a restore of the ledger may have undone. */
+  /** For a TID of another database, or one that a recovery of the ledger has undone. */
   public static Refusal ofLostHistory(long tid) {
     return new Refusal(
         Code.SNAPSHOT_TOO_OLD,
-        "TID "
-            + tid
+        (tid == 0 ? "the request" : "TID " + tid)
             + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
   }
 

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.state.LedgerState;
+import winnow.model.HistoryId;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -38,10 +40,11 @@ final class SnapshotReads {
     this.tuning = tuning;
   }
 
-  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes, boolean whole) {
+  Optional<Api.Snapshot> readWithin(
+      long[] ids, long at, HistoryId history, long maxBytes, boolean whole) {
     RequestChecks.checkRead(ids, at);
     try {
-      return Optional.of(read(ids, at, maxBytes, whole));
+      return Optional.of(read(ids, at, history, maxBytes, whole));
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.TOO_LARGE) {
         return Optional.empty();
@@ -50,10 +53,18 @@ final class SnapshotReads {
     }
   }
 
-  private Api.Snapshot read(long[] ids, long at, long maxBytes, boolean whole) {
+  private Api.Snapshot read(long[] ids, long at, HistoryId history, long maxBytes, boolean whole) {
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
-    if (at != 0 && cluster.topology().doubts(at)) {
+    if (cluster.topology().lacks(at, history)) {
+      throw Refusal.ofLostHistory(at);
+    }
+    // An import makes objects without commits, so there is no snapshot of it, nor from before it.
+    LedgerState.Import load = located.lastImport();
+    if (load.open() && at >= load.tid()) {
+      throw new Unavailable("an import is under way; if it has failed, run it again");
+    }
+    if (!load.open() && at != 0 && at < load.tid()) {
       throw Refusal.ofLostHistory(at);
     }
     if (at > newest.position()) {

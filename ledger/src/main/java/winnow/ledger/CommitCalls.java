@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import winnow.ledger.state.LedgerState;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
@@ -129,7 +130,8 @@ public final class CommitCalls {
    * @param appended the newest TID given, committed or not. It stands in for {@code settled} with
    *     ids that were not named
    */
-  public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
+  public record Changes(
+      LedgerCalls.Newest newest, long[] settled, long appended, LedgerState.Import lastImport) {}
 
   /**
    * Asks which of these objects were reclaimed after {@code since}. Older ones may be named too.

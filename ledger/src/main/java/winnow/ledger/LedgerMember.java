@@ -201,9 +201,7 @@ public final class LedgerMember implements Consensus.Listener {
     leader();
     host.counters().get("change_pages").increment();
     LedgerTable table = folder.table();
-    FeedCalls.Answer answer =
-        table.damage().guard(() -> table.changes().after(request.after(), loop));
-    return table.state().topology().doubts(request.after()) ? new FeedCalls.Expired() : answer;
+    return table.damage().guard(() -> table.changes().after(request.after(), loop));
   }
 
   private FeedCalls.Finding findRecord(FeedCalls.FindRecord request) {

@@ -36,6 +36,16 @@ public record Lineage(List<Term> terms) {
     return terms.stream().anyMatch(each -> each.id() == term);
   }
 
+  /** The id of the term that gave the TID, or 0 if it is from before all of these. */
+  public long termOf(long tid) {
+    for (Term term : terms.reversed()) {
+      if (term.after() < tid) {
+        return term.id();
+      }
+    }
+    return 0;
+  }
+
   /**
    * Whether the position is surely of another history.
    *

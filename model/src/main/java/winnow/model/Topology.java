@@ -19,6 +19,7 @@ import winnow.model.codec.Since;
  * @param ambiguousBelow a TID below this may have been given by a lost history, or by the database
  *     that this one was restored from; usually 0
  * @param unheardDrains of nodes that are no longer in {@code nodes}
+ * @param outages those of the {@code gaps} in which no node is known to have seen a TID
  */
 public record Topology(
     long founded,
@@ -30,7 +31,8 @@ public record Topology(
     @Since(2) List<Gap> gaps,
     @Since(3) Lineage lineage,
     @Since(3) long ambiguousBelow,
-    @Since(3) List<UnheardDrain> unheardDrains) {
+    @Since(3) List<UnheardDrain> unheardDrains,
+    @Since(4) List<Gap> outages) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -38,7 +40,11 @@ public record Topology(
    *
    * @param forced whether an operator gave that history up, by forcing recovery
    */
-  public record Gap(long after, long before, boolean forced) {}
+  public record Gap(long after, long before, boolean forced) {
+    boolean has(long tid) {
+      return after < tid && tid < before;
+    }
+  }
 
   /**
    * A node that was drained and forgotten before it could mark its folder.
@@ -68,6 +74,7 @@ public record Topology(
         List.of(),
         Lineage.NONE,
         0,
+        List.of(),
         List.of());
   }
 
@@ -108,15 +115,16 @@ public record Topology(
         gaps,
         lineage,
         ambiguousBelow,
-        unheardDrains);
+        unheardDrains,
+        outages);
   }
 
   public Topology withTerm(Lineage.Term term) {
-    return withHistory(gaps, lineage.with(term), ambiguousBelow);
+    return withHistory(gaps, outages, lineage.with(term), ambiguousBelow);
   }
 
   public Topology withAmbiguityBelow(long tid) {
-    return withHistory(gaps, lineage, tid);
+    return withHistory(gaps, outages, lineage, tid);
   }
 
   public Topology withGap(Gap gap) {
@@ -126,10 +134,20 @@ public record Topology(
     if (unforced.size() > MOST_UNFORCED_GAPS) {
       all.remove(unforced.getFirst());
     }
-    return withHistory(List.copyOf(all), lineage, ambiguousBelow);
+    List<Gap> quiet =
+        all.stream()
+            .filter(each -> outages.contains(each) || (each.equals(gap) && !gap.forced()))
+            .toList();
+    return withHistory(List.copyOf(all), quiet, lineage, ambiguousBelow);
   }
 
-  private Topology withHistory(List<Gap> allGaps, Lineage terms, long ambiguity) {
+  /** A lost history gave this TID, so the gap around it was more than an outage. */
+  public Topology withLossAt(long tid) {
+    List<Gap> quiet = outages.stream().filter(gap -> !gap.has(tid)).toList();
+    return withHistory(gaps, quiet, lineage, ambiguousBelow);
+  }
+
+  private Topology withHistory(List<Gap> allGaps, List<Gap> quiet, Lineage terms, long ambiguity) {
     return new Topology(
         founded,
         version,
@@ -140,7 +158,8 @@ public record Topology(
         allGaps,
         terms,
         ambiguity,
-        unheardDrains);
+        unheardDrains,
+        quiet);
   }
 
   /** The id of the newest term. */
@@ -169,19 +188,48 @@ public record Topology(
     return lineage.has(position.term()) && !contradicts(position);
   }
 
-  /** Whether a TID that comes with no term, as a client's does, may be of a lost history. */
+  /** Names the history of a TID that this log has passed. */
+  public HistoryId historyOf(long tid) {
+    return new HistoryId(founded, lineage.termOf(tid));
+  }
+
+  /**
+   * Whether a client's TID is of another database, or of a history that was lost. A bare number is
+   * a time of day, and passes unless a loss is known there. With the TID 0, only the database
+   * counts. The topology must have the leader's term.
+   */
+  public boolean lacks(long tid, HistoryId history) {
+    if (history.isNone()) {
+      return tid != 0 && doubts(tid) && (tid < ambiguousBelow || !isInOutage(tid));
+    }
+    if (history.founded() != founded) {
+      return true;
+    }
+    if (lineage.termOf(tid) == 0) {
+      // It is older than every term that is remembered.
+      return lacks(tid, HistoryId.NONE);
+    }
+    return lineage.contradicts(new Position(tid, history.term()), Long.MAX_VALUE)
+        || history.term() == 0;
+  }
+
+  public boolean isInOutage(long tid) {
+    return outages.stream().anyMatch(gap -> gap.has(tid));
+  }
+
+  /** Whether a record's TID that comes with no term, as in a ticket, may be of a lost history. */
   public boolean doubts(long tid) {
     return skipped(tid) || tid < ambiguousBelow || (0 < tid && tid < founded);
   }
 
   /** Whether this log is known never to have held the TID. */
   public boolean skipped(long tid) {
-    return gaps.stream().anyMatch(gap -> gap.after() < tid && tid < gap.before());
+    return gaps.stream().anyMatch(gap -> gap.has(tid));
   }
 
   /** Whether the TID is of a history that a forced recovery gave up. */
   public boolean gaveUp(long tid) {
-    return gaps.stream().anyMatch(gap -> gap.forced() && gap.after() < tid && tid < gap.before());
+    return gaps.stream().anyMatch(gap -> gap.forced() && gap.has(tid));
   }
 
   /** The first TID after the newest forced recovery, or 0 if there has been none. */

@@ -53,7 +53,12 @@ class ChangeFeedTest {
     long second = rewriteRoot("b");
 
     assertThat(post("changes", "{'after':'%d','limit':1}", start))
-        .isEqualTo(json("{'tid':'%d','commits':[{'tid':'%<d','written':['0']}]}", first));
+        .isEqualTo(
+            json(
+                "{'tid':'%d','commits':[{'tid':'%<d','written':['0']}],'history':'"
+                    + client.status().getHistory()
+                    + "'}",
+                first));
     assertThat(post("changes", "{'after':'%d','waitMs':50}", second))
         .contains(json("'tid':'%d'", second))
         .doesNotContain("written");

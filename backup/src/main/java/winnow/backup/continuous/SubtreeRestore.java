@@ -21,6 +21,7 @@ import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.ReadRequest;
+import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
@@ -85,11 +86,13 @@ public final class SubtreeRestore {
    * @param onceNumbered is run when the new ids are known, and before anything is linked
    */
   public long linkUnder(long parent, boolean again, Runnable onceNumbered) {
-    long from = client.status().getTid();
+    StatusReply now = client.status();
+    long from = now.getTid();
     AddHoldRequest hold =
         AddHoldRequest.newBuilder()
             .setName("restore-%d-%d".formatted(subtree.top, from))
             .setFrom(from)
+            .setHistory(now.getHistory())
             .setLifetimeMs(HOLD.toMillis())
             .build();
     client.operator().addHold(hold);

@@ -29,7 +29,7 @@ public final class FeedCalls {
   @Tag(0)
   public record Found(ChangePage page) implements Answer {}
 
-  /** The feed no longer reaches back to the TID, or the TID may be of a lost history. */
+  /** The feed no longer reaches back to the TID. */
   @Tag(1)
   public record Expired() implements Answer {}
 }

@@ -55,7 +55,7 @@ final class LostHistoryDetector {
   /**
    * Some node has been at this position. A lost history's TIDs usually lie in a gap of the log. If
    * a clock was wrong they may not, and the log then jumps past them: nodes take only a topology
-   * that is newer than their own, and clients have only TIDs to go by.
+   * that is newer than their own, and a client may bring a bare TID.
    */
   void hear(Position position) {
     Topology topology = state.topology();
@@ -65,7 +65,12 @@ final class LostHistoryDetector {
     if (!topology.gaveUp(position.tid())) {
       pauseOnce(position.term());
     }
-    if (!topology.doubts(position.tid()) && !controller.isPlacing()) {
+    if (controller.isPlacing()) {
+      return;
+    }
+    if (topology.isInOutage(position.tid())) {
+      controller.append(topology.withLossAt(position.tid()));
+    } else if (!topology.doubts(position.tid())) {
       // A commit that writes nothing gives readers a TID that is not in doubt.
       long first =
           sequencer

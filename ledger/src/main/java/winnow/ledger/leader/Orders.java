@@ -250,14 +250,17 @@ final class Orders {
     GraceClock clock = state.clock();
     boolean fromTid = order.from() != 0;
     require(
+        !state.topology().lacks(order.from(), order.history())
+            && (!fromTid || order.from() >= state.lastImport().tid()),
+        "TID "
+            + order.from()
+            + " is of another database or a lost history, so a hold cannot start there");
+    require(
         !fromTid || order.from() >= clock.floor().oldestSnapshot(),
         "TID " + order.from() + " has left the grace window, so a hold cannot start there");
     require(
         order.from() <= state.position(),
         "TID " + order.from() + " has not been given out, so a hold cannot start there");
-    require(
-        !fromTid || !state.topology().doubts(order.from()),
-        "TID " + order.from() + " may be of a lost history, so a hold cannot start there");
     GraceClock.Floor floor = fromTid ? clock.floorKeeping(order.from()) : clock.floor();
     return new LedgerRecord.Hold(
         order.name(),

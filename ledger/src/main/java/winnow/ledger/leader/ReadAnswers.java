@@ -36,7 +36,8 @@ final class ReadAnswers {
     long least = admission.importedBy(end);
     long[] settled = new long[ids.length];
     Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
-    return confirmed(new CommitCalls.Changes(state.newest(), settled, sequencer.newest()));
+    return confirmed(
+        new CommitCalls.Changes(state.newest(), settled, sequencer.newest(), state.lastImport()));
   }
 
   /** The memory includes what is only appended, so it waits for that to commit. */

@@ -165,7 +165,8 @@ public final class Planner {
             last.gaps(),
             last.lineage(),
             last.ambiguousBelow(),
-            unheardDrains(last, nodes, positions.keySet()));
+            unheardDrains(last, nodes, positions.keySet()),
+            last.outages());
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
       return next;

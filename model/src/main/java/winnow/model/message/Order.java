@@ -1,5 +1,6 @@
 package winnow.model.message;
 
+import winnow.model.HistoryId;
 import winnow.model.codec.Tag;
 
 /** An operator's change to the cluster. */
@@ -51,9 +52,15 @@ public sealed interface Order {
    *
    * @param from keeps only what is reachable at this TID or later; 0 keeps all that can be read
    * @param shorten whether a renewal may bring the hold's end forward
+   * @param history the one that came with {@code from}
    */
   @Tag(2)
-  record Hold(String name, long lifetimeMs, long from, boolean shorten) implements Order {
+  record Hold(String name, long lifetimeMs, long from, boolean shorten, HistoryId history)
+      implements Order {
+    public Hold(String name, long lifetimeMs, long from, boolean shorten) {
+      this(name, lifetimeMs, from, shorten, HistoryId.NONE);
+    }
+
     public Hold(String name, long lifetimeMs) {
       this(name, lifetimeMs, 0, false);
     }

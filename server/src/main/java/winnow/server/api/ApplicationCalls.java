@@ -12,8 +12,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.model.HistoryId;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
@@ -87,10 +89,15 @@ final class ApplicationCalls {
             WinnowGrpc.getStatusMethod(),
             (_, exchange) ->
                 lanes
-                    .run(Database::status)
+                    .run(database -> database.named(database::status, Status::tid))
                     .thenCompose(
                         status ->
-                            exchange.encode(bytesOf(status), () -> StatusReplies.of(status)))));
+                            exchange.encode(
+                                bytesOf(status.answer()),
+                                () ->
+                                    StatusReplies.of(status.answer()).toBuilder()
+                                        .setHistory(status.history().text())
+                                        .build()))));
   }
 
   CompletableFuture<StatusReply> status() {
@@ -124,20 +131,26 @@ final class ApplicationCalls {
       Function<? super ReadReply, CompletableFuture<T>> encode) {
     long[] ids = array(request.getIdsCount(), request::getIds);
     long at = request.getAt();
+    HistoryId history = historyIn(request.getHistory());
     return readMemory.read(
         ids.length,
         maxBytes ->
             lanes
                 .run(
                     database ->
-                        whole
-                            ? database.readWithin(ids, at, maxBytes)
-                            : Optional.of(database.versions(ids, at)))
+                        database.named(
+                            () ->
+                                whole
+                                    ? database.readWithin(ids, at, history, maxBytes)
+                                    : Optional.of(database.versions(ids, at, history)),
+                            found -> found.map(Api.Snapshot::tid).orElse(0L)))
                 .thenCompose(
                     found ->
-                        found.isEmpty()
+                        found.answer().isEmpty()
                             ? CompletableFuture.completedFuture(Optional.empty())
-                            : bulk.convert(workToConvert(found.get()), () -> reply(found.get()))
+                            : bulk.convert(
+                                    workToConvert(found.answer().get()),
+                                    () -> reply(found.answer().get(), found.history()))
                                 .thenCompose(encode)
                                 .thenApply(Optional::of)));
   }
@@ -148,9 +161,7 @@ final class ApplicationCalls {
 
   private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
     Api.Transaction transaction = transactionOf(request);
-    return lanes
-        .run(database -> database.commit(transaction))
-        .thenApply(ApplicationCalls::committed);
+    return lanes.run(database -> committed(database, () -> database.commit(transaction)));
   }
 
   private CompletableFuture<HttpResponse> prepare(PrepareRequest request, Call.Exchange exchange) {
@@ -203,19 +214,14 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<CommitReply> finish(FinishRequest request) {
-    return lanes
-        .run(database -> database.finish(request.getRequestId()))
-        .thenApply(ApplicationCalls::committed);
+    return lanes.run(
+        database -> committed(database, () -> database.finish(request.getRequestId())));
   }
 
   private CompletableFuture<AbortReply> abort(AbortRequest request) {
     return lanes
         .run(database -> database.abort(request.getRequestId()))
         .thenApply(tid -> AbortReply.newBuilder().setTid(tid.orElse(0)).build());
-  }
-
-  private static CommitReply committed(long tid) {
-    return CommitReply.newBuilder().setTid(tid).build();
   }
 
   private static Api.Transaction transactionOf(CommitRequest request) {
@@ -233,6 +239,17 @@ final class ApplicationCalls {
       checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
     return new Api.Transaction(request.getRequestId(), puts, checks);
+  }
+
+  /** In a fiber. {@code commit} gives a TID, and commits once however often it is called. */
+  static CommitReply committed(Database database, Supplier<Long> commit) {
+    Database.Named<Long> tid = database.named(commit, Long::longValue);
+    return CommitReply.newBuilder().setTid(tid.answer()).setHistory(tid.history().text()).build();
+  }
+
+  static HistoryId historyIn(String text) {
+    return HistoryId.parse(text)
+        .orElseThrow(() -> Rejection.invalid("history must be the text that came with the TID"));
   }
 
   private CompletableFuture<HttpResponse> referrers(
@@ -266,8 +283,9 @@ final class ApplicationCalls {
     return reply.build();
   }
 
-  private static ReadReply reply(Api.Snapshot snapshot) {
-    ReadReply.Builder reply = ReadReply.newBuilder().setTid(snapshot.tid());
+  private static ReadReply reply(Api.Snapshot snapshot, HistoryId history) {
+    ReadReply.Builder reply =
+        ReadReply.newBuilder().setTid(snapshot.tid()).setHistory(history.text());
     for (StoreCalls.Stored stored : snapshot.objects()) {
       StoredObject.Builder object =
           StoredObject.newBuilder()

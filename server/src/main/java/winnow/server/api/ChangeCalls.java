@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import winnow.gateway.Database.Named;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.server.api.clients.ClientConnection;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
@@ -24,7 +26,7 @@ final class ChangeCalls {
   private static final long SHARED_FRAME_BYTES = 8 << 20;
 
   /** A part of the feed. The same TIDs always give the same commits. */
-  private record Stretch(long after, long through) {}
+  private record Stretch(long after, long through, HistoryId history) {}
 
   private final Lanes lanes;
 
@@ -46,17 +48,19 @@ final class ChangeCalls {
             WinnowGrpc.getChangesMethod(),
             (request, exchange) ->
                 read(request, DEFAULT_LIMIT, 0)
-                    .thenCompose(page -> exchange.encode(bytesOf(page), () -> reply(page)))),
+                    .thenCompose(
+                        page -> exchange.encode(bytesOf(page.answer()), () -> reply(page)))),
         Call.holding(
             WinnowGrpc.getFollowChangesMethod(),
             (request, exchange) -> CompletableFuture.completedFuture(follow(request, exchange))));
   }
 
-  private CompletableFuture<ChangePage> read(ChangesRequest request, int limit, int waitMs) {
+  private CompletableFuture<Named<ChangePage>> read(ChangesRequest request, int limit, int waitMs) {
     return lanes.runOnLast(
         database ->
             database.changes(
                 request.getAfter(),
+                ApplicationCalls.historyIn(request.getHistory()),
                 request.getLimit() == 0 ? limit : Integer.toUnsignedLong(request.getLimit()),
                 request.getWaitMs() == 0 ? waitMs : Integer.toUnsignedLong(request.getWaitMs())));
   }
@@ -75,8 +79,10 @@ final class ChangeCalls {
         .sum();
   }
 
-  private static ChangesReply reply(ChangePage page) {
-    ChangesReply.Builder reply = ChangesReply.newBuilder().setTid(page.through());
+  private static ChangesReply reply(Named<ChangePage> named) {
+    ChangePage page = named.answer();
+    ChangesReply.Builder reply =
+        ChangesReply.newBuilder().setTid(page.through()).setHistory(named.history().text());
     for (ChangePage.Change commit : page.commits()) {
       ChangesReply.Commit.Builder row = reply.addCommitsBuilder().setTid(commit.tid());
       Arrays.stream(commit.written()).forEach(row::addWritten);
@@ -105,7 +111,11 @@ final class ChangeCalls {
             .thenCompose(
                 page -> {
                   byte[] frame = chargedFrame(page);
-                  ChangesRequest following = request.toBuilder().setAfter(page.through()).build();
+                  ChangesRequest following =
+                      request.toBuilder()
+                          .setAfter(page.answer().through())
+                          .setHistory(page.history().text())
+                          .build();
                   return CompletableFuture.runAsync(
                       () -> send(frame, following), exchange.eventLoop());
                 })
@@ -114,12 +124,13 @@ final class ChangeCalls {
     }
 
     /** On the lane, so that no page waits for the event loop uncharged. */
-    private byte[] chargedFrame(ChangePage page) {
+    private byte[] chargedFrame(Named<ChangePage> page) {
       byte[] frame =
           frames
               .asMap()
               .computeIfAbsent(
-                  new Stretch(page.after(), page.through()), _ -> GrpcEncoding.frame(reply(page)));
+                  new Stretch(page.answer().after(), page.answer().through(), page.history()),
+                  _ -> GrpcEncoding.frame(reply(page)));
       exchange.share().holdInstead(frame.length);
       return frame;
     }

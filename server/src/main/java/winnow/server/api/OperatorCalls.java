@@ -72,7 +72,8 @@ final class OperatorCalls {
                     hold.getName(),
                     hold.getLifetimeMs(),
                     inRange(hold.getFrom(), "from"),
-                    hold.getShorten())),
+                    hold.getShorten(),
+                    ApplicationCalls.historyIn(hold.getHistory()))),
         order(OperatorGrpc.getReleaseHoldMethod(), hold -> new Order.ReleaseHold(hold.getName())),
         order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
         order(
@@ -168,16 +169,17 @@ final class OperatorCalls {
             : Optional.empty();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
-        database -> {
-          long tid =
-              new Rescues(database)
-                  .relink(
-                      ticket,
-                      id,
-                      parent,
-                      read -> onlyCopy.ifPresent(mark -> requireNoCopy(database, read, mark)));
-          return CommitReply.newBuilder().setTid(tid).build();
-        });
+        database ->
+            ApplicationCalls.committed(
+                database,
+                () ->
+                    new Rescues(database)
+                        .relink(
+                            ticket,
+                            id,
+                            parent,
+                            read ->
+                                onlyCopy.ifPresent(mark -> requireNoCopy(database, read, mark)))));
   }
 
   private CompletableFuture<UndoReply> undo(UndoRequest request) {

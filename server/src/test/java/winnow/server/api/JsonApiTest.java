@@ -37,7 +37,7 @@ class JsonApiTest {
         .isEqualTo(
             json(
                 "{'tid':'2','objects':[{'id':'0','state':'PRESENT','version':'2','refs':['7','8'],'data':'+/8='},"
-                    + "{'id':'7','state':'ABSENT','refs':[],'data':''}],'history':''}"));
+                    + "{'id':'7','state':'ABSENT','refs':[],'data':''}],'history':'1-2'}"));
   }
 
   @Test

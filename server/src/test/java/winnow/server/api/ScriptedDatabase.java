@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,10 +17,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -39,6 +43,11 @@ import winnow.runtime.Promise;
 
 /** A database behind the server under test. It stores what it is given and checks no content. */
 final class ScriptedDatabase implements Database, Loop, AutoCloseable {
+  static final HistoryId HISTORY = new HistoryId(1, 2);
+
+  /** Those that came with reads and with calls for the feed. */
+  final Queue<HistoryId> histories = new ConcurrentLinkedQueue<>();
+
   final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
   final List<Order> orders = new CopyOnWriteArrayList<>();
   final Semaphore stalledCalls = new Semaphore(0);
@@ -160,6 +169,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid) {
+    return new Named<>(repeatableCall.get(), HISTORY);
+  }
+
+  @Override
   public long allocate(long count) {
     enter();
     nextId += count;
@@ -167,7 +181,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes) {
+    histories.add(history);
     enter();
     beforeRead.run();
     if (storesAreDown && ids.length > 0) {
@@ -184,12 +199,13 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public Api.Snapshot versions(long[] ids, long at) {
+  public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
     throw new UnsupportedOperationException("tested on a real cluster");
   }
 
   @Override
-  public ChangePage changes(long after, long limit, long waitMs) {
+  public Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs) {
+    histories.add(history);
     enter();
     if (changesTakeMs > 0) {
       Promise<Boolean> taken = new Promise<>();
@@ -197,7 +213,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
           .execute(() -> execute(() -> taken.complete(true)));
       taken.await();
     }
-    return new ChangePage(after, changes);
+    return new Named<>(new ChangePage(after, changes), HISTORY);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package winnow.simulator.cluster;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -7,6 +9,7 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
@@ -39,6 +42,9 @@ public final class Client {
   private final Network network;
   private final Answers answers;
 
+  /** What came with the TIDs of commits and pages. Half of them are sent back with it. */
+  private final Map<Long, HistoryId> histories = new HashMap<>();
+
   public Client(Fleet fleet) {
     this.fleet = fleet;
     Host host = fleet.world().host(ADDRESS);
@@ -66,7 +72,12 @@ public final class Client {
     answers.sent(transaction);
     fleet.trace().note(() -> "a client sends " + Trace.describe(transaction));
     try {
-      long tid = call(TIMEOUT_MS, database -> database.commit(transaction));
+      Database.Named<Long> named =
+          call(
+              TIMEOUT_MS,
+              database -> database.named(() -> database.commit(transaction), Long::longValue));
+      long tid = named.answer();
+      histories.put(tid, named.history());
       fleet.trace().note(() -> transaction.requestId() + " is acknowledged at " + tid);
       answers.acknowledged(transaction, tid);
       return tid;
@@ -80,7 +91,13 @@ public final class Client {
   public Api.Snapshot read(long[] ids, long at) {
     Answers.Asked asked = answers.ask();
     try {
-      Api.Snapshot snapshot = call(TIMEOUT_MS, database -> database.read(ids, at));
+      Api.Snapshot snapshot =
+          call(
+              TIMEOUT_MS,
+              database ->
+                  database
+                      .readWithin(ids, at, historyOf(at), Api.MAX_READ_BYTES)
+                      .orElseThrow(() -> Refusal.readOver(Api.MAX_READ_BYTES)));
       answers.read(asked, ids, at, snapshot);
       return snapshot;
     } catch (Refusal refusal) {
@@ -93,7 +110,10 @@ public final class Client {
   public long changes(long after, int limit, long waitMs) {
     Answers.Asked asked = answers.ask();
     try {
-      ChangePage page = call(TIMEOUT_MS, database -> database.changes(after, limit, waitMs));
+      var named =
+          call(TIMEOUT_MS, database -> database.changes(after, historyOf(after), limit, waitMs));
+      ChangePage page = named.answer();
+      histories.put(page.through(), named.history());
       answers.changes(asked, after, limit, waitMs, page);
       return page.through();
     } catch (Refusal refusal) {
@@ -106,6 +126,10 @@ public final class Client {
     IndexCalls.Referrers page = call(TIMEOUT_MS, database -> database.referrers(id, from, limit));
     answers.referrers(id, from, limit, page);
     return page;
+  }
+
+  private HistoryId historyOf(long tid) {
+    return tid % 2 == 0 ? histories.getOrDefault(tid, HistoryId.NONE) : HistoryId.NONE;
   }
 
   public void explain(long id) {

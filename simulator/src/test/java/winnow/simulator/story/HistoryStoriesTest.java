@@ -2,6 +2,7 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -11,17 +12,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Database;
+import winnow.gateway.Database.Named;
 import winnow.gateway.Refusal;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.message.Api;
@@ -355,13 +358,130 @@ class HistoryStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/feed-takes-a-tid-of-a-parallel-cluster.md",
-      withExceptions = AssertionError.class)
-  void aReadAtSuchATidIsRefusedToo() {
-    long foreign = tidOfAParallelCluster();
+  void aTidThatNamesAnotherDatabaseIsRefusedEverywhere() {
+    begin(1, 0);
+    story.world.runFor(20_000);
+    Named<Long> foreign = namedCommit();
+    begin(2, 0);
+    story.world.runFor(40_000);
+    Named<Long> own = namedCommit();
 
-    assertTooOld(() -> rewind.ask(gateway -> gateway.read(folder, foreign)));
+    assertRefusedEverywhere(foreign);
+    // The number may be one that this cluster gave too.
+    assertRefusedEverywhere(new Named<>(own.answer(), foreign.history()));
+    // A cluster that was started from copies of these folders has the same founding.
+    var ofACopy = new HistoryId(own.history().founded(), foreign.history().term());
+    assertRefusedEverywhere(new Named<>(own.answer(), ofACopy));
+    assertTakenEverywhere(own);
+  }
+
+  /** The seed picks whether TIDs repeat, and the way back. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void namedTidsAreToldApartAfterALossOfWhichNoNodeKnows(int seed) {
+    begin(seed, 0);
+    if ((seed & 1) != 0) {
+      rewind.putTidsADayAhead();
+    }
+    Named<Long> kept = namedCommit();
+    rewind.copyLedger("store-3");
+    Named<Long> lost = namedCommit();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    rewind.loseLedger();
+    Stream.of("store-1", "store-2").map(story.fleet::node).forEach(Node::wipe);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::wipe);
+    if ((seed & 2) != 0) {
+      rewind.forceRecovery();
+    } else {
+      rewind.startEveryNode();
+    }
+    story.world.runFor(30_000);
+
+    assertRefusedEverywhere(lost);
+    assertTakenEverywhere(kept);
+  }
+
+  @Test
+  void aKeptTidIsTakenByItsNameWhereABareOneIsInDoubt() {
+    begin(1, 0);
+    rewind.putTidsADayAhead();
+    Named<Long> kept = namedCommit();
+    rewind.copyLedger("store-3");
+    rewriteOften();
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(10_000);
+
+    assertTooOld(() -> rewind.ask(gateway -> gateway.read(folder, kept.answer())));
+    assertTakenEverywhere(kept);
+  }
+
+  @Test
+  void aTimeInsideAnOutageThatLostNothingCanBeReadAndHeld() {
+    begin(1, 0);
+    long before = namedCommit().answer();
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    story.world.runFor(20_000);
+    rewind.startEveryNode();
+    namedCommit();
+    long inside = before + 10_000_000;
+
+    Named<Api.Snapshot> read =
+        rewind.ask(it -> it.named(() -> it.read(folder, inside), Api.Snapshot::tid));
+
+    assertThat(read.answer().objects().get(1).version()).isEqualTo(before);
+    rewind.ask(it -> it.order(Optional.empty(), new Order.Hold("bare", 60_000, inside, false)));
+    assertTakenEverywhere(new Named<>(inside, read.history()));
+  }
+
+  @Test
+  void aCommitThatWasLostBeforeItsReplyLeftDoesNotGetTheNewHistorysName() {
+    begin(1, 0);
+    rewind.copyLedger("store-3");
+    Api.Transaction write = story.transaction(16, draft -> draft.write(folder[1]));
+    story.fleet.dismissOracle();
+    Promise<Named<Long>> reply =
+        rewind.begin(
+            gateway ->
+                gateway.named(
+                    () -> {
+                      long tid = gateway.commit(write);
+                      gateway.loop().sleep(20_000);
+                      return tid;
+                    },
+                    Long::longValue));
+    story.world.runFor(500);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+
+    assertThat(rewind.finish(reply).answer()).isEqualTo(rewind.ask(this::counter).version());
+  }
+
+  private Named<Long> namedCommit() {
+    long tid = story.commit(draft -> draft.write(folder[1]));
+    return rewind.ask(gateway -> gateway.named(() -> tid, Long::longValue));
+  }
+
+  /** A read, the feed with and without a wait, and a hold. */
+  private List<ThrowingCallable> usesOf(Named<Long> named) {
+    long tid = named.answer();
+    HistoryId history = named.history();
+    var hold = new Order.Hold("from " + tid, 60_000, tid, false, history);
+    return List.of(
+        () -> rewind.ask(gateway -> gateway.versions(folder, tid, history)),
+        () -> rewind.ask(gateway -> gateway.changes(tid, history, 10, 0)),
+        () -> rewind.ask(gateway -> gateway.changes(tid, history, 10, 1_000)),
+        () -> rewind.ask(gateway -> gateway.order(Optional.empty(), hold)));
+  }
+
+  private void assertRefusedEverywhere(Named<Long> tid) {
+    List<ThrowingCallable> uses = usesOf(tid);
+    uses.subList(0, 3).forEach(HistoryStoriesTest::assertTooOld);
+    assertRefused(Refusal.Code.INVALID, uses.getLast());
+  }
+
+  private void assertTakenEverywhere(Named<Long> tid) {
+    usesOf(tid).forEach(use -> assertThatNoException().isThrownBy(use));
   }
 
   /** Leaves the story with a cluster that has run since before that TID, and been idle. */

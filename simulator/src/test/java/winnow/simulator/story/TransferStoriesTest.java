@@ -17,6 +17,7 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Write;
+import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -288,7 +289,29 @@ class TransferStoriesTest {
   }
 
   @Test
-  void soIsOneFromBeforeTheFounding() {
+  void noReadShowsAPartOfAnImport() {
+    Rewind unjudged = new Rewind(story);
+    var before = unjudged.ask(it -> it.named(() -> it.read(ids(), 0), Api.Snapshot::tid));
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    story.world.runFor(2_000);
+
+    Promise<Api.Snapshot> atATime = unjudged.begin(it -> it.read(ids(), loading.tid() + 1));
+    story.world.runFor(2_000);
+    Api.Snapshot newest = unjudged.ask(it -> it.read(ids(), 0));
+    assertThat(newest).usingRecursiveComparison().isEqualTo(before.answer());
+    send(loading, items.subList(20, 40));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "restored"));
+
+    assertThat(unjudged.finish(atATime).objects())
+        .allMatch(object -> object.version() == loading.tid());
+    assertThatThrownBy(
+            () -> unjudged.ask(it -> it.versions(ids(), before.answer().tid(), before.history())))
+        .hasMessageContaining("of a history that this database does not have");
+  }
+
+  @Test
+  void aTidFromBeforeTheFoundingIsRefused() {
     assertOfAnotherHistory(call(() -> transferClient.cluster().topology().founded()) - 1);
   }
 
