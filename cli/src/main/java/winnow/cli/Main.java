@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import winnow.cli.operator.AbortCommand;
 import winnow.cli.operator.AuditCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
@@ -27,6 +28,7 @@ import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
+import winnow.cli.operator.UndoCommand;
 import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
 import winnow.server.node.GivenPaths;
@@ -48,6 +50,7 @@ import winnow.server.node.GivenPaths;
       AuditCommand.class,
       ExplainCommand.class,
       PreviewCommand.class,
+      UndoCommand.class,
       RelinkCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
@@ -56,6 +59,7 @@ import winnow.server.node.GivenPaths;
       GraceCommand.class,
       SweepCommand.class,
       DrainCommand.class,
+      AbortCommand.class,
       ForceRecoveryCommand.class,
       BackupCommand.class,
       ForgetBackupsCommand.class,

@@ -1,8 +1,13 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -10,6 +15,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.UndoCalls;
 import winnow.runtime.Loop;
 
 /**
@@ -17,7 +23,16 @@ import winnow.runtime.Loop;
  * other methods. Each checks its input, and fails with a {@link Refusal} and nothing else.
  */
 public interface Database {
+  /** An answer, and the history that its TID belongs to. */
+  record Named<T>(T answer, HistoryId history) {}
+
   Loop loop();
+
+  /**
+   * Makes a call, and names the history of its answer's TID. The call is made again if the ledger's
+   * leader changed meanwhile, because the answer may then be of a history that has been lost.
+   */
+  <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid);
 
   /** The first of {@code count} consecutive unused ids. */
   long allocate(long count);
@@ -29,18 +44,44 @@ public interface Database {
   }
 
   /** The same, or nothing if the bodies, with 8 bytes for a reference, exceed {@code maxBytes}. */
-  Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes);
+  default Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
+    return readWithin(ids, at, HistoryId.NONE, maxBytes);
+  }
+
+  /** The same, for a TID that came with its history. */
+  Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes);
 
   /** Like {@link #read}, with no references and no bodies. */
-  Api.Snapshot versions(long[] ids, long at);
+  Api.Snapshot versions(long[] ids, long at, HistoryId history);
+
+  default Api.Snapshot versions(long[] ids, long at) {
+    return versions(ids, at, HistoryId.NONE);
+  }
 
   /** See {@link ChangeFeed#after}. Subscribers share most if they all ask on the same loop. */
-  ChangePage changes(long after, long limit, long waitMs);
+  Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs);
+
+  /** The same, for a bare TID. */
+  default ChangePage changes(long after, long limit, long waitMs) {
+    return changes(after, HistoryId.NONE, limit, waitMs).answer();
+  }
 
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 
-  /** The TID of the commit with this request id, whatever its content, if one is remembered. */
+  /** Checks the transaction and locks its objects, or renews its lease. */
+  Api.Vote prepare(Api.Transaction transaction, Api.Lease lease);
+
+  /** Commits a prepared transaction, and returns its TID. */
+  long finish(String requestId);
+
+  /** Bars the request id. If it has committed, that stands, and this returns its TID. */
+  OptionalLong abort(String requestId);
+
+  /**
+   * The TID at which this request id, whatever its content, is prepared or is remembered to have
+   * committed.
+   */
   OptionalLong committedAt(String requestId);
 
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
@@ -68,6 +109,32 @@ public interface Database {
 
   /** Carries out an operator's order, durably. Returns the TID at which it took effect. */
   long order(Optional<Order.Ticket> ticket, Order order);
+
+  /** A ticket for a call that brought none, dated as early as the call can have been sent. */
+  Order.Ticket backdatedTicket();
+
+  /**
+   * One for each object that the commit at this TID rewrote, unless it has been reclaimed.
+   *
+   * @param whole whether to fetch bodies and whole lists, which is a conflict if an object has been
+   *     written since. Otherwise it gives what was dropped
+   */
+  List<UndoCalls.Earlier> replacedBy(long tid, boolean whole);
+
+  /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
+  long[] writtenBy(long tid);
+
+  /**
+   * Those of the objects to which a commit may have dropped a reference, after a position of the
+   * last ten minutes.
+   */
+  IdSet droppedSince(long position, IdSet ids);
+
+  /**
+   * Declares for good that bodies hold ids or, with false, only asks. Returns the TID of that
+   * declaration, or 0.
+   */
+  long declare(boolean bodiesHoldIds);
 
   /** Runs a full audit and waits for it. */
   AuditCalls.Findings audit();

@@ -1,11 +1,16 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedTuning;
+import winnow.model.HistoryId;
+import winnow.model.IdSet;
+import winnow.model.Topology;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -13,6 +18,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -28,6 +34,7 @@ public final class Gateway implements Database {
   private final ChangeFeed feed;
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
+  private final PastCommits past;
 
   public Gateway(
       Loop loop,
@@ -44,6 +51,7 @@ public final class Gateway implements Database {
     commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
+    past = new PastCommits(loop, cluster, newestPosition);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
 
@@ -53,30 +61,67 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid) {
+    return refusing(
+        () -> {
+          while (true) {
+            long term = cluster.topology().term();
+            T answer = repeatableCall.get();
+            Topology topology = cluster.topology();
+            if (topology.term() == term) {
+              return new Named<>(answer, topology.historyOf(tid.applyAsLong(answer)));
+            }
+          }
+        });
+  }
+
+  @Override
   public long allocate(long count) {
     RequestChecks.checkAllocation(count);
     return refusing(() -> cluster.askLedger(new CommitCalls.Allocate(count)).first());
   }
 
   @Override
-  public Optional<Api.Snapshot> readWithin(long[] ids, long at, long maxBytes) {
-    return refusing(() -> reads.readWithin(ids, at, maxBytes, true));
+  public Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes) {
+    return refusing(() -> reads.readWithin(ids, at, history, maxBytes, true));
   }
 
   @Override
-  public Api.Snapshot versions(long[] ids, long at) {
-    return refusing(() -> reads.readWithin(ids, at, Api.MAX_READ_BYTES, false)).orElseThrow();
+  public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
+    return refusing(() -> reads.readWithin(ids, at, history, Api.MAX_READ_BYTES, false))
+        .orElseThrow();
   }
 
   @Override
-  public ChangePage changes(long after, long limit, long waitMs) {
+  public Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs) {
     RequestChecks.checkChanges(after, limit, waitMs);
-    return refusing(() -> feed.after(after, (int) limit, waitMs));
+    long endMs = loop.millis() + waitMs;
+    return named(
+        () -> {
+          long leftMs = Math.clamp(endMs - loop.millis(), Math.min(1, waitMs), waitMs);
+          return feed.after(after, history, (int) limit, leftMs);
+        },
+        ChangePage::through);
   }
 
   @Override
   public long commit(Api.Transaction transaction) {
     return refusing(() -> commits.commit(transaction));
+  }
+
+  @Override
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    return refusing(() -> commits.prepare(transaction, lease));
+  }
+
+  @Override
+  public long finish(String requestId) {
+    return refusing(() -> commits.finish(requestId));
+  }
+
+  @Override
+  public OptionalLong abort(String requestId) {
+    return refusing(() -> commits.abort(requestId));
   }
 
   @Override
@@ -132,6 +177,32 @@ public final class Gateway implements Database {
   @Override
   public long order(Optional<Order.Ticket> ticket, Order order) {
     return refusing(() -> orders.give(ticket, order));
+  }
+
+  @Override
+  public Order.Ticket backdatedTicket() {
+    return refusing(orders::backdatedTicket);
+  }
+
+  @Override
+  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole) {
+    return refusing(() -> past.replacedBy(tid, whole));
+  }
+
+  @Override
+  public long[] writtenBy(long tid) {
+    return refusing(() -> cluster.askLedger(new UndoCalls.GetWritten(tid, tid)).ids());
+  }
+
+  @Override
+  public IdSet droppedSince(long position, IdSet ids) {
+    return refusing(() -> past.droppedSince(position, ids));
+  }
+
+  @Override
+  public long declare(boolean bodiesHoldIds) {
+    return refusing(
+        () -> cluster.askLedger(new UndoCalls.Declare(bodiesHoldIds)).bodiesHoldIdsAt());
   }
 
   @Override

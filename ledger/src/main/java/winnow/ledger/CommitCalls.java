@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import winnow.ledger.state.LedgerState;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
@@ -72,7 +73,8 @@ public final class CommitCalls {
     DANGLING_REFERENCE,
     FUTURE_VERSION,
     TOO_LARGE,
-    ID_REUSED
+    ID_REUSED,
+    LOCKED
   }
 
   /** The ledger's answer about a request. */
@@ -85,7 +87,7 @@ public final class CommitCalls {
   @Tag(1)
   public record NotCommitted(LedgerCalls.Newest newest) implements Verdict {}
 
-  /** Its request id has committed with other content. */
+  /** Its request id has committed, or is prepared, with other content. */
   @Tag(2)
   public record IdReused(long tid) implements Verdict {}
 
@@ -101,6 +103,22 @@ public final class CommitCalls {
   @Tag(5)
   public record RefusedBefore(Ground ground) implements Verdict {}
 
+  /** It is prepared, and its lease has just been given or renewed. */
+  @Tag(10)
+  public record Leased(long remainingMs) implements Verdict {}
+
+  /** An earlier attempt at this very request is prepared. */
+  @Tag(11)
+  public record PreparedBefore() implements Verdict {}
+
+  /** Its request id was aborted. */
+  @Tag(12)
+  public record Aborted() implements Verdict {}
+
+  /** It is refused for good, having waited too long for the locks on these objects. */
+  @Tag(13)
+  public record Locked(long[] ids) implements Verdict {}
+
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)
   public record GetChanges(long[] ids) implements Request<Changes> {}
@@ -112,7 +130,8 @@ public final class CommitCalls {
    * @param appended the newest TID given, committed or not. It stands in for {@code settled} with
    *     ids that were not named
    */
-  public record Changes(LedgerCalls.Newest newest, long[] settled, long appended) {}
+  public record Changes(
+      LedgerCalls.Newest newest, long[] settled, long appended, LedgerState.Import lastImport) {}
 
   /**
    * Asks which of these objects were reclaimed after {@code since}. Older ones may be named too.

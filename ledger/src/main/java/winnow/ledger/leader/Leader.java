@@ -9,6 +9,7 @@ import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
 import winnow.ledger.ImportCalls;
+import winnow.ledger.PrepareCalls;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Ids;
@@ -33,6 +34,7 @@ import winnow.model.message.ReachCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Peers;
 import winnow.runtime.Addressing;
 import winnow.runtime.Host;
@@ -55,6 +57,8 @@ public final class Leader {
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
   private final Admission admission;
+  private final LockHolders holders;
+  private final PreparedOutcomes prepared;
   private final ReadAnswers reads;
   private final ClusterController controller;
   private final Lags lags;
@@ -77,6 +81,10 @@ public final class Leader {
     router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
     router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
+    router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
+    router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
+    router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request()));
+    router.serve(PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request()));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
@@ -96,6 +104,7 @@ public final class Leader {
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
+    router.serve(UndoCalls.Declare.class, Leader::declare);
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
     router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
@@ -158,6 +167,7 @@ public final class Leader {
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
+    holders = new LockHolders(state, new Locks(loop, host.counters()), backpressure);
     sweeps =
         new OpenSweeps(
             loop,
@@ -168,6 +178,7 @@ public final class Leader {
               backups.reclaimed(ids);
             },
             new SealWaits(host.counters()),
+            holders,
             backpressure::heapBytes);
     if (forced) {
       sweeps.pause(
@@ -178,7 +189,19 @@ public final class Leader {
 
     relinks = new RelinkWatch(state, roster, backpressure);
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
-    admission = new Admission(loop, sequencer, state, recent, sweeps, backpressure);
+    admission =
+        new Admission(
+            loop, sequencer, state, recent, sweeps, backpressure, holders, timekeeper::nowMs);
+    prepared =
+        new PreparedOutcomes(
+            loop,
+            sequencer,
+            state,
+            admission,
+            holders,
+            backpressure,
+            timekeeper::nowMs,
+            host.counters());
     LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
     lags = new Lags(state, roster);
@@ -191,7 +214,12 @@ public final class Leader {
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    every(Timekeeper.TICK_MS, sweeps.gate()::expire);
+    every(
+        Timekeeper.TICK_MS,
+        () -> {
+          sweeps.gate().expire();
+          prepared.expire();
+        });
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
     every(
         Heartbeat.INTERVAL_MS,
@@ -333,6 +361,15 @@ public final class Leader {
     return new Request.Done();
   }
 
+  private UndoCalls.Declared declare(UndoCalls.Declare request) {
+    if (request.bodiesHoldIds() && state.bodiesHoldIdsAt() == 0) {
+      sequencer.append(new LedgerRecord.BodiesHoldIds()).await();
+    } else {
+      sequencer.confirm();
+    }
+    return new UndoCalls.Declared(state.bodiesHoldIdsAt());
+  }
+
   private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {
     return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
   }
@@ -365,7 +402,7 @@ public final class Leader {
     controller.recordAnalysis();
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
-    return new StatusReport(state, roster, peers, listed)
+    return new StatusReport(state, roster, peers, listed, holders.describe(state.clockMs()))
         .build(unconfirmed, lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
   }
 }

@@ -77,6 +77,7 @@ public final class LedgerState {
       @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
       @Since(3) List<InUseCalls.Seen> setsInUse,
+      @Since(4) long bodiesHoldIdsAt,
       @Since(3) boolean gaveIds,
       @Since(4) Judged judged) {
     static final Saved START =
@@ -105,12 +106,14 @@ public final class LedgerState {
             new LedgerRecord.SkipIds(0, 0),
             List.of(),
             List.of(),
+            0,
             false,
             Judged.NOTHING);
   }
 
   private final RecentRequests requests;
   private final OpenSets openSets;
+  private final PreparedRecords prepared;
   private final GraceClock clock;
   private final SweepLimit sweepLimit;
   private final Handovers handovers;
@@ -128,6 +131,7 @@ public final class LedgerState {
   private long lastCommit;
   private long nextId;
   private boolean gaveIds;
+  private long bodiesHoldIdsAt;
   private LedgerRecord.SkipIds lastSkip;
   private long epochAbove;
 
@@ -142,7 +146,8 @@ public final class LedgerState {
   private Judged judged;
   private List<InUseCalls.Seen> setsInUse;
 
-  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets) {
+  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets, PreparedRecords prepared) {
+    this.prepared = prepared;
     this.openSets = openSets;
     this.requests = requests;
     clock = new GraceClock(saved.clock());
@@ -152,6 +157,7 @@ public final class LedgerState {
     lastCommit = saved.lastCommit();
     nextId = saved.nextId();
     gaveIds = saved.gaveIds();
+    bodiesHoldIdsAt = saved.bodiesHoldIdsAt();
     lastSkip = saved.lastSkip();
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
@@ -202,6 +208,7 @@ public final class LedgerState {
         lastSkip,
         backups.save(),
         setsInUse,
+        bodiesHoldIdsAt,
         gaveIds,
         judged);
   }
@@ -228,6 +235,7 @@ public final class LedgerState {
           totals =
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
+          prepared.end(commit.request());
         }
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
@@ -292,6 +300,12 @@ public final class LedgerState {
       }
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
+      case LedgerRecord.Prepared transaction -> prepared.add(position, transaction);
+      case LedgerRecord.Renewed lease -> prepared.renew(lease.request(), lease.untilMs());
+      case LedgerRecord.Aborted(RequestKey request) -> {
+        requests.addAbort(request, position);
+        prepared.end(request);
+      }
       case LedgerRecord.SkipIds skip -> {
         lastSkip = skip;
         nextId = skip.nextId();
@@ -306,6 +320,7 @@ public final class LedgerState {
         noteWhoIsDown();
       }
       case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
+      case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case Cut next -> cut = next;
@@ -417,6 +432,11 @@ public final class LedgerState {
     return gaveIds;
   }
 
+  /** Where an application declared that bodies hold ids, or 0. */
+  public long bodiesHoldIdsAt() {
+    return bodiesHoldIdsAt;
+  }
+
   /** The TID that the last forced recovery started above, or 0. */
   public long epochAbove() {
     return epochAbove;
@@ -429,6 +449,15 @@ public final class LedgerState {
 
   public OpenSets openSets() {
     return openSets;
+  }
+
+  public PreparedRecords prepared() {
+    return prepared;
+  }
+
+  /** The TID of the last record with bodies, whether they were committed or only prepared. */
+  public long lastBodies() {
+    return Math.max(lastCommit, prepared.newest());
   }
 
   public RecentRequests requests() {

@@ -3,12 +3,16 @@ package winnow.ledger.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.ChangeHistory;
+import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.message.LimitCalls;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.KeyValues;
@@ -16,8 +20,8 @@ import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
- * A member's state and the table that it is saved in: one head row, the open sets, the change feed,
- * and the request ids. A table without a head is an unfinished copy.
+ * A member's state and the table that it is saved in: one head row, the open sets, the prepared
+ * transactions, the change feed, and the request ids. A table without a head is an unfinished copy.
  */
 public final class LedgerTable {
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -57,6 +61,7 @@ public final class LedgerTable {
   private final LedgerState state;
   private final RetainedLog log;
   private final ChangeHistory changes;
+  private final DropHistory drops;
 
   /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
   private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
@@ -69,9 +74,15 @@ public final class LedgerTable {
     this.table = table;
     place = head.place();
     heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
-    state = new LedgerState(head.state(), new RecentRequests(table, damage), OpenSets.load(table));
+    state =
+        new LedgerState(
+            head.state(),
+            new RecentRequests(table, damage),
+            OpenSets.load(table),
+            new PreparedRecords(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
+    drops = new DropHistory(table);
     log = new RetainedLog(consensus, table, head.log());
   }
 
@@ -86,6 +97,7 @@ public final class LedgerTable {
   public void apply(Place at, Batch batch, int bytes) {
     state.apply(batch);
     changes.apply(batch);
+    drops.apply(batch);
     place = at;
     log.applied(state.position(), at.index(), bytes);
   }
@@ -93,13 +105,17 @@ public final class LedgerTable {
   /** The log's clock at the oldest commit that its files may hold, or else the present. */
   public long oldestHeldMs() {
     long nowMs = state.clockMs();
-    return state.newest().lastCommit() <= heldAfter
-        ? nowMs
-        : nowMs - state.history().ageMs(heldAfter, nowMs);
+    long inLogMs =
+        state.lastBodies() <= heldAfter ? nowMs : nowMs - state.history().ageMs(heldAfter, nowMs);
+    return Math.min(inLogMs, state.prepared().unerasedSinceMs());
   }
 
   public ChangeHistory changes() {
     return changes;
+  }
+
+  public DropHistory drops() {
+    return drops;
   }
 
   public ReadDamage damage() {
@@ -125,12 +141,23 @@ public final class LedgerTable {
     List<KeyValues.Change> rows = new ArrayList<>();
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
+    state.prepared().save(state.clockMs(), rows::add);
     changes.save(rows::add);
+    drops.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
+    long dropsExpired =
+        Math.min(
+            state.history().at(state.clockMs() - DropHistory.LEAST_KEPT_MS).position(),
+            state.clock().time().detachesKeptAfter());
+    Set<Long> asked =
+        state.sweepTerms().questions().stream()
+            .map(LimitCalls.Question::commit)
+            .collect(Collectors.toSet());
     loop.awaitOffloaded(
         () -> {
           changes.dropThrough(expired, rows::add);
+          drops.dropThrough(dropsExpired, asked, rows::add);
           rows.add(head.toRow());
           table.write(rows);
         });

@@ -2,6 +2,7 @@ package winnow.server.api;
 
 import static winnow.gateway.RequestChecks.inRange;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.HttpResponse;
 import java.util.ArrayList;
@@ -11,19 +12,29 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.model.HistoryId;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
+import winnow.v1.AbortReply;
+import winnow.v1.AbortRequest;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.Failure;
+import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.PrepareReply;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -61,16 +72,32 @@ final class ApplicationCalls {
             WinnowGrpc.getVersionsMethod(),
             (request, exchange) -> read(request, false, exchange::encode)),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
+        Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
+        Call.of(WinnowGrpc.getFinishMethod(), this::finish),
+        Call.of(WinnowGrpc.getAbortMethod(), this::abort),
         Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
+        Call.of(
+            WinnowGrpc.getDeclareMethod(),
+            request ->
+                lanes.run(
+                    database ->
+                        Done.newBuilder()
+                            .setTid(database.declare(request.getBodiesHoldIds()))
+                            .build())),
         Call.holding(
             WinnowGrpc.getStatusMethod(),
             (_, exchange) ->
                 lanes
-                    .run(Database::status)
+                    .run(database -> database.named(database::status, Status::tid))
                     .thenCompose(
                         status ->
-                            exchange.encode(bytesOf(status), () -> StatusReplies.of(status)))));
+                            exchange.encode(
+                                bytesOf(status.answer()),
+                                () ->
+                                    StatusReplies.of(status.answer()).toBuilder()
+                                        .setHistory(status.history().text())
+                                        .build()))));
   }
 
   CompletableFuture<StatusReply> status() {
@@ -80,7 +107,9 @@ final class ApplicationCalls {
   }
 
   private static long bytesOf(Status status) {
-    return 1024L * status.nodes().size() + 256L * (status.holds().size() + status.sweeps().size());
+    return 1024L * status.nodes().size()
+        + 256L
+            * (status.holds().size() + status.sweeps().size() + status.prepared().oldest().size());
   }
 
   private CompletableFuture<IdsReply> ids(IdsRequest request) {
@@ -102,20 +131,26 @@ final class ApplicationCalls {
       Function<? super ReadReply, CompletableFuture<T>> encode) {
     long[] ids = array(request.getIdsCount(), request::getIds);
     long at = request.getAt();
+    HistoryId history = historyIn(request.getHistory());
     return readMemory.read(
         ids.length,
         maxBytes ->
             lanes
                 .run(
                     database ->
-                        whole
-                            ? database.readWithin(ids, at, maxBytes)
-                            : Optional.of(database.versions(ids, at)))
+                        database.named(
+                            () ->
+                                whole
+                                    ? database.readWithin(ids, at, history, maxBytes)
+                                    : Optional.of(database.versions(ids, at, history)),
+                            found -> found.map(Api.Snapshot::tid).orElse(0L)))
                 .thenCompose(
                     found ->
-                        found.isEmpty()
+                        found.answer().isEmpty()
                             ? CompletableFuture.completedFuture(Optional.empty())
-                            : bulk.convert(workToConvert(found.get()), () -> reply(found.get()))
+                            : bulk.convert(
+                                    workToConvert(found.answer().get()),
+                                    () -> reply(found.answer().get(), found.history()))
                                 .thenCompose(encode)
                                 .thenApply(Optional::of)));
   }
@@ -125,6 +160,71 @@ final class ApplicationCalls {
   }
 
   private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
+    Api.Transaction transaction = transactionOf(request);
+    return lanes.run(database -> committed(database, () -> database.commit(transaction)));
+  }
+
+  private CompletableFuture<HttpResponse> prepare(PrepareRequest request, Call.Exchange exchange) {
+    CommitRequest content =
+        CommitRequest.newBuilder()
+            .setRequestId(request.getRequestId())
+            .addAllWrites(request.getWritesList())
+            .addAllChecks(request.getChecksList())
+            .build();
+    long leaseMs = Integer.toUnsignedLong(request.getLeaseMs());
+    var lease =
+        new Api.Lease(leaseMs == 0 ? Api.DEFAULT_LEASE_MS : leaseMs, request.getKeepLocks());
+    return largeCommits
+        .admit(
+            content,
+            () -> {
+              Api.Transaction transaction = transactionOf(content);
+              return lanes.run(database -> database.prepare(transaction, lease));
+            })
+        .thenCompose(vote -> reply(vote, exchange));
+  }
+
+  private CompletableFuture<HttpResponse> reply(Api.Vote vote, Call.Exchange exchange) {
+    PrepareReply.Builder reply = PrepareReply.newBuilder();
+    return switch (vote) {
+      case Api.Prepared(long remainingMs) ->
+          exchange.encode(reply.setLeaseMs((int) remainingMs).build());
+      case Api.Finished(long tid) -> exchange.encode(reply.setTid(tid).build());
+      case Api.Conflicts(long[] ids) -> conflicts(ids, exchange);
+    };
+  }
+
+  /** If the objects are too large for one read, the client is told only their ids. */
+  private CompletableFuture<HttpResponse> conflicts(long[] ids, Call.Exchange exchange) {
+    return read(
+            ReadRequest.newBuilder().addAllIds(Longs.asList(ids)).build(),
+            found ->
+                exchange.encode(
+                    PrepareReply.newBuilder().addAllConflicts(found.getObjectsList()).build()))
+        .exceptionally(
+            thrown -> {
+              Rejection rejection = Rejection.of(thrown);
+              throw rejection.failure().getError() == Failure.Error.TOO_LARGE
+                  ? new Refusal(
+                      Refusal.Code.CONFLICT,
+                      "these objects have other versions, and are too large for one reply; read them again",
+                      ids)
+                  : rejection;
+            });
+  }
+
+  private CompletableFuture<CommitReply> finish(FinishRequest request) {
+    return lanes.run(
+        database -> committed(database, () -> database.finish(request.getRequestId())));
+  }
+
+  private CompletableFuture<AbortReply> abort(AbortRequest request) {
+    return lanes
+        .run(database -> database.abort(request.getRequestId()))
+        .thenApply(tid -> AbortReply.newBuilder().setTid(tid.orElse(0)).build());
+  }
+
+  private static Api.Transaction transactionOf(CommitRequest request) {
     List<Api.Put> puts = new ArrayList<>(request.getWritesCount());
     for (Write write : request.getWritesList()) {
       puts.add(
@@ -138,10 +238,18 @@ final class ApplicationCalls {
     for (Check check : request.getChecksList()) {
       checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
-    Api.Transaction transaction = new Api.Transaction(request.getRequestId(), puts, checks);
-    return lanes
-        .run(database -> database.commit(transaction))
-        .thenApply(tid -> CommitReply.newBuilder().setTid(tid).build());
+    return new Api.Transaction(request.getRequestId(), puts, checks);
+  }
+
+  /** In a fiber. {@code commit} gives a TID, and commits once however often it is called. */
+  static CommitReply committed(Database database, Supplier<Long> commit) {
+    Database.Named<Long> tid = database.named(commit, Long::longValue);
+    return CommitReply.newBuilder().setTid(tid.answer()).setHistory(tid.history().text()).build();
+  }
+
+  static HistoryId historyIn(String text) {
+    return HistoryId.parse(text)
+        .orElseThrow(() -> Rejection.invalid("history must be the text that came with the TID"));
   }
 
   private CompletableFuture<HttpResponse> referrers(
@@ -175,8 +283,9 @@ final class ApplicationCalls {
     return reply.build();
   }
 
-  private static ReadReply reply(Api.Snapshot snapshot) {
-    ReadReply.Builder reply = ReadReply.newBuilder().setTid(snapshot.tid());
+  private static ReadReply reply(Api.Snapshot snapshot, HistoryId history) {
+    ReadReply.Builder reply =
+        ReadReply.newBuilder().setTid(snapshot.tid()).setHistory(history.text());
     for (StoreCalls.Stored stored : snapshot.objects()) {
       StoredObject.Builder object =
           StoredObject.newBuilder()

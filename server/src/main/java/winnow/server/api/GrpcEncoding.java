@@ -1,11 +1,7 @@
 package winnow.server.api;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
-import com.google.protobuf.WireFormat;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -41,7 +37,7 @@ record GrpcEncoding() implements Encoding {
 
   @Override
   public int maxRequestBytes() {
-    return 48 << 20;
+    return ProtobufEncoding.MAX_REQUEST_BYTES;
   }
 
   @Override
@@ -53,19 +49,7 @@ record GrpcEncoding() implements Encoding {
     if (body[0] != 0) {
       throw Rejection.invalid("the message is compressed; turn gRPC compression off");
     }
-    try {
-      if (length > 2 * MAX_MESSAGES) {
-        countMessages(CodedInputStream.newInstance(body, PREFIX, length), prototype);
-      }
-      return DiscardUnknownFieldsParser.wrap(prototype.getParserForType())
-          .parseFrom(body, PREFIX, length);
-    } catch (IOException e) {
-      throw Rejection.invalid(
-          "the message is not a "
-              + prototype.getDescriptorForType().getName()
-              + ": "
-              + e.getMessage());
-    }
+    return ProtobufEncoding.parse(body, PREFIX, prototype);
   }
 
   @Override
@@ -111,19 +95,6 @@ record GrpcEncoding() implements Encoding {
         .build();
   }
 
-  private static void countMessages(CodedInputStream in, Message prototype) throws IOException {
-    int messages = 0;
-    for (int tag = in.readTag(); tag != 0 && in.skipField(tag); tag = in.readTag()) {
-      FieldDescriptor field =
-          prototype.getDescriptorForType().findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      if (field != null
-          && field.getType() == FieldDescriptor.Type.MESSAGE
-          && ++messages > MAX_MESSAGES) {
-        throw Encoding.tooManyMessages();
-      }
-    }
-  }
-
   private static Code codeOf(Rejection rejection) {
     if (rejection.status().equals(HttpStatus.NOT_FOUND)) {
       return Code.UNIMPLEMENTED;
@@ -133,7 +104,7 @@ record GrpcEncoding() implements Encoding {
       case UNAUTHENTICATED -> Code.UNAUTHENTICATED;
       case FORBIDDEN -> Code.PERMISSION_DENIED;
       case CONFLICT -> Code.ABORTED;
-      case DANGLING_REFERENCE, RECLAIMED -> Code.FAILED_PRECONDITION;
+      case DANGLING_REFERENCE, RECLAIMED, EXPIRED -> Code.FAILED_PRECONDITION;
       case SNAPSHOT_TOO_OLD -> Code.OUT_OF_RANGE;
       case TOO_LARGE -> Code.RESOURCE_EXHAUSTED;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> Code.UNAVAILABLE;

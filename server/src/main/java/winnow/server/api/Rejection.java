@@ -1,6 +1,11 @@
 package winnow.server.api;
 
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -82,9 +87,17 @@ final class Rejection extends RuntimeException {
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpStatus.FORBIDDEN;
       case CONFLICT, DANGLING_REFERENCE, RECLAIMED -> HttpStatus.CONFLICT;
-      case SNAPSHOT_TOO_OLD -> HttpStatus.GONE;
+      case SNAPSHOT_TOO_OLD, EXPIRED -> HttpStatus.GONE;
       case TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
       case UNAVAILABLE, ERROR_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
     };
+  }
+
+  HttpResponse asHttp(MediaType type, byte[] body) {
+    var headers = ResponseHeaders.builder(status()).contentType(type);
+    if (failure().getError() == Failure.Error.UNAUTHENTICATED) {
+      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return HttpResponse.of(headers.build(), HttpData.wrap(body));
   }
 }

@@ -39,6 +39,7 @@ final class StatusReplies {
             .setAuditFindings(status.auditFindings())
             .setIndexFault(status.indexFault())
             .setSetsKeptByUse(status.setsKeptByUse())
+            .setBodiesHoldIds(status.bodiesHoldIds())
             .setBackupTid(status.backup().tid())
             .setBackupLagMs(status.backup().lagMs())
             .setFounded(status.backup().founded())
@@ -69,6 +70,16 @@ final class StatusReplies {
           .setDueInMs(sweep.dueInMs())
           .setTop(sweep.top())
           .setAwaitsApproval(sweep.awaitsApproval());
+    }
+    reply.setPreparedInAll(status.prepared().count());
+    for (Status.Prepared prepared : status.prepared().oldest()) {
+      reply
+          .addPreparedBuilder()
+          .setRequestId(prepared.requestId())
+          .setLocks(prepared.locks())
+          .setAgeMs(prepared.ageMs())
+          .setRemainingMs(prepared.remainingMs())
+          .setResolving(prepared.resolving());
     }
     judge(status, reply);
     return reply.build();

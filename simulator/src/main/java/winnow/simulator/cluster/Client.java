@@ -1,11 +1,15 @@
 package winnow.simulator.cluster;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.ledger.feed.ChangePage;
+import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
@@ -38,6 +42,9 @@ public final class Client {
   private final Network network;
   private final Answers answers;
 
+  /** What came with the TIDs of commits and pages. Half of them are sent back with it. */
+  private final Map<Long, HistoryId> histories = new HashMap<>();
+
   public Client(Fleet fleet) {
     this.fleet = fleet;
     Host host = fleet.world().host(ADDRESS);
@@ -65,7 +72,12 @@ public final class Client {
     answers.sent(transaction);
     fleet.trace().note(() -> "a client sends " + Trace.describe(transaction));
     try {
-      long tid = call(TIMEOUT_MS, database -> database.commit(transaction));
+      Database.Named<Long> named =
+          call(
+              TIMEOUT_MS,
+              database -> database.named(() -> database.commit(transaction), Long::longValue));
+      long tid = named.answer();
+      histories.put(tid, named.history());
       fleet.trace().note(() -> transaction.requestId() + " is acknowledged at " + tid);
       answers.acknowledged(transaction, tid);
       return tid;
@@ -79,7 +91,13 @@ public final class Client {
   public Api.Snapshot read(long[] ids, long at) {
     Answers.Asked asked = answers.ask();
     try {
-      Api.Snapshot snapshot = call(TIMEOUT_MS, database -> database.read(ids, at));
+      Api.Snapshot snapshot =
+          call(
+              TIMEOUT_MS,
+              database ->
+                  database
+                      .readWithin(ids, at, historyOf(at), Api.MAX_READ_BYTES)
+                      .orElseThrow(() -> Refusal.readOver(Api.MAX_READ_BYTES)));
       answers.read(asked, ids, at, snapshot);
       return snapshot;
     } catch (Refusal refusal) {
@@ -92,7 +110,10 @@ public final class Client {
   public long changes(long after, int limit, long waitMs) {
     Answers.Asked asked = answers.ask();
     try {
-      ChangePage page = call(TIMEOUT_MS, database -> database.changes(after, limit, waitMs));
+      var named =
+          call(TIMEOUT_MS, database -> database.changes(after, historyOf(after), limit, waitMs));
+      ChangePage page = named.answer();
+      histories.put(page.through(), named.history());
       answers.changes(asked, after, limit, waitMs, page);
       return page.through();
     } catch (Refusal refusal) {
@@ -105,6 +126,10 @@ public final class Client {
     IndexCalls.Referrers page = call(TIMEOUT_MS, database -> database.referrers(id, from, limit));
     answers.referrers(id, from, limit, page);
     return page;
+  }
+
+  private HistoryId historyOf(long tid) {
+    return tid % 2 == 0 ? histories.getOrDefault(tid, HistoryId.NONE) : HistoryId.NONE;
   }
 
   public void explain(long id) {
@@ -142,6 +167,35 @@ public final class Client {
   public long order(Optional<Order.Ticket> ticket, Order order) {
     fleet.trace().note(() -> "an operator orders " + order);
     return call(TIMEOUT_MS, database -> database.order(ticket, order));
+  }
+
+  /** An undo, which is sent again with this ticket each time that the result is asked for. */
+  public Supplier<Api.Undone> undo(Order.Ticket ticket, long tid, boolean linksOnly) {
+    fleet.oracle().undos().undoAsked(tid, linksOnly, ticket.position());
+    return () -> {
+      fleet.trace().note(() -> "an operator undoes " + (linksOnly ? "the links of " : "") + tid);
+      try {
+        return call(
+            TIMEOUT_MS,
+            database -> new Rescues(database).undo(Optional.of(ticket), tid, linksOnly));
+      } catch (Refusal refusal) {
+        fleet.oracle().undos().refused(tid, refusal);
+        throw refusal;
+      }
+    };
+  }
+
+  /** The same for a relink. */
+  public Supplier<Long> relink(Order.Ticket ticket, long id, long parent) {
+    fleet.oracle().undos().relinkAsked(id, parent, ticket.position());
+    return () ->
+        call(
+            TIMEOUT_MS,
+            database -> new Rescues(database).relink(Optional.of(ticket), id, parent, _ -> {}));
+  }
+
+  public long declare(boolean bodiesHoldIds) {
+    return call(TIMEOUT_MS, database -> database.declare(bodiesHoldIds));
   }
 
   /** Runs an audit, which must be clean. */

@@ -48,6 +48,7 @@ public final class Oracle {
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Changes changes = new Changes();
+  private final Undos undos = new Undos(graph);
   private final Window window;
   private final Lag lag;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
@@ -104,6 +105,10 @@ public final class Oracle {
 
   public JudgeOracle verdicts() {
     return verdicts;
+  }
+
+  public Undos undos() {
+    return undos;
   }
 
   public Window window() {
@@ -188,7 +193,7 @@ public final class Oracle {
   }
 
   private void judgeCommit(Commit commit) {
-    if (lastCommit() != 0) {
+    if (lastCommit() != 0 && !undos.explains(commit)) {
       requests.committed(position, commit);
     } else {
       firstCommit = position;
@@ -198,6 +203,7 @@ public final class Oracle {
     verdicts.committed(position, commit.writes());
     window.commit(position);
     Set<Long> candidates = graph.commit(position, commit.writes());
+    undos.committed(position, commit);
     candidates.forEach(id -> coverage.queue(id, position, position));
     detaches.committed(position, candidates);
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());
@@ -205,6 +211,7 @@ public final class Oracle {
   }
 
   private void judgeNotice(Notice notice) {
+    undos.notice(notice);
     switch (notice) {
       case Notice.Genesis genesis -> {
         partitions = genesis.partitions();

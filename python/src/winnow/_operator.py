@@ -1,0 +1,131 @@
+"""The calls that need the operator's token."""
+
+import time
+from datetime import timedelta
+
+from google.protobuf.message import Message
+
+from winnow._calls import Calls, R
+from winnow._snapshots import NEWEST, HasSnapshot
+from winnow.v1 import winnow_pb2 as api
+
+_SCAN_SECONDS = 24 * 3600
+_AT_ONCE_SECONDS = 1
+
+
+def milliseconds(time: timedelta) -> int:
+    return time // timedelta(milliseconds=1)
+
+
+class Operator:
+    """An order returns the TID at which it took effect. All its attempts carry one ticket, so that
+    one which arrives late changes nothing."""
+
+    def __init__(self, calls: Calls) -> None:
+        self._calls = calls
+
+    def audit(self) -> api.AuditReply:
+        """Checks the collector against a full mark from the root."""
+        return self._calls.call("audit", api.AuditRequest(), api.AuditReply, may_take=_SCAN_SECONDS)
+
+    def preview(
+        self, *, since: int = 0, last: timedelta = timedelta(), candidates: int = 0
+    ) -> api.PreviewReply:
+        """A dry run: the detached subtrees that wait to be reclaimed."""
+        request = api.PreviewRequest(since=since, last_ms=milliseconds(last), candidates=candidates)
+        return self._calls.call("preview", request, api.PreviewReply, may_take=_SCAN_SECONDS)
+
+    def ticket(self) -> str:
+        """Marks the present, for one order that is decided on what is read from now on."""
+        return self._calls.call("ticket", api.TicketRequest(), api.TicketReply).ticket
+
+    def pause(self, reason: str) -> int:
+        """Stops all deletion, durably, and returns the pause's id."""
+        return self._order("pause", api.PauseRequest(reason=reason, ticket=self.ticket()))
+
+    def resume(self, pause: int = 0) -> int:
+        """Ends a pause. Its id may be left out while only one stands."""
+        return self._order("resume", api.ResumeRequest(pause=pause, ticket=self.ticket()))
+
+    def add_hold(
+        self, name: str, lifetime: timedelta, *, start: HasSnapshot = NEWEST, shorten: bool = False
+    ) -> int:
+        """Keeps all that can be read now or, with `start`, what is reachable from then on."""
+        request = api.AddHoldRequest(
+            name=name,
+            lifetime_ms=milliseconds(lifetime),
+            shorten=shorten,
+            history=start.history,
+            ticket=self.ticket(),
+        )
+        setattr(request, "from", start.tid)
+        return self._order("add-hold", request)
+
+    def list_holds(self) -> list[api.StatusReply.Hold]:
+        reply = self._calls.call("list-holds", api.ListHoldsRequest(), api.ListHoldsReply)
+        return list(reply.holds)
+
+    def release_hold(self, name: str) -> int:
+        return self._order("release-hold", api.ReleaseHoldRequest(name=name, ticket=self.ticket()))
+
+    def set_grace(self, grace: timedelta, *, ticket: str = "") -> int:
+        """A shorter window also applies to what is detached already, which may then go at once."""
+        request = api.SetGraceRequest(grace_ms=milliseconds(grace), ticket=ticket or self.ticket())
+        return self._order("set-grace", request)
+
+    def set_sweep_limit(self, objects: int) -> int:
+        """If one commit orphans more objects, they wait for `approve_sweep`."""
+        request = api.SetSweepLimitRequest(objects=objects, ticket=self.ticket())
+        return self._order("set-sweep-limit", request)
+
+    def approve_sweep(self, sweep: int) -> int:
+        request = api.ApproveSweepRequest(sweep=sweep, ticket=self.ticket())
+        return self._order("approve-sweep", request)
+
+    def drain(self, node: str) -> int:
+        """Starts moving the node's partitions elsewhere. The status shows how many are left."""
+        return self._order("drain", api.DrainRequest(node=node, ticket=self.ticket()))
+
+    def rebuild(self) -> int:
+        """Starts building the index afresh from the stores. The status says when it is done."""
+        return self._order("rebuild", api.RebuildRequest(ticket=self.ticket()))
+
+    def forget_backups(self) -> int:
+        """Takes the backups that have stopped out of the status."""
+        return self._order("forget-backups", api.ForgetBackupsRequest(ticket=self.ticket()))
+
+    def relink(self, id: int, under: int, *, only_copy_of: int | None = None) -> api.CommitReply:
+        """Appends a reference to the parent unless it has one, and leaves its body."""
+        request = api.RelinkRequest(id=id, under=under, only_copy_of=only_copy_of)
+        return self._link("relink", request, api.CommitReply)
+
+    def undo(self, tid: int) -> api.UndoReply:
+        """Gives each object that this commit rewrote its earlier body and references. If some have
+        been written since, it changes nothing, and a `ConflictError` names them."""
+        request = api.UndoRequest(tid=tid, ticket=self.ticket())
+        return self._calls.call("undo", request, api.UndoReply, writes=True)
+
+    def undo_links(self, tid: int) -> api.UndoReply:
+        """Puts back just the references that it dropped, and keeps all that was written since."""
+        return self._link("undo", api.UndoRequest(tid=tid, links_only=True), api.UndoReply)
+
+    def _link(self, name: str, request: api.RelinkRequest | api.UndoRequest, reply: type[R]) -> R:
+        """A gateway gives up on a busy parent after some tries, and refuses if a reference to the
+        object was dropped after the ticket. For a much shared object that happens all the time, so
+        a call that was refused at once gets a new ticket. A call that was held up keeps its own."""
+        held_up = False
+
+        def attempt() -> R:
+            nonlocal held_up
+            if not held_up:
+                request.ticket = self.ticket()
+            start = time.monotonic()
+            try:
+                return self._calls.call(name, request, reply, writes=True)
+            finally:
+                held_up |= time.monotonic() - start > _AT_ONCE_SECONDS
+
+        return self._calls.until_no_conflict(attempt)
+
+    def _order(self, name: str, request: Message) -> int:
+        return self._calls.call(name, request, api.Done, writes=True).tid
